@@ -1,0 +1,28 @@
+TOOLS := $(CURDIR)/.tools
+export PATH := $(TOOLS):$(PATH)
+
+# install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
+install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
+
+.PHONY: build test test-long lint generate
+
+build:
+	go build -o bin/cellindex ./cmd/cellindex
+
+test:
+	go test -race ./...
+
+test-long:
+	go test -tags long -timeout 3h ./...
+
+lint:
+	@$(call install-tool,golangci-lint,github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0)
+	go vet -tags long ./...
+	golangci-lint run ./...
+
+generate:
+	@$(call install-tool,buf,github.com/bufbuild/buf/cmd/buf@v1.75.0)
+	@$(call install-tool,protoc-gen-go,google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12)
+	@$(call install-tool,protoc-gen-go-grpc,google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2)
+	@$(call install-tool,protoc-gen-go-vtproto,github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0)
+	buf lint && buf generate

@@ -1,0 +1,11 @@
+version: v2
+modules:
+  - path: .
+    includes:
+      - api
+      - internal
+lint:
+  use:
+    - BASIC
+  except:
+    - PACKAGE_DIRECTORY_MATCH
