@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	// dialTimeout covers one retransmission of the TCP SYN. Later ones back off
+	// exponentially, so a new attempt finds a healed network sooner.
+	dialTimeout = 2 * time.Second
+	// handshakeTimeout allows for a node whose cores are saturated by the
+	// handshakes of all its clients.
+	handshakeTimeout = 5 * time.Second
+)
+
+// Dialer describes how to reach servers. The zero value uses plaintext TCP.
+type Dialer struct {
+	// Network defaults to TCP.
+	Network Network
+	// TLS is nil for plaintext. An empty ServerName defaults to the dialed host.
+	TLS *tls.Config
+}
+
+// OpenStream returns a stream to the server at address without waiting for the
+// connection. If connecting fails, receiver.Closed gets an error that wraps
+// ErrNotConnected.
+func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver) *Stream {
+	return d.openStream(address, hello{protocol: protocol}, receiver)
+}
+
+func (d Dialer) openStream(address string, greeting hello, receiver Receiver) *Stream {
+	stream := newStream(address)
+	stream.queue = greeting.encode()
+	go func() {
+		established, err := d.connect(stream.ctx, address)
+		if err != nil {
+			stream.fail(fmt.Errorf("%w: %w", ErrNotConnected, err))
+			stream.finish(receiver)
+			return
+		}
+		stream.run(established, receiver)
+	}()
+	return stream
+}
+
+func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return networkOrDefault(d.Network).Dial(ctx, address)
+}
+
+func (d Dialer) connect(ctx context.Context, address string) (link, error) {
+	conn, err := d.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	defer limitHandshake(ctx, conn)()
+	output := &bufferedConn{Conn: conn}
+	var secure *tls.Conn
+	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.TLS != nil {
+		secure = tls.Client(output, d.configureTLS(address))
+		err = secure.Handshake()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return newSocket(output, secure), nil
+}
+
+func (d Dialer) configureTLS(address string) *tls.Config {
+	config := d.TLS.Clone()
+	config.DynamicRecordSizingDisabled = true
+	if config.ServerName == "" {
+		// A malformed address leaves the name empty, which the handshake rejects.
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return config
+}
+
+// limitHandshake closes conn when ctx ends or handshakeTimeout has passed,
+// unless the returned function has been called.
+func limitHandshake(ctx context.Context, conn net.Conn) (finish func()) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	return func() {
+		stop()
+		cancel()
+	}
+}

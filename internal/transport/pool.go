@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// grpcWindowSize fixes the flow-control windows, which turns off the pings
+	// with which gRPC otherwise estimates bandwidth.
+	grpcWindowSize = 4 << 20
+	// grpcKeepaliveInterval is the smallest value that gRPC accepts from a client.
+	grpcKeepaliveInterval = 10 * time.Second
+	grpcKeepaliveTimeout  = 5 * time.Second
+	// grpcIdleTimeout closes an unused connection, and ends the attempts to
+	// reconnect to an address that nobody calls any more.
+	grpcIdleTimeout = time.Minute
+)
+
+// Pool holds one gRPC connection per address. A connection detects a silent
+// peer by keepalive, and reconnects within about half a second of the peer's
+// return. Calls fail at once while the peer is known to be unreachable.
+type Pool struct {
+	options []grpc.DialOption
+
+	mutex sync.Mutex
+	// connections is nil after Close.
+	connections map[string]*grpc.ClientConn
+}
+
+// NewPool returns an empty pool.
+func NewPool(dialer Dialer) *Pool {
+	return &Pool{
+		connections: make(map[string]*grpc.ClientConn),
+		options: []grpc.DialOption{
+			grpc.WithContextDialer(dialer.dial),
+			grpc.WithTransportCredentials(newGRPCCredentials(dialer.TLS)),
+			grpc.WithStaticStreamWindowSize(grpcWindowSize),
+			grpc.WithStaticConnWindowSize(grpcWindowSize),
+			grpc.WithIdleTimeout(grpcIdleTimeout),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: grpcKeepaliveInterval, Timeout: grpcKeepaliveTimeout}),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+				MinConnectTimeout: handshakeTimeout,
+			}),
+		},
+	}
+}
+
+// Get returns the connection to address. It performs no I/O. The caller must
+// not close the connection.
+func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections == nil {
+		return nil, fmt.Errorf("connect to %s: %w", address, ErrClosed)
+	}
+	if connection, ok := p.connections[address]; ok {
+		return connection, nil
+	}
+	// The passthrough scheme leaves name resolution to the Network.
+	connection, err := grpc.NewClient("passthrough:///"+address, p.options...)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	p.connections[address] = connection
+	return connection, nil
+}
+
+// Close closes all connections and fails their calls.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	connections := p.connections
+	p.connections = nil
+	p.mutex.Unlock()
+	for _, connection := range connections {
+		connection.Close()
+	}
+}
+
+func newGRPCCredentials(config *tls.Config) credentials.TransportCredentials {
+	if config == nil {
+		return insecure.NewCredentials()
+	}
+	return credentials.NewTLS(config)
+}

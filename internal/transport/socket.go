@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+)
+
+// link is an established connection under a Stream. One goroutine at a time
+// reads and one at a time writes. Close interrupts both.
+type link interface {
+	io.ReadCloser
+	// tryWrite accepts all of frame without blocking, and reports whether it was
+	// sent. If not, the next write sends the remainder first.
+	tryWrite(frame []byte) (sent bool, err error)
+	// write blocks until frame, which may be empty, has been sent.
+	write(frame []byte) error
+}
+
+// socket is a link over a network connection, with or without TLS.
+//
+// crypto/tls cannot resume a partial write and issues one system call per
+// 16 KiB record. So it encrypts into a buffer, and socket sends that buffer.
+type socket struct {
+	// plaintext is output, or a TLS connection over it.
+	plaintext io.ReadWriter
+	output    *bufferedConn
+	// raw is nil if the connection has no file descriptor.
+	raw syscall.RawConn
+
+	// sending[sentSize:] has left output and has not reached the network.
+	sending  []byte
+	sentSize int
+	// writeOnce is the method value of writeDescriptor, allocated once.
+	writeOnce func(descriptor uintptr) bool
+}
+
+// newSocket returns the link over output. secure is nil for plaintext, or a
+// connection over output that has completed its handshake.
+func newSocket(output *bufferedConn, secure *tls.Conn) *socket {
+	output.startBuffering()
+	s := &socket{plaintext: output, output: output}
+	if secure != nil {
+		s.plaintext = secure
+	}
+	if conn, ok := output.Conn.(*net.TCPConn); ok {
+		// This fails only for a closed connection, which the next read reports.
+		s.raw, _ = conn.SyscallConn()
+	}
+	s.writeOnce = s.writeDescriptor
+	return s
+}
+
+func (s *socket) Read(buffer []byte) (int, error) { return s.plaintext.Read(buffer) }
+
+// Close sends no TLS alert: it could block, and records delimit themselves.
+func (s *socket) Close() error { return s.output.Close() }
+
+func (s *socket) tryWrite(frame []byte) (bool, error) {
+	if err := s.encode(frame); err != nil || s.raw == nil {
+		return false, err
+	}
+	err := s.raw.Write(s.writeOnce)
+	return s.releaseIfSent(), err
+}
+
+// writeDescriptor makes one non-blocking system call. It ignores errors, since
+// they leave a remainder, and the blocking write of the remainder reports them.
+func (s *socket) writeDescriptor(descriptor uintptr) bool {
+	if count, err := syscall.Write(int(descriptor), s.sending[s.sentSize:]); err == nil {
+		s.sentSize += count
+	}
+	return true
+}
+
+func (s *socket) write(frame []byte) error {
+	if err := s.encode(frame); err != nil || len(s.sending) == 0 {
+		return err
+	}
+	count, err := s.output.Conn.Write(s.sending[s.sentSize:])
+	s.sentSize += count
+	s.releaseIfSent()
+	return err
+}
+
+// encode appends the bytes that represent frame on the network to sending.
+func (s *socket) encode(frame []byte) error {
+	_, err := s.plaintext.Write(frame)
+	s.sending = s.output.drainInto(s.sending)
+	return err
+}
+
+func (s *socket) releaseIfSent() bool {
+	if s.sentSize < len(s.sending) {
+		return false
+	}
+	s.sending, s.sentSize = resetBuffer(s.sending), 0
+	return true
+}
+
+// resetBuffer empties buffer for reuse, or drops it if it is unusually large.
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBufferSize {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// bufferedConn is a connection whose writes, after startBuffering, collect in memory.
+type bufferedConn struct {
+	net.Conn
+
+	// mutex is needed because a TLS read can write a key update or an alert.
+	mutex     sync.Mutex
+	buffering bool
+	buffer    []byte
+}
+
+func (c *bufferedConn) startBuffering() { c.buffering = true }
+
+func (c *bufferedConn) Write(data []byte) (int, error) {
+	if !c.buffering {
+		return c.Conn.Write(data)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.buffer = append(c.buffer, data...)
+	return len(data), nil
+}
+
+// drainInto moves the collected bytes to the end of destination.
+func (c *bufferedConn) drainInto(destination []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(destination) == 0 {
+		destination, c.buffer = c.buffer, destination
+		return destination
+	}
+	destination = append(destination, c.buffer...)
+	c.buffer = resetBuffer(c.buffer)
+	return destination
+}

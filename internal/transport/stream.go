@@ -1,0 +1,322 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// maxQueuedSize bounds the bytes that wait for a peer that does not read.
+	// One message may exceed it.
+	maxQueuedSize = 32 << 20
+
+	// A stream that has sent data and received nothing for livenessInterval
+	// pings its peer, and fails after maxSilentIntervals. An idle stream sends
+	// nothing. Counting intervals, instead of measuring time, keeps a pause of
+	// this process from failing all of its streams.
+	livenessInterval   = 500 * time.Millisecond
+	maxSilentIntervals = 6
+)
+
+var (
+	// ErrClosed reports that this process closed the stream, pool or server.
+	ErrClosed = errors.New("transport is closed")
+	// ErrQueueFull reports that a message was dropped because the peer reads too slowly.
+	ErrQueueFull = errors.New("send queue is full")
+	// ErrNotConnected reports that a stream failed before it sent any message.
+	ErrNotConnected = errors.New("connection not established")
+	// ErrPeerSilent reports that the peer did not answer a ping.
+	ErrPeerSilent = errors.New("peer does not answer")
+)
+
+// Receiver consumes the messages of a Stream.
+type Receiver interface {
+	// Receive handles the messages that arrived together, in order, on the
+	// goroutine that reads the stream. Their bytes are valid until it returns.
+	// Messages sent on stream meanwhile leave in one frame when it returns.
+	// An error closes the stream.
+	Receive(stream *Stream, messages [][]byte) error
+	// Closed is called once, after the last Receive, with the cause.
+	Closed(stream *Stream, err error)
+}
+
+// Stream is an ordered, bidirectional message stream over one connection. It
+// does not reconnect. The peer receives a prefix of the accepted messages.
+// No method blocks on the network.
+type Stream struct {
+	peerAddress string
+	tlsState    *tls.ConnectionState
+	// ctx is canceled when err is set.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// writeSignal passes the right to write to the writer goroutine.
+	writeSignal chan struct{}
+	done        chan struct{}
+
+	mutex sync.Mutex
+	err   error
+	link  link
+	// queue holds the records of the next frame; spare is the other buffer.
+	queue, spare []byte
+	// writing is true while a goroutine has the exclusive right to write to
+	// link. It gives the right up only when queue is empty or receiving is true.
+	writing bool
+	// receiving is true during Receive. The reader flushes afterwards.
+	receiving bool
+	liveness  liveness
+}
+
+// newStream returns a stream that queues messages until run is called.
+func newStream(peerAddress string) *Stream {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Stream{
+		peerAddress: peerAddress,
+		ctx:         ctx,
+		cancel:      cancel,
+		writeSignal: make(chan struct{}, 1),
+		done:        make(chan struct{}),
+		writing:     true,
+	}
+}
+
+// PeerAddress returns the address at which the peer accepts connections. It is
+// empty for an accepted stream of a client.
+func (s *Stream) PeerAddress() string { return s.peerAddress }
+
+// TLSState returns the TLS state of an accepted stream, or nil for plaintext.
+func (s *Stream) TLSState() *tls.ConnectionState { return s.tlsState }
+
+// Done is closed after Receiver.Closed has returned.
+func (s *Stream) Done() <-chan struct{} { return s.done }
+
+// Err returns the error that ended the stream, or nil while it is open or connecting.
+func (s *Stream) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err
+}
+
+// QueuedSize returns the number of bytes that wait for the next frame.
+func (s *Stream) QueuedSize() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.queue)
+}
+
+// Close ends the stream and discards queued messages. It does not wait for Done.
+func (s *Stream) Close() { s.fail(ErrClosed) }
+
+func (s *Stream) fail(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failLocked(err)
+}
+
+func (s *Stream) failLocked(err error) {
+	if s.err == nil {
+		s.err = fmt.Errorf("stream to %q: %w", s.peerAddress, err)
+		s.queue = nil
+		s.cancel()
+	}
+}
+
+// Send encodes message and has the writer goroutine send it, together with
+// whatever else is queued by the time that goroutine runs.
+func (s *Stream) Send(message Message) error {
+	size := message.SizeVT()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.queueLocked(message, size)
+	s.wakeWriterLocked()
+	return err
+}
+
+// Queue encodes message. The caller must call Flush afterwards.
+func (s *Stream) Queue(message Message) error {
+	size := message.SizeVT()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queueLocked(message, size)
+}
+
+func (s *Stream) queueLocked(message Message, size int) (err error) {
+	switch {
+	case s.err != nil:
+		return s.err
+	case size > MaxMessageSize:
+		return fmt.Errorf("message has %d bytes, expected at most %d", size, MaxMessageSize)
+	case len(s.queue) >= maxQueuedSize:
+		return ErrQueueFull
+	}
+	s.queue, err = appendMessage(s.queue, message, size)
+	s.expectAnswerLocked()
+	return err
+}
+
+// Flush writes the queued messages on the calling goroutine. Compared with
+// Send it saves a goroutine wake-up, and costs the caller one system call.
+// Whatever the socket does not accept at once is left to the writer goroutine.
+func (s *Stream) Flush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.flushLocked()
+}
+
+// flushLocked releases the mutex during the write.
+func (s *Stream) flushLocked() {
+	if !s.needsWriterLocked() {
+		return
+	}
+	frame := s.beginWriteLocked()
+	s.mutex.Unlock()
+	sent, err := s.link.tryWrite(frame)
+	s.mutex.Lock()
+	s.endWriteLocked(frame, err)
+	if !sent || s.needsWriterLocked() {
+		s.signalWriterLocked()
+	}
+}
+
+func (s *Stream) needsWriterLocked() bool {
+	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil
+}
+
+func (s *Stream) wakeWriterLocked() {
+	if s.needsWriterLocked() {
+		s.signalWriterLocked()
+	}
+}
+
+// signalWriterLocked cannot block: writeSignal is empty whenever writing is false.
+func (s *Stream) signalWriterLocked() {
+	s.writing = true
+	s.writeSignal <- struct{}{}
+}
+
+func (s *Stream) beginWriteLocked() (frame []byte) {
+	s.writing = true
+	frame, s.queue, s.spare = s.queue, s.spare, nil
+	return frame
+}
+
+func (s *Stream) endWriteLocked(frame []byte, err error) {
+	s.writing, s.spare = false, resetBuffer(frame)
+	if err != nil {
+		s.failLocked(err)
+	}
+}
+
+// run serves the stream over an established link until it fails.
+func (s *Stream) run(established link, receiver Receiver) {
+	context.AfterFunc(s.ctx, func() { established.Close() })
+	s.mutex.Lock()
+	s.link = established
+	s.signalWriterLocked()
+	s.mutex.Unlock()
+
+	readerDone := make(chan struct{})
+	go func() {
+		defer close(readerDone)
+		s.fail(s.readMessages(&recordReader{source: established}, receiver))
+	}()
+	s.writeFrames()
+	<-readerDone
+	s.finish(receiver)
+}
+
+// finish reports the failure of the stream.
+func (s *Stream) finish(receiver Receiver) {
+	s.stopLivenessTimer()
+	receiver.Closed(s, s.Err())
+	close(s.done)
+}
+
+// writeFrames is the body of the writer goroutine.
+func (s *Stream) writeFrames() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.writeSignal:
+		}
+		s.mutex.Lock()
+		for more := true; more; more = s.needsWriterLocked() {
+			frame := s.beginWriteLocked()
+			s.mutex.Unlock()
+			err := s.link.write(frame)
+			s.mutex.Lock()
+			s.endWriteLocked(frame, err)
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// readMessages is the body of the reader goroutine.
+func (s *Stream) readMessages(reader *recordReader, receiver Receiver) error {
+	var messages [][]byte
+	for {
+		err := reader.fill()
+		if err != nil {
+			return err
+		}
+		s.beginReceive()
+		if messages, err = s.parseRecords(reader, messages[:0]); err != nil {
+			return err
+		}
+		if len(messages) > 0 {
+			if err := receiver.Receive(s, messages); err != nil {
+				return err
+			}
+			clear(messages)
+		}
+		s.endReceive()
+	}
+}
+
+func (s *Stream) beginReceive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.receiving = true
+	s.liveness.recordAnswer()
+}
+
+func (s *Stream) endReceive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.receiving = false
+	s.flushLocked()
+}
+
+// parseRecords appends the buffered messages to messages and handles all other records.
+func (s *Stream) parseRecords(reader *recordReader, messages [][]byte) ([][]byte, error) {
+	for {
+		kind, payload, err := reader.next()
+		switch kind {
+		case 0:
+			return messages, err
+		case recordMessage:
+			messages = append(messages, payload)
+		case recordPing:
+			s.queuePong()
+		case recordPong:
+		case recordRefusal:
+			return nil, &RefusedError{Reason: string(payload)}
+		default:
+			return nil, fmt.Errorf("record has unexpected kind %d", kind)
+		}
+	}
+}
+
+// RefusedError reports that a server did not accept a stream, and so handled none of its messages.
+type RefusedError struct {
+	Reason string
+}
+
+func (e *RefusedError) Error() string { return "refused by the server: " + e.Reason }
+
+// Unwrap returns ErrNotConnected.
+func (e *RefusedError) Unwrap() error { return ErrNotConnected }
