@@ -69,11 +69,9 @@ func (x *GetRoutingMapRequest) GetKnownVersion() *RoutingMapVersion {
 // RoutingMapUpdate is empty if the sender has nothing newer than the receiver.
 type RoutingMapUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Update:
-	//
-	//	*RoutingMapUpdate_Full
-	//	*RoutingMapUpdate_Delta
-	Update        isRoutingMapUpdate_Update `protobuf_oneof:"update"`
+	Full  *RoutingMap            `protobuf:"bytes,1,opt,name=full,proto3" json:"full,omitempty"`
+	// A chain, oldest first. Empty if full is set.
+	Deltas        []*RoutingMapDelta `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,46 +106,19 @@ func (*RoutingMapUpdate) Descriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *RoutingMapUpdate) GetUpdate() isRoutingMapUpdate_Update {
-	if x != nil {
-		return x.Update
-	}
-	return nil
-}
-
 func (x *RoutingMapUpdate) GetFull() *RoutingMap {
 	if x != nil {
-		if x, ok := x.Update.(*RoutingMapUpdate_Full); ok {
-			return x.Full
-		}
+		return x.Full
 	}
 	return nil
 }
 
-func (x *RoutingMapUpdate) GetDelta() *RoutingMapDelta {
+func (x *RoutingMapUpdate) GetDeltas() []*RoutingMapDelta {
 	if x != nil {
-		if x, ok := x.Update.(*RoutingMapUpdate_Delta); ok {
-			return x.Delta
-		}
+		return x.Deltas
 	}
 	return nil
 }
-
-type isRoutingMapUpdate_Update interface {
-	isRoutingMapUpdate_Update()
-}
-
-type RoutingMapUpdate_Full struct {
-	Full *RoutingMap `protobuf:"bytes,1,opt,name=full,proto3,oneof"`
-}
-
-type RoutingMapUpdate_Delta struct {
-	Delta *RoutingMapDelta `protobuf:"bytes,2,opt,name=delta,proto3,oneof"`
-}
-
-func (*RoutingMapUpdate_Full) isRoutingMapUpdate_Update() {}
-
-func (*RoutingMapUpdate_Delta) isRoutingMapUpdate_Update() {}
 
 // RoutingMapVersion orders maps by control_epoch, then by sequence.
 type RoutingMapVersion struct {
@@ -214,7 +185,7 @@ type RoutingMap struct {
 	Nodes            []*RoutingNode `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Includes the control cell, whose ID is 0.
 	Cells []*RoutingCell `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
-	// Sorted by first key; see RoutingEntry for the span that each one covers.
+	// Sorted, and starts at the lowest routing key.
 	Entries       []*RoutingEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -412,16 +383,14 @@ func (x *RoutingCell) GetNodes() []string {
 	return nil
 }
 
-// RoutingEntry routes the keys from first up to the next entry. If single_key
-// is set it routes only first, and the closest earlier entry without
-// single_key continues after it, so a moved bucket costs one entry.
+// RoutingEntry routes the keys from first up to the next entry's first key.
+// The other fields are those of Route.
 type RoutingEntry struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	First           []byte                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	SingleKey       bool                   `protobuf:"varint,2,opt,name=single_key,json=singleKey,proto3" json:"single_key,omitempty"`
-	Cell            uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
-	Epoch           uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	MoveDestination uint32                 `protobuf:"varint,5,opt,name=move_destination,json=moveDestination,proto3" json:"move_destination,omitempty"`
+	Cell            uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch           uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	MoveDestination uint32                 `protobuf:"varint,4,opt,name=move_destination,json=moveDestination,proto3" json:"move_destination,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -461,13 +430,6 @@ func (x *RoutingEntry) GetFirst() []byte {
 		return x.First
 	}
 	return nil
-}
-
-func (x *RoutingEntry) GetSingleKey() bool {
-	if x != nil {
-		return x.SingleKey
-	}
-	return false
 }
 
 func (x *RoutingEntry) GetCell() uint32 {
@@ -793,11 +755,10 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"\x1eapi/cellindex/v1/routing.proto\x12\fcellindex.v1\"\\\n" +
 	"\x14GetRoutingMapRequest\x12D\n" +
-	"\rknown_version\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\fknownVersion\"\x83\x01\n" +
-	"\x10RoutingMapUpdate\x12.\n" +
-	"\x04full\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapH\x00R\x04full\x125\n" +
-	"\x05delta\x18\x02 \x01(\v2\x1d.cellindex.v1.RoutingMapDeltaH\x00R\x05deltaB\b\n" +
-	"\x06update\"T\n" +
+	"\rknown_version\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\fknownVersion\"w\n" +
+	"\x10RoutingMapUpdate\x12,\n" +
+	"\x04full\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\x04full\x125\n" +
+	"\x06deltas\x18\x02 \x03(\v2\x1d.cellindex.v1.RoutingMapDeltaR\x06deltas\"T\n" +
 	"\x11RoutingMapVersion\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc7\x02\n" +
@@ -816,14 +777,12 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"3\n" +
 	"\vRoutingCell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x98\x01\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"y\n" +
 	"\fRoutingEntry\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\fR\x05first\x12\x1d\n" +
-	"\n" +
-	"single_key\x18\x02 \x01(\bR\tsingleKey\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12)\n" +
-	"\x10move_destination\x18\x05 \x01(\rR\x0fmoveDestination\"\x9b\x03\n" +
+	"\x05first\x18\x01 \x01(\fR\x05first\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12)\n" +
+	"\x10move_destination\x18\x04 \x01(\rR\x0fmoveDestination\"\x9b\x03\n" +
 	"\x0fRoutingMapDelta\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12B\n" +
 	"\fbase_version\x18\x02 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\vbaseVersion\x129\n" +
@@ -879,7 +838,7 @@ var file_api_cellindex_v1_routing_proto_goTypes = []any{
 var file_api_cellindex_v1_routing_proto_depIdxs = []int32{
 	2,  // 0: cellindex.v1.GetRoutingMapRequest.known_version:type_name -> cellindex.v1.RoutingMapVersion
 	3,  // 1: cellindex.v1.RoutingMapUpdate.full:type_name -> cellindex.v1.RoutingMap
-	7,  // 2: cellindex.v1.RoutingMapUpdate.delta:type_name -> cellindex.v1.RoutingMapDelta
+	7,  // 2: cellindex.v1.RoutingMapUpdate.deltas:type_name -> cellindex.v1.RoutingMapDelta
 	2,  // 3: cellindex.v1.RoutingMap.version:type_name -> cellindex.v1.RoutingMapVersion
 	4,  // 4: cellindex.v1.RoutingMap.nodes:type_name -> cellindex.v1.RoutingNode
 	5,  // 5: cellindex.v1.RoutingMap.cells:type_name -> cellindex.v1.RoutingCell
@@ -904,10 +863,6 @@ func init() { file_api_cellindex_v1_routing_proto_init() }
 func file_api_cellindex_v1_routing_proto_init() {
 	if File_api_cellindex_v1_routing_proto != nil {
 		return
-	}
-	file_api_cellindex_v1_routing_proto_msgTypes[1].OneofWrappers = []any{
-		(*RoutingMapUpdate_Full)(nil),
-		(*RoutingMapUpdate_Delta)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

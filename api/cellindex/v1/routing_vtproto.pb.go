@@ -41,10 +41,13 @@ func (m *RoutingMapUpdate) CloneVT() *RoutingMapUpdate {
 		return (*RoutingMapUpdate)(nil)
 	}
 	r := new(RoutingMapUpdate)
-	if m.Update != nil {
-		r.Update = m.Update.(interface {
-			CloneVT() isRoutingMapUpdate_Update
-		}).CloneVT()
+	r.Full = m.Full.CloneVT()
+	if rhs := m.Deltas; rhs != nil {
+		tmpContainer := make([]*RoutingMapDelta, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Deltas = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -55,24 +58,6 @@ func (m *RoutingMapUpdate) CloneVT() *RoutingMapUpdate {
 
 func (m *RoutingMapUpdate) CloneMessageVT() proto.Message {
 	return m.CloneVT()
-}
-
-func (m *RoutingMapUpdate_Full) CloneVT() isRoutingMapUpdate_Update {
-	if m == nil {
-		return (*RoutingMapUpdate_Full)(nil)
-	}
-	r := new(RoutingMapUpdate_Full)
-	r.Full = m.Full.CloneVT()
-	return r
-}
-
-func (m *RoutingMapUpdate_Delta) CloneVT() isRoutingMapUpdate_Update {
-	if m == nil {
-		return (*RoutingMapUpdate_Delta)(nil)
-	}
-	r := new(RoutingMapUpdate_Delta)
-	r.Delta = m.Delta.CloneVT()
-	return r
 }
 
 func (m *RoutingMapVersion) CloneVT() *RoutingMapVersion {
@@ -184,7 +169,6 @@ func (m *RoutingEntry) CloneVT() *RoutingEntry {
 		return (*RoutingEntry)(nil)
 	}
 	r := new(RoutingEntry)
-	r.SingleKey = m.SingleKey
 	r.Cell = m.Cell
 	r.Epoch = m.Epoch
 	r.MoveDestination = m.MoveDestination
@@ -349,16 +333,24 @@ func (this *RoutingMapUpdate) EqualVT(that *RoutingMapUpdate) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Update == nil && that.Update != nil {
+	if !this.Full.EqualVT(that.Full) {
 		return false
-	} else if this.Update != nil {
-		if that.Update == nil {
-			return false
-		}
-		if !this.Update.(interface {
-			EqualVT(isRoutingMapUpdate_Update) bool
-		}).EqualVT(that.Update) {
-			return false
+	}
+	if len(this.Deltas) != len(that.Deltas) {
+		return false
+	}
+	for i, vx := range this.Deltas {
+		vy := that.Deltas[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RoutingMapDelta{}
+			}
+			if q == nil {
+				q = &RoutingMapDelta{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -371,56 +363,6 @@ func (this *RoutingMapUpdate) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *RoutingMapUpdate_Full) EqualVT(thatIface isRoutingMapUpdate_Update) bool {
-	that, ok := thatIface.(*RoutingMapUpdate_Full)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Full, that.Full; p != q {
-		if p == nil {
-			p = &RoutingMap{}
-		}
-		if q == nil {
-			q = &RoutingMap{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *RoutingMapUpdate_Delta) EqualVT(thatIface isRoutingMapUpdate_Update) bool {
-	that, ok := thatIface.(*RoutingMapUpdate_Delta)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Delta, that.Delta; p != q {
-		if p == nil {
-			p = &RoutingMapDelta{}
-		}
-		if q == nil {
-			q = &RoutingMapDelta{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *RoutingMapVersion) EqualVT(that *RoutingMapVersion) bool {
 	if this == that {
 		return true
@@ -582,9 +524,6 @@ func (this *RoutingEntry) EqualVT(that *RoutingEntry) bool {
 		return false
 	}
 	if string(this.First) != string(that.First) {
-		return false
-	}
-	if this.SingleKey != that.SingleKey {
 		return false
 	}
 	if this.Cell != that.Cell {
@@ -851,25 +790,18 @@ func (m *RoutingMapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if vtmsg, ok := m.Update.(interface {
-		MarshalToSizedBufferVT([]byte) (int, error)
-	}); ok {
-		size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Deltas) > 0 {
+		for iNdEx := len(m.Deltas) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Deltas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
 		}
-		i -= size
 	}
-	return len(dAtA) - i, nil
-}
-
-func (m *RoutingMapUpdate_Full) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RoutingMapUpdate_Full) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
 	if m.Full != nil {
 		size, err := m.Full.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -882,25 +814,7 @@ func (m *RoutingMapUpdate_Full) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
-func (m *RoutingMapUpdate_Delta) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
 
-func (m *RoutingMapUpdate_Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Delta != nil {
-		size, err := m.Delta.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x12
-	}
-	return len(dAtA) - i, nil
-}
 func (m *RoutingMapVersion) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1176,25 +1090,15 @@ func (m *RoutingEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.MoveDestination != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveDestination))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x20
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x18
 	}
 	if m.Cell != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.SingleKey {
-		i--
-		if m.SingleKey {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1518,37 +1422,20 @@ func (m *RoutingMapUpdate) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if vtmsg, ok := m.Update.(interface{ SizeVT() int }); ok {
-		n += vtmsg.SizeVT()
+	if m.Full != nil {
+		l = m.Full.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Deltas) > 0 {
+		for _, e := range m.Deltas {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *RoutingMapUpdate_Full) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Full != nil {
-		l = m.Full.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *RoutingMapUpdate_Delta) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Delta != nil {
-		l = m.Delta.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *RoutingMapVersion) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1658,9 +1545,6 @@ func (m *RoutingEntry) SizeVT() (n int) {
 	l = len(m.First)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SingleKey {
-		n += 2
 	}
 	if m.Cell != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cell))
@@ -1938,21 +1822,16 @@ func (m *RoutingMapUpdate) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Update.(*RoutingMapUpdate_Full); ok {
-				if err := oneof.Full.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &RoutingMap{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Update = &RoutingMapUpdate_Full{Full: v}
+			if m.Full == nil {
+				m.Full = &RoutingMap{}
+			}
+			if err := m.Full.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Delta", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Deltas", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1979,16 +1858,9 @@ func (m *RoutingMapUpdate) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Update.(*RoutingMapUpdate_Delta); ok {
-				if err := oneof.Delta.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &RoutingMapDelta{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Update = &RoutingMapUpdate_Delta{Delta: v}
+			m.Deltas = append(m.Deltas, &RoutingMapDelta{})
+			if err := m.Deltas[len(m.Deltas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -2690,26 +2562,6 @@ func (m *RoutingEntry) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SingleKey", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SingleKey = bool(v != 0)
-		case 3:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
 			}
 			m.Cell = 0
@@ -2727,7 +2579,7 @@ func (m *RoutingEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
 			}
@@ -2746,7 +2598,7 @@ func (m *RoutingEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MoveDestination", wireType)
 			}

@@ -1,0 +1,75 @@
+package routing
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Change is the difference between two maps of one region.
+type Change struct {
+	SetNodes     []Node
+	RemovedNodes []string
+	SetCells     []Cell
+	RemovedCells []CellID
+	// SetRoutes are disjoint. Each replaces the routes of the keys in its span.
+	SetRoutes []Route
+}
+
+// Apply returns the next version of m with change applied, or an error if the
+// result is not a valid Map.
+func (m *Map) Apply(change Change) (*Map, error) { return m.applyChange(m.version.Next(), change) }
+
+func (m *Map) applyChange(version Version, change Change) (*Map, error) {
+	next := *m
+	next.version, next.nodes, next.cells = version, maps.Clone(m.nodes), maps.Clone(m.cells)
+	for _, name := range change.RemovedNodes {
+		delete(next.nodes, name)
+	}
+	for _, node := range change.SetNodes {
+		next.nodes[node.Name] = node
+	}
+	for _, id := range change.RemovedCells {
+		delete(next.cells, id)
+	}
+	for _, cell := range change.SetCells {
+		next.cells[cell.ID] = Cell{ID: cell.ID, Nodes: slices.Clone(cell.Nodes)}
+	}
+	var err error
+	if next.table, err = m.table.overlay(change.SetRoutes); err == nil {
+		err = next.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("invalid routing map %s: %w", version, err)
+	}
+	return &next, nil
+}
+
+// Diff returns the change that turns base into m.
+func (m *Map) Diff(base *Map) Change {
+	change := Change{SetRoutes: m.table.diff(base.table)}
+	for _, node := range m.Nodes() {
+		if base.nodes[node.Name] != node {
+			change.SetNodes = append(change.SetNodes, node)
+		}
+	}
+	for _, cell := range m.Cells() {
+		if !slices.Equal(base.cells[cell.ID].Nodes, cell.Nodes) {
+			change.SetCells = append(change.SetCells, cell)
+		}
+	}
+	change.RemovedNodes = listRemovedKeys(base.nodes, m.nodes)
+	change.RemovedCells = listRemovedKeys(base.cells, m.cells)
+	return change
+}
+
+func listRemovedKeys[K string | CellID, V Node | Cell](before, after map[K]V) []K {
+	var removed []K
+	for key := range before {
+		if _, found := after[key]; !found {
+			removed = append(removed, key)
+		}
+	}
+	slices.Sort(removed)
+	return removed
+}

@@ -1,0 +1,141 @@
+package routing
+
+import (
+	"fmt"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// ParseVersion converts the wire form of a version. nil is the zero Version.
+func ParseVersion(message *cellindexv1.RoutingMapVersion) Version {
+	return Version{ControlEpoch: message.GetControlEpoch(), Sequence: message.GetSequence()}
+}
+
+// Proto returns the wire form of v.
+func (v Version) Proto() *cellindexv1.RoutingMapVersion {
+	return &cellindexv1.RoutingMapVersion{ControlEpoch: v.ControlEpoch, Sequence: v.Sequence}
+}
+
+// ParseMap converts and validates the wire form of a map.
+func ParseMap(message *cellindexv1.RoutingMap) (*Map, error) {
+	hasher, err := NewHasher(message.GetHashSeed(), int(message.GetShardsPerAccount()))
+	if err != nil {
+		return nil, fmt.Errorf("invalid routing map: %w", err)
+	}
+	routes := make([]Route, len(message.Entries))
+	last := MaxKey
+	for i := len(routes) - 1; i >= 0; i-- {
+		entry := message.Entries[i]
+		routes[i], err = ParseRoute(&cellindexv1.Route{
+			Span:            &cellindexv1.Span{First: entry.GetFirst(), Last: last[:]},
+			Cell:            entry.GetCell(),
+			Epoch:           entry.GetEpoch(),
+			MoveDestination: entry.GetMoveDestination(),
+		})
+		if err != nil {
+			return nil, fmt.Errorf("invalid routing map: entry %d: %w", i, err)
+		}
+		last = routes[i].Span.First.Previous()
+	}
+	return NewMap(MapConfig{
+		RegionID: message.RegionId,
+		Version:  ParseVersion(message.Version),
+		Hasher:   hasher,
+		Nodes:    parseNodes(message.Nodes),
+		Cells:    parseCells(message.Cells),
+		Routes:   routes,
+	})
+}
+
+// Proto returns the wire form of m.
+func (m *Map) Proto() *cellindexv1.RoutingMap {
+	message := &cellindexv1.RoutingMap{
+		RegionId:         m.regionID,
+		Version:          m.version.Proto(),
+		HashSeed:         m.hasher.Seed(),
+		ShardsPerAccount: uint32(m.hasher.shardsPerAccount),
+		Nodes:            encodeNodes(m.Nodes()),
+		Cells:            encodeCells(m.Cells()),
+	}
+	for _, entry := range m.table {
+		message.Entries = append(message.Entries, &cellindexv1.RoutingEntry{
+			First:           entry.first[:],
+			Cell:            uint32(entry.cell),
+			Epoch:           uint64(entry.epoch),
+			MoveDestination: uint32(entry.moveDestination),
+		})
+	}
+	return message
+}
+
+// DeltaFrom returns the wire form of the change from base to m.
+func (m *Map) DeltaFrom(base *Map) *cellindexv1.RoutingMapDelta {
+	change := m.Diff(base)
+	delta := &cellindexv1.RoutingMapDelta{
+		RegionId:     m.regionID,
+		BaseVersion:  base.version.Proto(),
+		Version:      m.version.Proto(),
+		SetNodes:     encodeNodes(change.SetNodes),
+		RemovedNodes: change.RemovedNodes,
+		SetCells:     encodeCells(change.SetCells),
+	}
+	for _, id := range change.RemovedCells {
+		delta.RemovedCells = append(delta.RemovedCells, uint32(id))
+	}
+	for _, route := range change.SetRoutes {
+		delta.SetRoutes = append(delta.SetRoutes, route.Proto())
+	}
+	return delta
+}
+
+// ApplyDelta returns the map that delta describes. m must be its base.
+func (m *Map) ApplyDelta(delta *cellindexv1.RoutingMapDelta) (*Map, error) {
+	if base := ParseVersion(delta.GetBaseVersion()); delta.GetRegionId() != m.regionID || base != m.version {
+		return nil, fmt.Errorf("routing map delta applies to version %s of region %q, expected version %s of region %q",
+			base, delta.GetRegionId(), m.version, m.regionID)
+	}
+	change := Change{
+		SetNodes:     parseNodes(delta.SetNodes),
+		RemovedNodes: delta.RemovedNodes,
+		SetCells:     parseCells(delta.SetCells),
+	}
+	for _, id := range delta.RemovedCells {
+		change.RemovedCells = append(change.RemovedCells, CellID(id))
+	}
+	for _, message := range delta.SetRoutes {
+		route, err := ParseRoute(message)
+		if err != nil {
+			return nil, fmt.Errorf("invalid routing map delta: %w", err)
+		}
+		change.SetRoutes = append(change.SetRoutes, route)
+	}
+	return m.applyChange(ParseVersion(delta.Version), change)
+}
+
+func parseNodes(messages []*cellindexv1.RoutingNode) (nodes []Node) {
+	for _, message := range messages {
+		nodes = append(nodes, Node{Name: message.GetName(), Rack: message.GetRack(), Address: message.GetAddress()})
+	}
+	return nodes
+}
+
+func encodeNodes(nodes []Node) (messages []*cellindexv1.RoutingNode) {
+	for _, node := range nodes {
+		messages = append(messages, &cellindexv1.RoutingNode{Name: node.Name, Rack: node.Rack, Address: node.Address})
+	}
+	return messages
+}
+
+func parseCells(messages []*cellindexv1.RoutingCell) (cells []Cell) {
+	for _, message := range messages {
+		cells = append(cells, Cell{ID: CellID(message.GetId()), Nodes: message.GetNodes()})
+	}
+	return cells
+}
+
+func encodeCells(cells []Cell) (messages []*cellindexv1.RoutingCell) {
+	for _, cell := range cells {
+		messages = append(messages, &cellindexv1.RoutingCell{Id: uint32(cell.ID), Nodes: cell.Nodes})
+	}
+	return messages
+}
