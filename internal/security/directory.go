@@ -1,0 +1,65 @@
+package security
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// The files of a certificate directory and of an authority directory.
+const (
+	authorityCertificateFile = "ca.crt"
+	authorityKeyFile         = "ca.key"
+	certificateFile          = "tls.crt"
+	privateKeyFile           = "tls.key"
+)
+
+// SaveAuthority writes authority to directory. It never replaces an existing
+// authority, because that would invalidate every issued certificate.
+func SaveAuthority(directory string, authority KeyPair) error {
+	keyPath := filepath.Join(directory, authorityKeyFile)
+	if _, err := os.Stat(keyPath); err == nil {
+		return fmt.Errorf("create %s: %w", keyPath, fs.ErrExist)
+	}
+	return saveKeyPair(directory, authorityCertificateFile, authorityKeyFile, authority)
+}
+
+// LoadAuthority reads what SaveAuthority wrote.
+func LoadAuthority(directory string) (KeyPair, error) {
+	return loadKeyPair(directory, authorityCertificateFile, authorityKeyFile)
+}
+
+// IssueToDirectory issues a certificate and writes the files that
+// LoadCredentials reads. It replaces an existing certificate.
+func IssueToDirectory(directory string, authority KeyPair, request CertificateRequest) error {
+	pair, err := IssueCertificate(authority, request)
+	if err != nil {
+		return err
+	}
+	if err := saveKeyPair(directory, certificateFile, privateKeyFile, pair); err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, authorityCertificateFile), authority.Certificate, 0o644)
+}
+
+func saveKeyPair(directory, certificateName, keyName string, pair KeyPair) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(
+		renameio.WriteFile(filepath.Join(directory, keyName), pair.PrivateKey, 0o600),
+		renameio.WriteFile(filepath.Join(directory, certificateName), pair.Certificate, 0o644))
+}
+
+func loadKeyPair(directory, certificateName, keyName string) (KeyPair, error) {
+	certificate, err := os.ReadFile(filepath.Join(directory, certificateName))
+	if err != nil {
+		return KeyPair{}, err
+	}
+	key, err := os.ReadFile(filepath.Join(directory, keyName))
+	return KeyPair{Certificate: certificate, PrivateKey: key}, err
+}

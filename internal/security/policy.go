@@ -1,0 +1,35 @@
+package security
+
+import "path"
+
+// policy lists the permissions of which a caller needs one. Keys are gRPC
+// services, or full method names, which take precedence. A method that is not
+// covered is denied to every certificate.
+var policy = map[string][]Permission{
+	"/grpc.health.v1.Health":                    {Discover},
+	"/grpc.reflection.v1.ServerReflection":      {Discover},
+	"/grpc.reflection.v1alpha.ServerReflection": {Discover},
+
+	"/cellindex.v1.RoutingService": {Discover},
+
+	"/cellindex.v1.IndexService": {AccessData},
+
+	"/cellindex.v1.StatusService": {Observe},
+
+	"/cellindex.v1.AdminService": {Administer},
+
+	"/cellindex.v1.MoveService": {Administer},
+
+	"/cellindex.peer.v1.NodeService": {Replicate},
+
+	"/cellindex.peer.v1.ControlService": {Replicate},
+}
+
+// RequiredPermissions returns the permissions of which the caller of a gRPC
+// method, such as "/cellindex.v1.IndexService/GetObject", needs one.
+func RequiredPermissions(fullMethod string) []Permission {
+	if permissions, found := policy[fullMethod]; found {
+		return permissions
+	}
+	return policy[path.Dir(fullMethod)]
+}
