@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+// choiceValue is a pflag.Value that accepts one of a fixed set of strings.
+type choiceValue struct {
+	target  *string
+	choices []string
+}
+
+// newChoiceValue sets *target to the first choice, which is the default.
+func newChoiceValue(target *string, choices ...string) choiceValue {
+	*target = choices[0]
+	return choiceValue{target, choices}
+}
+
+func (v choiceValue) String() string { return *v.target }
+func (v choiceValue) Type() string   { return strings.Join(v.choices, "|") }
+
+func (v choiceValue) Set(text string) error {
+	if !slices.Contains(v.choices, text) {
+		return fmt.Errorf("expected %s", strings.Join(v.choices, " or "))
+	}
+	*v.target = text
+	return nil
+}
+
+// byteSize is a pflag.Value for sizes such as 512MiB. Use it as
+// flags.Var((*byteSize)(&sizeBytes), ...).
+type byteSize int64
+
+func (s *byteSize) Type() string { return "SIZE" }
+
+func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*s))
+}
+
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	// ParseBytes drops commas, and would read 1,5GiB as 15 GiB.
+	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") {
+		return fmt.Errorf("size is %q, expected a value such as 512MiB or 1.5GiB", text)
+	}
+	*s = byteSize(size)
+	return nil
+}
