@@ -1,0 +1,122 @@
+package cellindexv1
+
+// RequestBody is the request message of any IndexService method.
+type RequestBody interface {
+	// Envelope returns a Request that refers to the message without copying it.
+	Envelope() *Request
+}
+
+// Envelope implements RequestBody.
+func (m *GetObjectRequest) Envelope() *Request {
+	return &Request{Body: &Request_GetObject{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *PutObjectRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutObject{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *DeleteObjectRequest) Envelope() *Request {
+	return &Request{Body: &Request_DeleteObject{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *ListObjectsRequest) Envelope() *Request {
+	return &Request{Body: &Request_ListObjects{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *DeleteObjectsRequest) Envelope() *Request {
+	return &Request{Body: &Request_DeleteObjects{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *ListObjectVersionsRequest) Envelope() *Request {
+	return &Request{Body: &Request_ListObjectVersions{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *PutObjectTaggingRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutObjectTagging{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *GetObjectTaggingRequest) Envelope() *Request {
+	return &Request{Body: &Request_GetObjectTagging{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *CreateBucketRequest) Envelope() *Request {
+	return &Request{Body: &Request_CreateBucket{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *DeleteBucketRequest) Envelope() *Request {
+	return &Request{Body: &Request_DeleteBucket{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *GetBucketRequest) Envelope() *Request {
+	return &Request{Body: &Request_GetBucket{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *PutBucketVersioningRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutBucketVersioning{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *GetBucketUsageRequest) Envelope() *Request {
+	return &Request{Body: &Request_GetBucketUsage{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *ListBucketsRequest) Envelope() *Request {
+	return &Request{Body: &Request_ListBuckets{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *CreateMultipartUploadRequest) Envelope() *Request {
+	return &Request{Body: &Request_CreateMultipartUpload{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *UploadPartRequest) Envelope() *Request {
+	return &Request{Body: &Request_UploadPart{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *CompleteMultipartUploadRequest) Envelope() *Request {
+	return &Request{Body: &Request_CompleteMultipartUpload{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *AbortMultipartUploadRequest) Envelope() *Request {
+	return &Request{Body: &Request_AbortMultipartUpload{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *ListPartsRequest) Envelope() *Request {
+	return &Request{Body: &Request_ListParts{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *ListMultipartUploadsRequest) Envelope() *Request {
+	return &Request{Body: &Request_ListMultipartUploads{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *FetchGarbageRequest) Envelope() *Request {
+	return &Request{Body: &Request_FetchGarbage{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *AcknowledgeGarbageRequest) Envelope() *Request {
+	return &Request{Body: &Request_AcknowledgeGarbage{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *ResolveLocationRequest) Envelope() *Request {
+	return &Request{Body: &Request_ResolveLocation{m}}
+}
