@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func writeSettingsFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "cellindex.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func TestSettingsPrecedence(t *testing.T) {
+	t.Setenv("CELLINDEX_CONFIG", writeSettingsFile(t,
+		"\ufeffendpoints: [a:1, b:2]\r\nlog-format: text\r\noutput: table\r\nca-dir: used-by-another-command\r\n"))
+	t.Setenv("CELLINDEX_LOG_FORMAT", "json")
+	t.Setenv("CELLINDEX_OUTPUT", "table")
+	env := &environment{stdout: io.Discard, stderr: io.Discard}
+	root := newRootCommand(env)
+	root.SetArgs([]string{"version", "--output", "json"})
+
+	require.NoError(t, root.Execute())
+	require.Equal(t, []string{"a:1", "b:2"}, env.endpoints)
+	require.Equal(t, "json", env.logFormat)
+	require.Equal(t, "json", env.outputFormat)
+}
+
+func TestSettingsErrorsNameTheirCause(t *testing.T) {
+	for content, expected := range map[string]string{
+		"output: json\nendpoint: a:1":       `line 2: unknown key "endpoint"`,
+		"output: xml":                       "expected table or json",
+		"output: [json]":                    `key "output": value has type !!seq`,
+		"certs-dir:":                        `key "certs-dir": value has type !!null`,
+		"output: json\noutput: table":       "already defined",
+		"output: json\n---\ninsecure: true": "more than one YAML document",
+	} {
+		var stderr bytes.Buffer
+		code := Run(t.Context(), []string{"version", "--config", writeSettingsFile(t, content)}, io.Discard, &stderr)
+		require.Equal(t, int(exitUsage), code)
+		require.Contains(t, stderr.String(), expected)
+	}
+}
