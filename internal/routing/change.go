@@ -42,6 +42,7 @@ func (m *Map) applyChange(version Version, change Change) (*Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid routing map %s: %w", version, err)
 	}
+	next.prefixes = newPrefixIndex(next.table)
 	return &next, nil
 }
 

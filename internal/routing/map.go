@@ -36,6 +36,7 @@ type Map struct {
 	nodes    map[string]Node
 	cells    map[CellID]Cell
 	table    table
+	prefixes prefixIndex
 }
 
 // MapConfig is the content of a new Map.
@@ -106,7 +107,10 @@ func (m *Map) Version() Version { return m.version }
 func (m *Map) Hasher() Hasher { return m.hasher }
 
 // Lookup returns the route whose span contains key. It does not allocate.
-func (m *Map) Lookup(key Key) Route { return m.table.routeAt(m.table.findIndex(key)) }
+func (m *Map) Lookup(key Key) Route {
+	lower, upper := m.prefixes.findBounds(key)
+	return m.table.routeAt(lower + m.table[lower:upper].findIndex(key))
+}
 
 // Routes yields every route in key order.
 func (m *Map) Routes() iter.Seq[Route] { return m.table.routesIn(FullSpan) }

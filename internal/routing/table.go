@@ -58,7 +58,8 @@ func (t table) appendRoute(route Route) table {
 	return append(t, next)
 }
 
-// findIndex returns the index of the entry that contains key.
+// findIndex returns the index of the entry that contains key, which must not
+// be below the first entry.
 func (t table) findIndex(key Key) int {
 	keyHigh, keyLow := key.high(), key.low()
 	lower, upper := 0, len(t)
