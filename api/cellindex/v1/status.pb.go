@@ -520,6 +520,7 @@ type CellReplicaStatus struct {
 	// The cause of an unhealthy state, if it is known.
 	Detail        string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
 	AppliedIndex  uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	DiskBytes     uint64 `protobuf:"varint,8,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +604,13 @@ func (x *CellReplicaStatus) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *CellReplicaStatus) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -619,8 +627,11 @@ type NodeStatus struct {
 	RoutingMapVersion string `protobuf:"bytes,10,opt,name=routing_map_version,json=routingMapVersion,proto3" json:"routing_map_version,omitempty"`
 	BuildVersion      string `protobuf:"bytes,11,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
 	UptimeSeconds     uint64 `protobuf:"varint,12,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// User and system time of the process.
+	CpuSeconds      float64 `protobuf:"fixed64,13,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	PeakMemoryBytes uint64  `protobuf:"varint,14,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -737,6 +748,20 @@ func (x *NodeStatus) GetUptimeSeconds() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetCpuSeconds() float64 {
+	if x != nil {
+		return x.CpuSeconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPeakMemoryBytes() uint64 {
+	if x != nil {
+		return x.PeakMemoryBytes
+	}
+	return 0
+}
+
 var File_api_cellindex_v1_status_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_status_proto_rawDesc = "" +
@@ -780,7 +805,7 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	" \x03(\v2\x1f.cellindex.v1.CellReplicaStatusR\breplicas\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12(\n" +
-	"\x10calls_per_second\x18\f \x01(\x01R\x0ecallsPerSecond\"\xba\x01\n" +
+	"\x10calls_per_second\x18\f \x01(\x01R\x0ecallsPerSecond\"\xd9\x01\n" +
 	"\x11CellReplicaStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -788,7 +813,9 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\ahealthy\x18\x04 \x01(\bR\ahealthy\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xa9\x03\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"\xf6\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -803,7 +830,10 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x13routing_map_version\x18\n" +
 	" \x01(\tR\x11routingMapVersion\x12#\n" +
 	"\rbuild_version\x18\v \x01(\tR\fbuildVersion\x12%\n" +
-	"\x0euptime_seconds\x18\f \x01(\x04R\ruptimeSeconds*a\n" +
+	"\x0euptime_seconds\x18\f \x01(\x04R\ruptimeSeconds\x12\x1f\n" +
+	"\vcpu_seconds\x18\r \x01(\x01R\n" +
+	"cpuSeconds\x12*\n" +
+	"\x11peak_memory_bytes\x18\x0e \x01(\x04R\x0fpeakMemoryBytes*a\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHEALTH_HEALTHY\x10\x01\x12\x13\n" +

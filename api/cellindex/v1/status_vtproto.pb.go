@@ -179,6 +179,7 @@ func (m *CellReplicaStatus) CloneVT() *CellReplicaStatus {
 	r.State = m.State
 	r.Detail = m.Detail
 	r.AppliedIndex = m.AppliedIndex
+	r.DiskBytes = m.DiskBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -207,6 +208,8 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.RoutingMapVersion = m.RoutingMapVersion
 	r.BuildVersion = m.BuildVersion
 	r.UptimeSeconds = m.UptimeSeconds
+	r.CpuSeconds = m.CpuSeconds
+	r.PeakMemoryBytes = m.PeakMemoryBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -489,6 +492,9 @@ func (this *CellReplicaStatus) EqualVT(that *CellReplicaStatus) bool {
 	if this.AppliedIndex != that.AppliedIndex {
 		return false
 	}
+	if this.DiskBytes != that.DiskBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -539,6 +545,12 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.UptimeSeconds != that.UptimeSeconds {
+		return false
+	}
+	if this.CpuSeconds != that.CpuSeconds {
+		return false
+	}
+	if this.PeakMemoryBytes != that.PeakMemoryBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -977,6 +989,11 @@ func (m *CellReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytes))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
 		i--
@@ -1060,6 +1077,17 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeakMemoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakMemoryBytes))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.CpuSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CpuSeconds))))
+		i--
+		dAtA[i] = 0x69
 	}
 	if m.UptimeSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeSeconds))
@@ -1347,6 +1375,9 @@ func (m *CellReplicaStatus) SizeVT() (n int) {
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
+	if m.DiskBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1397,6 +1428,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.UptimeSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeSeconds))
+	}
+	if m.CpuSeconds != 0 {
+		n += 9
+	}
+	if m.PeakMemoryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakMemoryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2674,6 +2711,25 @@ func (m *CellReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskBytes", wireType)
+			}
+			m.DiskBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3016,6 +3072,36 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UptimeSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CpuSeconds = float64(math.Float64frombits(v))
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakMemoryBytes", wireType)
+			}
+			m.PeakMemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakMemoryBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
