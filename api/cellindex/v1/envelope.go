@@ -120,3 +120,118 @@ func (m *AcknowledgeGarbageRequest) Envelope() *Request {
 func (m *ResolveLocationRequest) Envelope() *Request {
 	return &Request{Body: &Request_ResolveLocation{m}}
 }
+
+// Envelope returns a Response that refers to m.
+func (m *GetObjectResponse) Envelope() *Response {
+	return &Response{Body: &Response_GetObject{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutObjectResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutObject{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *DeleteObjectResponse) Envelope() *Response {
+	return &Response{Body: &Response_DeleteObject{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *ListObjectsResponse) Envelope() *Response {
+	return &Response{Body: &Response_ListObjects{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *DeleteObjectsResponse) Envelope() *Response {
+	return &Response{Body: &Response_DeleteObjects{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *ListObjectVersionsResponse) Envelope() *Response {
+	return &Response{Body: &Response_ListObjectVersions{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutObjectTaggingResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutObjectTagging{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *GetObjectTaggingResponse) Envelope() *Response {
+	return &Response{Body: &Response_GetObjectTagging{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *CreateBucketResponse) Envelope() *Response {
+	return &Response{Body: &Response_CreateBucket{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *DeleteBucketResponse) Envelope() *Response {
+	return &Response{Body: &Response_DeleteBucket{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *GetBucketResponse) Envelope() *Response {
+	return &Response{Body: &Response_GetBucket{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutBucketVersioningResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutBucketVersioning{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *GetBucketUsageResponse) Envelope() *Response {
+	return &Response{Body: &Response_GetBucketUsage{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *ListBucketsResponse) Envelope() *Response {
+	return &Response{Body: &Response_ListBuckets{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *CreateMultipartUploadResponse) Envelope() *Response {
+	return &Response{Body: &Response_CreateMultipartUpload{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *UploadPartResponse) Envelope() *Response {
+	return &Response{Body: &Response_UploadPart{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *CompleteMultipartUploadResponse) Envelope() *Response {
+	return &Response{Body: &Response_CompleteMultipartUpload{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *AbortMultipartUploadResponse) Envelope() *Response {
+	return &Response{Body: &Response_AbortMultipartUpload{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *ListPartsResponse) Envelope() *Response {
+	return &Response{Body: &Response_ListParts{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *ListMultipartUploadsResponse) Envelope() *Response {
+	return &Response{Body: &Response_ListMultipartUploads{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *FetchGarbageResponse) Envelope() *Response {
+	return &Response{Body: &Response_FetchGarbage{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *AcknowledgeGarbageResponse) Envelope() *Response {
+	return &Response{Body: &Response_AcknowledgeGarbage{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *ResolveLocationResponse) Envelope() *Response {
+	return &Response{Body: &Response_ResolveLocation{m}}
+}

@@ -1,0 +1,66 @@
+package index
+
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
+	if b.exists {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU, "bucket %q already exists in account %q", b.name, b.account)
+	}
+	b.exists, b.modified = true, true
+	b.generation++
+	b.versioning, b.creationTimeMs = cellindexv1.Bucket_UNVERSIONED, b.wallTimeMs
+	return (&cellindexv1.CreateBucketResponse{BucketId: b.id().String()}).Envelope(), nil
+}
+
+func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
+	if versionCount := b.usage.current.count + b.usage.noncurrent.count; versionCount > 0 || b.usage.deleteMarkerCount > 0 {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
+			"bucket %q has %d versions and %d delete markers, expected none", b.name, versionCount, b.usage.deleteMarkerCount)
+	}
+	if b.usage.uploadCount > maxUploadsAbortedByDeletion {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
+			"bucket %q has %d open uploads, and deletion aborts at most %d", b.name, b.usage.uploadCount, maxUploadsAbortedByDeletion)
+	}
+	if b.usage.uploadCount > 0 {
+		if err := b.abortAllUploads(); err != nil {
+			return nil, err
+		}
+	}
+	if b.usage.completionCount > 0 {
+		b.writer.DeleteRange(encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)))
+		b.usage.completionCount = 0
+	}
+	b.exists, b.modified = false, true
+	return (&cellindexv1.DeleteBucketResponse{}).Envelope(), nil
+}
+
+func (b *bucketWriter) putBucketVersioning(request *cellindexv1.PutBucketVersioningRequest) *cellindexv1.Response {
+	b.versioning, b.modified = cellindexv1.Bucket_SUSPENDED, true
+	if request.Enabled {
+		b.versioning = cellindexv1.Bucket_ENABLED
+	}
+	return (&cellindexv1.PutBucketVersioningResponse{}).Envelope()
+}
+
+func (b *bucketReader) getBucket(scope Scope) *cellindexv1.Response {
+	return (&cellindexv1.GetBucketResponse{Bucket: b.describe(), SpanTime: int64(scope.Time)}).Envelope()
+}
+
+func (b *bucketReader) getBucketUsage() *cellindexv1.Response {
+	response := &cellindexv1.GetBucketUsageResponse{
+		ObjectCount:            b.usage.current.count,
+		ObjectBytes:            b.usage.current.bytes,
+		NoncurrentVersionCount: b.usage.noncurrent.count,
+		NoncurrentVersionBytes: b.usage.noncurrent.bytes,
+		DeleteMarkerCount:      b.usage.deleteMarkerCount,
+		UploadCount:            b.usage.uploadCount,
+		PartCount:              b.usage.parts.count,
+		PartBytes:              b.usage.parts.bytes,
+		GarbageRecordCount:     b.usage.garbage.count,
+		GarbageBytes:           b.usage.garbage.bytes,
+	}
+	return response.Envelope()
+}

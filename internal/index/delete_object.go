@@ -1,0 +1,67 @@
+package index
+
+import (
+	"errors"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func (b *bucketWriter) deleteObject(request *cellindexv1.DeleteObjectRequest) (*cellindexv1.Response, error) {
+	markerID, err := b.applyDeletion(request.Key, request.VersionId, request.IfMatch)
+	if err != nil {
+		return nil, err
+	}
+	response := &cellindexv1.DeleteObjectResponse{VersionId: request.VersionId}
+	if markerID != "" {
+		response.VersionId, response.DeleteMarker = markerID, true
+	}
+	return response.Envelope(), nil
+}
+
+func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.Response, error) {
+	response := &cellindexv1.DeleteObjectsResponse{}
+	for _, object := range request.Objects {
+		markerID, err := b.applyDeletion(object.Key, object.VersionId, object.IfMatch)
+		rejection, rejected := errors.AsType[*cellindexv1.Error](err)
+		if err != nil && !rejected {
+			return nil, err
+		}
+		if rejected || !request.Quiet {
+			response.Results = append(response.Results, &cellindexv1.DeleteResult{
+				Key:                   object.Key,
+				VersionId:             object.VersionId,
+				DeleteMarker:          markerID != "",
+				DeleteMarkerVersionId: markerID,
+				Error:                 rejection,
+			})
+		}
+	}
+	return response.Envelope(), nil
+}
+
+// applyDeletion returns the ID of the delete marker that it added or removed, if any.
+func (b *bucketWriter) applyDeletion(key, versionID, ifMatch string) (markerID string, err error) {
+	isVersioned := b.versioning != cellindexv1.Bucket_UNVERSIONED
+	if !isVersioned && versionID != "" && versionID != nullVersionID {
+		return "", newInvalidArgument(`version_id is %s, expected "null" because bucket %q is unversioned`, quoteValue(versionID), b.name)
+	}
+	target, err := b.findEntry(key, versionID)
+	if err != nil {
+		return "", err
+	}
+	if err := target.checkIfMatch(key, versionID, ifMatch); err != nil {
+		return "", err
+	}
+	if isVersioned && versionID == "" {
+		marker := version{isDeleteMarker: true}
+		err := b.addVersion(key, target, &marker)
+		return marker.formatID(), err
+	}
+	if !target.found {
+		return "", nil
+	}
+	if target.isDeleteMarker {
+		markerID = versionID
+	}
+	return markerID, b.removeVersion(key, &target)
+}

@@ -1,0 +1,68 @@
+package index
+
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *cellindexv1.Response, err error) {
+	query := listing{request.Prefix, request.Delimiter, request.StartAfter, resolvePageSize(request.MaxKeys)}
+	if request.ContinuationToken != "" {
+		if query.marker, err = decodeContinuationToken(request.ContinuationToken); err != nil {
+			return nil, err
+		}
+	}
+	iterator, err := b.iterateCurrent(query.prefix)
+	if err != nil {
+		return nil, err
+	}
+	objects := &objectCursor{iterator: iterator, routingKey: b.routingKey, marker: query.marker, result: summaryBuilder{limit: query.limit}}
+	found, err := query.collectPage(objects)
+	if err != nil {
+		return nil, err
+	}
+	response := &cellindexv1.ListObjectsResponse{
+		Objects:        objects.result.summaries,
+		CommonPrefixes: found.commonPrefixes,
+		IsTruncated:    found.isTruncated,
+	}
+	if found.isTruncated {
+		if response.NextMarker = found.lastCommonPrefix; response.NextMarker == "" {
+			response.NextMarker = objects.result.last().Key
+		}
+		response.NextContinuationToken = encodeContinuationToken(response.NextMarker)
+	}
+	return response.Envelope(), nil
+}
+
+func (b *bucketReader) iterateCurrent(prefix string) (kv.Iterator, error) {
+	end := encodeCurrentKey(b.routingKey, prefix+afterUTF8)
+	return b.reader.NewIterator(kv.Range{Start: end[:len(end)-len(afterUTF8)], End: end})
+}
+
+// objectCursor iterates over current versions.
+type objectCursor struct {
+	iterator   kv.Iterator
+	routingKey routing.Key
+	marker     string
+	result     summaryBuilder
+}
+
+func (c *objectCursor) seekStart() bool { return c.seek(c.marker + "\x00") }
+func (c *objectCursor) next() bool      { return c.iterator.Next() }
+func (c *objectCursor) key() []byte     { return c.iterator.Key()[keyPrefixSize:] }
+func (c *objectCursor) close() error    { return c.iterator.Close() }
+
+func (c *objectCursor) seek(key string) bool {
+	return c.iterator.SeekGE(encodeCurrentKey(c.routingKey, key))
+}
+
+func (c *objectCursor) collect() error {
+	var current version
+	if err := current.decode(c.iterator.Value()); err != nil {
+		return err
+	}
+	c.result.add(c.key(), &current)
+	return nil
+}

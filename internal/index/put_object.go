@@ -1,0 +1,34 @@
+package index
+
+import cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+
+// putObjectReply holds the nested messages of a response in one allocation.
+type putObjectReply struct {
+	envelope cellindexv1.Response
+	body     cellindexv1.Response_PutObject
+	response cellindexv1.PutObjectResponse
+}
+
+func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellindexv1.Response, error) {
+	latest, err := b.findLatest(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	if err := latest.checkWriteConditions(request.Key, request.IfMatch, request.IfNoneMatch); err != nil {
+		return nil, err
+	}
+	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags}
+	next := version{
+		size:       request.Size,
+		etag:       parseETag(request.Etag),
+		location:   request.Location,
+		attributes: requested.encode(make([]byte, 0, 128)),
+	}
+	if err := b.addVersion(request.Key, latest, &next); err != nil {
+		return nil, err
+	}
+	reply := new(putObjectReply)
+	reply.envelope.Body, reply.body.PutObject = &reply.body, &reply.response
+	reply.response.VersionId, reply.response.LastModifiedMs = next.formatID(), next.lastModifiedMs
+	return &reply.envelope, nil
+}

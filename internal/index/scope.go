@@ -1,0 +1,26 @@
+package index
+
+import (
+	"time"
+
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// Scope is what the cell knows about a request that the request does not say.
+type Scope struct {
+	// Key is the routing key of the request.
+	Key routing.Key
+	// Span contains Key and bounds a span-scoped request. The cell owns all of
+	// it and, if the request is a mutation, accepts writes to all of it.
+	Span routing.Span
+	// Time is the span time.
+	//
+	// Invariant for ResolveLocation: every mutation that the kv.Reader does not
+	// reflect is evaluated at Time or later. Otherwise a location could be
+	// reported as unreferenced and then be committed.
+	Time time.Duration
+	// WallTime is stored for display and decides no result. Reads ignore it.
+	WallTime time.Time
+	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
+	GarbageGracePeriod time.Duration
+}

@@ -1,0 +1,117 @@
+package index
+
+import "bytes"
+
+// version is one entry in the history of a key: an object version or a delete
+// marker. Its slices alias the buffer from which it was decoded.
+type version struct {
+	// sequence is 0 only for a null version written before versioning was first set.
+	sequence       sequence
+	isNull         bool
+	isDeleteMarker bool
+	// isNullPointer marks a record in nullSlot that is not an entry, but gives
+	// the sequence of the key's null version.
+	isNullPointer  bool
+	lastModifiedMs int64
+
+	size     int64
+	etag     storedETag
+	location []byte
+	// If partCount > 0, the parts of this upload take the role of location.
+	upload     sequence
+	partCount  int64
+	attributes []byte
+}
+
+// The first byte of an encoded version holds its etagFormat and these flags.
+const (
+	etagFormatMask   = 0b11
+	sequenceFlag     = 1 << 2
+	nullFlag         = 1 << 3
+	deleteMarkerFlag = 1 << 4
+	nullPointerFlag  = 1 << 5
+	multipartFlag    = 1 << 6
+	reservedFlag     = 1 << 7
+)
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func (v *version) encode(buffer []byte) []byte {
+	buffer = append(buffer, byte(v.etag.format)|
+		selectFlag(v.sequence != 0, sequenceFlag)|
+		selectFlag(v.isNull, nullFlag)|
+		selectFlag(v.isDeleteMarker, deleteMarkerFlag)|
+		selectFlag(v.isNullPointer, nullPointerFlag)|
+		selectFlag(v.partCount > 0, multipartFlag))
+	if v.sequence != 0 {
+		buffer = appendInteger(buffer, v.sequence)
+	}
+	buffer = appendInteger(buffer, v.lastModifiedMs)
+	if v.isDeleteMarker || v.isNullPointer {
+		return buffer
+	}
+	buffer = v.etag.encode(appendInteger(buffer, v.size))
+	if v.partCount > 0 {
+		buffer = appendInteger(appendInteger(buffer, v.upload), v.partCount)
+	} else {
+		buffer = appendField(buffer, v.location)
+	}
+	return append(buffer, v.attributes...)
+}
+
+// decode overwrites v.
+func (v *version) decode(encoded []byte) error {
+	d := decoder{remaining: encoded}
+	flags := d.readByte()
+	*v = version{
+		isNull:         flags&nullFlag != 0,
+		isDeleteMarker: flags&deleteMarkerFlag != 0,
+		isNullPointer:  flags&nullPointerFlag != 0,
+	}
+	if flags&reservedFlag != 0 {
+		d.fail()
+	}
+	if flags&sequenceFlag != 0 {
+		v.sequence = d.readSequence()
+	}
+	v.lastModifiedMs = d.readInteger()
+	if v.isDeleteMarker || v.isNullPointer {
+		return d.finish("version", encoded)
+	}
+	v.size = d.readInteger()
+	v.etag = d.readETag(etagFormat(flags & etagFormatMask))
+	if flags&multipartFlag == 0 {
+		v.location = d.readField()
+	} else if v.upload, v.partCount = d.readSequence(), d.readInteger(); v.partCount < 1 {
+		d.fail()
+	}
+	v.attributes = d.readRemainder()
+	return d.finish("version", encoded)
+}
+
+// hasID reports whether id, as returned by parseVersionID, identifies v.
+func (v *version) hasID(id sequence) bool {
+	if v.isNull {
+		return id == nullSlot
+	}
+	return id == v.sequence
+}
+
+func (v *version) formatID() string {
+	if v.isNull {
+		return nullVersionID
+	}
+	return v.sequence.String()
+}
+
+// clone returns a copy of v that aliases no buffer.
+func (v *version) clone() version {
+	cloned := *v
+	cloned.location, cloned.attributes = bytes.Clone(v.location), bytes.Clone(v.attributes)
+	return cloned
+}
