@@ -1,0 +1,35 @@
+# The standard workload. A workload file lists only the keys that differ from it.
+
+# Names the accounts, so that several data sets can share a region.
+name: standard
+
+# Relative weights of the operations.
+mix: {get: 70, put: 20, delete: 5, list: 5}
+absent_get_fraction: 0.1
+new_key_put_fraction: 0.5
+delimiter_list_fraction: 0.1
+list_max_keys: 100
+
+# 200 million objects give 300,000 buckets in 10,000 accounts.
+objects_per_bucket: 666.667
+buckets_per_account: 30
+versioned_bucket_fraction: 0.2
+
+# Zipf exponents; 0 is uniform. The largest bucket is also the most popular.
+bucket_size_skew: 0.8
+bucket_popularity_skew: 0.9
+key_popularity_skew: 0.99
+
+# {directory} changes every objects_per_directory objects and {group} every
+# directories_per_group directories. {index} is the object's sequence number,
+# {hex:N} is N random hexadecimal digits, and {choice:A|B} is a random choice.
+key_template: "events/shard={group}/part={directory}/{choice:batch|snapshot|daily-export}-{hex:16}{choice:.json.gz|.zstd.parquet|.c000.snappy.parquet}"
+objects_per_directory: 200
+directories_per_group: 100
+
+content_type: application/octet-stream
+location_bytes: 32
+user_metadata_bytes: 0
+
+# Multiplies the rate during the first part of each period.
+burst: {period: 10s, duration: 0s, multiplier: 1}
