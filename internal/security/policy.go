@@ -14,13 +14,16 @@ var policy = map[string][]Permission{
 
 	"/cellindex.v1.IndexService": {AccessData},
 
-	"/cellindex.v1.StatusService": {Observe},
+	"/cellindex.v1.StatusService":   {Observe},
+	"/cellindex.v1.RecoveryService": {Administer},
 
 	"/cellindex.v1.AdminService": {Administer},
 
 	"/cellindex.v1.MoveService": {Administer},
 
-	"/cellindex.peer.v1.NodeService": {Replicate},
+	"/cellindex.peer.v1.NodeService":   {Replicate},
+	"/cellindex.peer.v1.HostService":   {Replicate},
+	"/cellindex.peer.v1.GossipService": {Replicate},
 
 	"/cellindex.peer.v1.ControlService": {Replicate},
 }

@@ -1,0 +1,214 @@
+// Package gossip exchanges, between nodes that share a cell, the state that must
+// spread while the control cell is down: generation claims (see package
+// witness), routing map versions, and whether a disk is full.
+//
+// A node calls at most peersPerRound peers and one control node per second,
+// whatever the size of the region.
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/datadir"
+	"github.com/vokara/cellindex/internal/mapstore"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/witness"
+)
+
+const (
+	// diskFullValidity is how long a report of a full disk counts. A node with a
+	// full disk repeats it to every peer in every round, so a dead one stops
+	// blocking its cells' writes after this time.
+	diskFullValidity  = 5 * roundInterval
+	mapRefreshTimeout = 5 * time.Second
+)
+
+// Host is what an Agent needs from the replicas of its node.
+type Host interface {
+	// ListPeers returns the other nodes of the hosted cells. A node appears once
+	// for each address at which it may be.
+	ListPeers() []routing.Node
+	// HasStoredReplicas reports whether the process started with a replica that is not suspect.
+	HasStoredReplicas() bool
+	// SuspectStoredReplicas durably marks the replicas with which the process started as suspect.
+	SuspectStoredReplicas(reason string) error
+	// AdmitReplicas lets replicas that are not suspect vote and answer.
+	AdmitReplicas()
+	IsDiskFull() bool
+	// SetPeerDiskFull records that the disk of a peer counts as full until expiry.
+	SetPeerDiskFull(node string, expiry time.Time)
+}
+
+// Config configures an Agent.
+type Config struct {
+	Self      routing.Node
+	Directory *datadir.Directory
+	Host      Host
+	Maps      *mapstore.Store
+	Pool      *transport.Pool
+	Logger    *slog.Logger
+}
+
+// Agent is both sides of the exchange on one node.
+type Agent struct {
+	peerpb.UnimplementedGossipServiceServer
+
+	config Config
+	ledger *witness.Ledger
+	// newerMapAddress holds the address of a node that has a newer routing map.
+	newerMapAddress chan string
+}
+
+// Open loads the generation ledger. Call it before the host can create replicas.
+func Open(config Config) (*Agent, error) {
+	ledger, found, err := witness.Open(config.Directory.FS(), config.Directory.Path())
+	if err != nil {
+		return nil, err
+	}
+	agent := &Agent{config: config, ledger: ledger, newerMapAddress: make(chan string, 1)}
+	if !found {
+		if err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt"); err != nil {
+			ledger.Close()
+			return nil, err
+		}
+	}
+	return agent, nil
+}
+
+// Run verifies the data directory, admits the host's replicas, and then gossips until ctx ends.
+func (a *Agent) Run(ctx context.Context) {
+	var refresher sync.WaitGroup
+	defer refresher.Wait()
+	refresher.Go(func() { a.refreshMaps(ctx) })
+	if a.verifyDirectory(ctx) {
+		a.config.Host.AdmitReplicas()
+		a.runRounds(ctx)
+	}
+}
+
+// Close closes the ledger. Run and all Exchange calls must have returned.
+func (a *Agent) Close() error { return a.ledger.Close() }
+
+// Exchange implements peerpb.GossipServiceServer. A node with an empty data
+// directory binds itself to the region of the first peer that calls it by name.
+func (a *Agent) Exchange(_ context.Context, request *peerpb.GossipRequest) (*peerpb.GossipResponse, error) {
+	if request.Recipient != a.config.Self.Name {
+		return nil, status.Errorf(codes.FailedPrecondition, "recipient is %q, but this node is %q", request.Recipient, a.config.Self.Name)
+	}
+	if err := a.config.Directory.BindRegion(request.Sender.GetRegionId()); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	a.observeState(request.Sender)
+	refutingGeneration, err := a.ledger.Witness(witness.Claim{
+		DirectoryID:     request.Claim.GetDirectoryId(),
+		BootID:          request.Claim.GetBootId(),
+		StartGeneration: request.Claim.GetStartGeneration(),
+		Generation:      request.Claim.GetGeneration(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &peerpb.GossipResponse{Recipient: a.describeSelf(), RefutingGeneration: refutingGeneration}, nil
+}
+
+// rollbackError reports that a witness refuted this node's claim.
+type rollbackError struct {
+	witness                              string
+	startGeneration, witnessedGeneration uint64
+}
+
+func (e *rollbackError) Error() string {
+	return fmt.Sprintf("the data directory is an old copy: its generation was %d at startup, but %s has witnessed %d",
+		e.startGeneration, e.witness, e.witnessedGeneration)
+}
+
+// exchangeWith presents the current claim to node. A refutation is a *rollbackError.
+func (a *Agent) exchangeWith(ctx context.Context, node routing.Node) error {
+	connection, err := a.config.Pool.Get(node.Address)
+	if err != nil {
+		return err
+	}
+	claim := a.ledger.Claim()
+	response, err := peerpb.NewGossipServiceClient(connection).Exchange(ctx, &peerpb.GossipRequest{
+		Sender:    a.describeSelf(),
+		Recipient: node.Name,
+		Claim: &peerpb.GenerationClaim{
+			DirectoryId:     claim.DirectoryID,
+			BootId:          claim.BootID,
+			StartGeneration: claim.StartGeneration,
+			Generation:      claim.Generation,
+		},
+	})
+	if err != nil {
+		return err
+	}
+	a.observeState(response.Recipient)
+	if response.RefutingGeneration != 0 {
+		return &rollbackError{node.Name, claim.StartGeneration, response.RefutingGeneration}
+	}
+	return nil
+}
+
+func (a *Agent) describeSelf() *peerpb.GossipState {
+	state := &peerpb.GossipState{
+		RegionId: a.config.Directory.RegionID(),
+		Node:     a.config.Self.Name,
+		Address:  a.config.Self.Address,
+		DiskFull: a.config.Host.IsDiskFull(),
+	}
+	if routingMap := a.config.Maps.Current(); routingMap != nil {
+		state.RoutingMapVersion = routingMap.Version().Proto()
+	}
+	return state
+}
+
+func (a *Agent) observeState(state *peerpb.GossipState) {
+	var diskFullExpiry time.Time
+	if state.GetDiskFull() {
+		diskFullExpiry = time.Now().Add(diskFullValidity)
+	}
+	a.config.Host.SetPeerDiskFull(state.GetNode(), diskFullExpiry)
+
+	if state.GetRoutingMapVersion() == nil {
+		return
+	}
+	if current := a.config.Maps.Current(); current == nil || routing.ParseVersion(state.RoutingMapVersion).Compare(current.Version()) > 0 {
+		select {
+		case a.newerMapAddress <- state.Address:
+		default:
+		}
+	}
+}
+
+func (a *Agent) refreshMaps(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case address := <-a.newerMapAddress:
+			if err := a.refreshMap(ctx, address); err != nil {
+				a.config.Logger.Debug("failed to fetch a newer routing map", "address", address, "error", err)
+			}
+		}
+	}
+}
+
+func (a *Agent) refreshMap(ctx context.Context, address string) error {
+	connection, err := a.config.Pool.Get(address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, mapRefreshTimeout)
+	defer cancel()
+	return a.config.Maps.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection))
+}

@@ -1,0 +1,110 @@
+package gossip
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+const (
+	// witnessTimeout bounds the wait for the remaining witnesses once the first
+	// has answered. Until then the node is cut off and has nobody to vote for,
+	// so it waits without a limit. A restart beside a dead peer takes this long.
+	witnessTimeout    = 2 * time.Second
+	witnessRetryDelay = 50 * time.Millisecond
+)
+
+// verifyDirectory performs steps 1 to 3 of the protocol in package witness. It
+// returns false if ctx ends first.
+func (a *Agent) verifyDirectory(ctx context.Context) bool {
+	for {
+		err := a.attemptVerification(ctx)
+		if ctx.Err() != nil || err == nil {
+			return ctx.Err() == nil
+		}
+		a.config.Logger.Error("failed to verify the data directory; replicas do not vote", "error", err)
+		wait.Sleep(ctx, roundInterval)
+	}
+}
+
+func (a *Agent) attemptVerification(ctx context.Context) error {
+	var reachable []routing.Node
+	if a.config.Host.HasStoredReplicas() {
+		var err error
+		reachable, err = a.consultWitnesses(ctx)
+		if err := a.handleRollback(err); err != nil {
+			return err
+		}
+	}
+	if err := a.ledger.Advance(); err != nil {
+		return err
+	}
+	return a.handleRollback(a.exchangeWithAll(ctx, reachable))
+}
+
+type witnessAnswer struct {
+	node routing.Node
+	// err is nil or a *rollbackError.
+	err error
+}
+
+// consultWitnesses presents the frozen claim to every witness, and returns those that answered.
+func (a *Agent) consultWitnesses(ctx context.Context) (reachable []routing.Node, err error) {
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	peers := a.config.Host.ListPeers()
+	witnesses := mergeNodes(peers, a.listControlNodes())
+	answers := make(chan witnessAnswer, len(witnesses))
+	silentNames := map[string]bool{}
+	for _, node := range witnesses {
+		silentNames[node.Name] = true
+		callers.Go(func() { a.askUntilAnswered(ctx, node, answers) })
+	}
+
+	var timeout <-chan time.Time
+	if len(peers) == 0 {
+		// Cells with a single replica need no other node to serve.
+		timeout = time.After(witnessTimeout)
+	}
+	for len(silentNames) > 0 {
+		select {
+		case answer := <-answers:
+			if answer.err != nil {
+				return reachable, answer.err
+			}
+			reachable = append(reachable, answer.node)
+			delete(silentNames, answer.node.Name)
+			if timeout == nil {
+				timeout = time.After(witnessTimeout)
+			}
+		case <-timeout:
+			a.config.Logger.Warn("starting without some witnesses", "answered", len(reachable), "silent", len(silentNames))
+			return reachable, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return reachable, nil
+}
+
+func (a *Agent) askUntilAnswered(ctx context.Context, node routing.Node, answers chan<- witnessAnswer) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, witnessTimeout)
+		err := a.exchangeWith(attemptContext, node)
+		cancel()
+		if _, isRollback := errors.AsType[*rollbackError](err); isRollback || err == nil {
+			answers <- witnessAnswer{node, err}
+			return
+		}
+		if !wait.Sleep(ctx, witnessRetryDelay) {
+			return
+		}
+	}
+}
