@@ -21,8 +21,9 @@ const (
 type Dialer struct {
 	// Network defaults to TCP.
 	Network Network
-	// TLS is nil for plaintext. An empty ServerName defaults to the dialed host.
-	TLS *tls.Config
+	// TLS is called for each connection, so that authorities can rotate. It is nil,
+	// or returns nil, for plaintext. An empty ServerName defaults to the dialed host.
+	TLS func() *tls.Config
 }
 
 // OpenStream returns a stream to the server at address without waiting for the
@@ -61,7 +62,7 @@ func (d Dialer) connect(ctx context.Context, address string) (link, error) {
 	defer limitHandshake(ctx, conn)()
 	output := &bufferedConn{Conn: conn}
 	var secure *tls.Conn
-	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.TLS != nil {
+	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.usesTLS() {
 		secure = tls.Client(output, d.configureTLS(address))
 		err = secure.Handshake()
 	}
@@ -72,8 +73,10 @@ func (d Dialer) connect(ctx context.Context, address string) (link, error) {
 	return newSocket(output, secure), nil
 }
 
+func (d Dialer) usesTLS() bool { return d.TLS != nil && d.TLS() != nil }
+
 func (d Dialer) configureTLS(address string) *tls.Config {
-	config := d.TLS.Clone()
+	config := d.TLS().Clone()
 	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
 		// A malformed address leaves the name empty, which the handshake rejects.

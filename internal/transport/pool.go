@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -42,7 +44,7 @@ func NewPool(dialer Dialer) *Pool {
 		connections: make(map[string]*grpc.ClientConn),
 		options: []grpc.DialOption{
 			grpc.WithContextDialer(dialer.dial),
-			grpc.WithTransportCredentials(newGRPCCredentials(dialer.TLS)),
+			grpc.WithTransportCredentials(newDialCredentials(dialer)),
 			grpc.WithStaticStreamWindowSize(grpcWindowSize),
 			grpc.WithStaticConnWindowSize(grpcWindowSize),
 			grpc.WithIdleTimeout(grpcIdleTimeout),
@@ -87,7 +89,26 @@ func (p *Pool) Close() {
 	}
 }
 
-func newGRPCCredentials(config *tls.Config) credentials.TransportCredentials {
+// dialCredentials gets a new TLS configuration for each connection.
+type dialCredentials struct {
+	credentials.TransportCredentials
+	getConfig func() *tls.Config
+}
+
+func newDialCredentials(dialer Dialer) credentials.TransportCredentials {
+	if !dialer.usesTLS() {
+		return insecure.NewCredentials()
+	}
+	return dialCredentials{credentials.NewTLS(dialer.TLS()), dialer.TLS}
+}
+
+func (c dialCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, conn)
+}
+
+func (c dialCredentials) Clone() credentials.TransportCredentials { return c }
+
+func newServerCredentials(config *tls.Config) credentials.TransportCredentials {
 	if config == nil {
 		return insecure.NewCredentials()
 	}

@@ -55,7 +55,7 @@ func Listen(config ServerConfig) (*Server, error) {
 		return nil, err
 	}
 	options := append([]grpc.ServerOption{
-		grpc.Creds(newGRPCCredentials(config.TLS)),
+		grpc.Creds(newServerCredentials(config.TLS)),
 		grpc.StaticStreamWindowSize(grpcWindowSize),
 		grpc.StaticConnWindowSize(grpcWindowSize),
 		grpc.MaxRecvMsgSize(MaxMessageSize),

@@ -27,6 +27,8 @@ var (
 	ErrClosed = errors.New("transport is closed")
 	// ErrQueueFull reports that a message was dropped because the peer reads too slowly.
 	ErrQueueFull = errors.New("send queue is full")
+	// ErrMessageTooLarge reports that a message was dropped because it exceeds MaxMessageSize.
+	ErrMessageTooLarge = errors.New("message is too large")
 	// ErrNotConnected reports that a stream failed before it sent any message.
 	ErrNotConnected = errors.New("connection not established")
 	// ErrPeerSilent reports that the peer did not answer a ping.
@@ -148,7 +150,7 @@ func (s *Stream) queueLocked(message Message, size int) (err error) {
 	case s.err != nil:
 		return s.err
 	case size > MaxMessageSize:
-		return fmt.Errorf("message has %d bytes, expected at most %d", size, MaxMessageSize)
+		return fmt.Errorf("%w: %d bytes, expected at most %d", ErrMessageTooLarge, size, MaxMessageSize)
 	case len(s.queue) >= maxQueuedSize:
 		return ErrQueueFull
 	}

@@ -1,0 +1,231 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+const (
+	// MaxCommitTimeout is the longest time after which a mutation can still
+	// commit, whatever the timeout of its call.
+	MaxCommitTimeout = 30 * time.Second
+
+	// maxCallTimeout keeps a timeout within its wire field.
+	maxCallTimeout = 24 * time.Hour
+
+	// passedDeadline is the commit deadline of a mutation whose span time the
+	// client does not know yet. The cell refuses it, and reports the time.
+	passedDeadline = 1
+)
+
+// Callback receives the result of a call. Exactly one of response and err is
+// nil. It runs on a goroutine that other calls need, so it must not block. It
+// may call Start.
+type Callback func(response *cellindexv1.Response, err error)
+
+// Start begins a call and returns without blocking. It needs no goroutine,
+// context or timer. A timeout of 0 means Config.CallTimeout. callback is called
+// exactly once, before Start returns if the call is refused. Until then the
+// caller must not modify request. The client never does.
+func (c *Client) Start(request *cellindexv1.Request, timeout time.Duration, callback Callback) {
+	c.startCall(request, cmp.Or(timeout, c.config.CallTimeout), callback)
+}
+
+// Do makes a call of any method and waits for its result, until ctx ends or,
+// if ctx has no deadline, for Config.CallTimeout.
+func (c *Client) Do(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, &contextError{cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", request.Method(), err), err}
+	}
+	done := make(chan struct{})
+	started := c.startCall(request, c.getTimeout(ctx), func(*cellindexv1.Response, error) { close(done) })
+	select {
+	case <-done:
+	case <-ctx.Done():
+		started.cancel()
+		<-done
+	}
+	if started.expired {
+		return nil, &contextError{started.failure, cmp.Or(ctx.Err(), context.DeadlineExceeded)}
+	}
+	return started.getResult()
+}
+
+// contextError lets errors.Is find context.Canceled or context.DeadlineExceeded in the error of a call.
+type contextError struct {
+	failure *cellindexv1.Error
+	cause   error
+}
+
+func (e *contextError) Error() string   { return e.failure.Error() }
+func (e *contextError) Unwrap() []error { return []error{e.failure, e.cause} }
+
+// CommitDeadline returns the value for the CommitDeadline field of a mutation
+// that must commit within timeout or never. It calls the bucket's cell. Only a
+// caller that records the deadline, or that repeats calls itself, needs it.
+func (c *Client) CommitDeadline(ctx context.Context, account, bucket string, timeout time.Duration) (int64, error) {
+	_, err := c.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
+	if err != nil && cellindexv1.AsError(err).Reason != cellindexv1.Error_NO_SUCH_BUCKET {
+		return 0, err
+	}
+	cell, owner := c.routes.lookup(c.routes.hasher.Key(account, bucket))
+	if owner == nil {
+		return 0, cellindexv1.Errorf(cellindexv1.Error_INTERNAL, "%v reported no span time for bucket %q", cell, bucket)
+	}
+	return owner.estimateTime(c.now() + timeout), nil
+}
+
+// NewRequestID returns a random value for the RequestId field of a mutation.
+func NewRequestID() string {
+	var random [16]byte
+	binary.LittleEndian.PutUint64(random[:8], rand.Uint64())
+	binary.LittleEndian.PutUint64(random[8:], rand.Uint64())
+	var encoded [22]byte
+	base64.RawURLEncoding.Encode(encoded[:], random[:])
+	return string(encoded[:])
+}
+
+// call is one request with all its attempts. It belongs to at most one session
+// at a time, whose mutex guards its fields.
+type call struct {
+	request    *cellindexv1.Request
+	callback   Callback
+	key        routing.Key
+	account    string
+	isMutation bool
+	// These and the other times are values of Client.now.
+	startTime, expiryTime time.Duration
+
+	// generatedID is the request ID, unless the caller set one.
+	generatedID string
+	// commitDeadline is that of the latest attempt, or 0 if the caller set one.
+	commitDeadline int64
+	// mayCommit is true if an attempt ended without an answer that rules out its commit.
+	//
+	// Invariant: commitDeadline does not change while mayCommit is true. The cell
+	// keeps a result only until shortly after its deadline, so a retry with a
+	// later deadline could execute the mutation a second time.
+	mayCommit bool
+
+	cell          CellID
+	owner         *spanOwner
+	redirectEpoch uint64
+	handoffProof  []byte
+
+	attemptCount int
+	// stateTime is when the call was last queued or sent; retryTime is when its
+	// backoff ends; arrivalTime is when it entered its session.
+	stateTime, retryTime, arrivalTime time.Duration
+	attempt
+
+	finished, expired bool
+	response          *cellindexv1.Response
+	// failure is the error of the latest attempt, and finally that of the call.
+	failure *cellindexv1.Error
+
+	session  atomic.Pointer[session]
+	canceled atomic.Bool
+	// nextReleased links session.released.
+	nextReleased *call
+}
+
+// attempt is the state of a call that is in flight, and zero otherwise.
+type attempt struct {
+	id        uint64
+	flow      *accountFlow
+	termCheck *termCheck
+}
+
+func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {
+	now := c.now()
+	started := &call{
+		request:    request,
+		callback:   callback,
+		account:    request.Account(),
+		isMutation: request.IsMutation(),
+		startTime:  now,
+		expiryTime: now + min(timeout, maxCallTimeout),
+	}
+	if key, spanScoped := request.StartKey(); spanScoped {
+		started.key = key
+	} else {
+		started.key = c.routes.hasher.Key(started.account, request.Bucket())
+	}
+	if started.isMutation && request.RequestID() == "" {
+		started.generatedID = NewRequestID()
+	}
+	if started.isMutation && request.CommitDeadline() == 0 {
+		started.commitDeadline = passedDeadline
+	}
+	started.cell, started.owner = c.routes.lookup(started.key)
+	c.getSession(started.cell).submit(started, now)
+	return started
+}
+
+// cancel finishes the call soon. If it is between two sessions, the next one sees the flag.
+func (c *call) cancel() {
+	c.canceled.Store(true)
+	if s := c.session.Load(); s != nil {
+		s.cancel(c)
+	}
+}
+
+func (c *call) canChangeDeadline() bool { return c.commitDeadline != 0 && !c.mayCommit }
+
+// updateDeadline sets the commit deadline of the next attempt to the end of the call.
+func (c *call) updateDeadline(routes *routeTable, now time.Duration) {
+	if !c.canChangeDeadline() {
+		return
+	}
+	if c.owner == nil {
+		_, c.owner = routes.lookup(c.key)
+	}
+	if c.owner != nil {
+		c.commitDeadline = c.owner.estimateTime(min(c.expiryTime, now+MaxCommitTimeout))
+	}
+}
+
+// recordUnknownOutcome notes that the latest attempt may have been executed.
+func (c *call) recordUnknownOutcome() {
+	c.mayCommit = c.isMutation && c.commitDeadline != passedDeadline
+}
+
+// summarizeFailure turns the error of the last attempt into that of the call.
+func (c *call) summarizeFailure(last *cellindexv1.Error) *cellindexv1.Error {
+	if last.Outcome == cellindexv1.Error_REJECTED {
+		return last
+	}
+	operation := c.request.Method()
+	if bucket := c.request.Bucket(); bucket != "" {
+		operation = fmt.Sprintf("%s in bucket %q", operation, bucket)
+	}
+	summary := cellindexv1.Errorf(last.Reason, "%s: %v: %s", operation, c.cell, last.Message)
+	summary.Outcome = cellindexv1.Error_NOT_APPLIED
+	if c.mayCommit {
+		summary.Reason, summary.Outcome = cellindexv1.Error_OUTCOME_UNKNOWN, cellindexv1.Error_UNKNOWN
+		summary.Message += ": write outcome unknown"
+	}
+	return summary
+}
+
+func (c *call) getResult() (*cellindexv1.Response, error) {
+	if c.failure != nil {
+		return nil, c.failure
+	}
+	return c.response, nil
+}
+
+// isPastDeadline reports whether no further attempt can commit.
+func (c *call) isPastDeadline(now time.Duration) bool {
+	deadline := cmp.Or(c.commitDeadline, c.request.CommitDeadline())
+	return c.mayCommit && c.owner != nil && c.owner.estimateTime(now) > deadline
+}

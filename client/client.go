@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/transport"
+)
+
+// CellID identifies a cell within its region.
+type CellID = routing.CellID
+
+// RoutingMap is an immutable assignment of buckets to cells and of cells to nodes.
+type RoutingMap = routing.Map
+
+// Client calls a region. It is safe for concurrent use, and one per process is enough.
+type Client struct {
+	config    Config
+	startTime time.Time
+	maps      *mapPoller
+	routes    *routeTable
+	streams   *transport.Mesh
+	monitor   *monitor
+	pings     pingTable
+	counters  counters
+
+	closed         atomic.Bool
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
+
+	sessionMutex sync.RWMutex
+	sessions     map[CellID]*session
+}
+
+// New returns a client once it has a routing map. It tries the endpoints until
+// the deadline of ctx, or for Config.CallTimeout if there is none. ctx does not
+// limit the lifetime of the client.
+func New(ctx context.Context, config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config = config.withDefaults()
+	dialer := transport.Dialer{Network: config.Network, TLS: config.GetTLS}
+	c := &Client{
+		config:    config,
+		startTime: time.Now(),
+		maps:      newMapPoller(config, dialer),
+		monitor:   newMonitor(),
+		sessions:  make(map[CellID]*session),
+	}
+	if err := c.maps.bootstrap(ctx, c.getTimeout(ctx)); err != nil {
+		c.maps.close()
+		return nil, err
+	}
+	c.routes = newRouteTable(c.maps.store)
+	c.streams = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: replyReceiver{c}})
+
+	lifetime, stop := context.WithCancel(context.Background())
+	c.stopBackground = stop
+	c.background.Go(func() { c.maps.run(lifetime) })
+	c.background.Go(func() { c.monitor.run(lifetime) })
+	return c, nil
+}
+
+// Close fails all incomplete calls and closes all connections. A Callback must
+// not call it. It always returns nil.
+func (c *Client) Close() error {
+	c.closed.Store(true)
+	c.stopBackground()
+	c.background.Wait()
+	for _, s := range c.listSessions() {
+		s.close()
+	}
+	c.streams.Close()
+	c.maps.close()
+	return nil
+}
+
+// Map returns the newest routing map that the client holds.
+func (c *Client) Map() *RoutingMap { return c.maps.store.Current() }
+
+// RefreshMap asks a node for a newer map. Calls do not depend on it: the client
+// polls in the background, and cells redirect calls that follow a stale map.
+func (c *Client) RefreshMap(ctx context.Context) error { return c.maps.refresh(ctx) }
+
+// Locate returns the cell to which the client sends a bucket's next call. It
+// performs no I/O, so it can be out of date, and the bucket need not exist.
+func (c *Client) Locate(account, bucket string) CellID {
+	cell, _ := c.routes.lookup(c.routes.hasher.Key(account, bucket))
+	return cell
+}
+
+// now returns the client's monotonic time, which is always positive.
+func (c *Client) now() time.Duration { return time.Since(c.startTime) + 1 }
+
+func (c *Client) getTimeout(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline)
+	}
+	return c.config.CallTimeout
+}
+
+func (c *Client) getSession(cell CellID) *session {
+	c.sessionMutex.RLock()
+	s := c.sessions[cell]
+	c.sessionMutex.RUnlock()
+	if s != nil {
+		return s
+	}
+	c.sessionMutex.Lock()
+	defer c.sessionMutex.Unlock()
+	if c.sessions[cell] == nil {
+		c.sessions[cell] = newSession(c, cell)
+	}
+	return c.sessions[cell]
+}
+
+func (c *Client) listSessions() []*session {
+	c.sessionMutex.RLock()
+	defer c.sessionMutex.RUnlock()
+	return slices.Collect(maps.Values(c.sessions))
+}
+
+func newClosedError() *cellindexv1.Error {
+	return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "client is closed")
+}
+
+// replyReceiver passes the events of all streams to the sessions that they concern.
+type replyReceiver struct {
+	client *Client
+}
+
+func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) error {
+	for _, message := range messages {
+		var reply callpb.Reply
+		if err := reply.UnmarshalVT(message); err != nil {
+			return fmt.Errorf("decode reply: %w", err)
+		}
+		if cell := CellID(reply.Cell); cell == pingCell {
+			r.client.pings.complete(reply.Id)
+		} else {
+			r.client.getSession(cell).handleReply(stream, &reply)
+		}
+	}
+	return nil
+}
+
+func (r replyReceiver) Closed(stream *transport.Stream, err error) {
+	for _, s := range r.client.listSessions() {
+		s.handleClosedStream(stream, err)
+	}
+}

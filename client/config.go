@@ -1,0 +1,79 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/vokara/cellindex/internal/transport"
+)
+
+// Defaults of Config.
+const (
+	DefaultCallTimeout     = 5 * time.Second
+	DefaultMaxCallsPerCell = 65536
+	DefaultMaxQueueDelay   = time.Second
+)
+
+// Network opens connections. The client uses only its Dial method.
+type Network = transport.Network
+
+// Config configures a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints are the HOST:PORT addresses of any nodes. One must be reachable,
+	// unless MapCacheFile holds a map.
+	Endpoints []string
+	// MapCacheFile, if set, persists the routing map across restarts.
+	MapCacheFile string
+
+	// TLS holds the client certificate and the region's authority. If it and
+	// GetTLS are nil, connections are plaintext.
+	TLS *tls.Config
+	// GetTLS replaces TLS for a process that rotates authorities. It is called
+	// for each new connection.
+	GetTLS func() *tls.Config
+
+	// CallTimeout limits a call that has no timeout or context deadline of its own.
+	CallTimeout time.Duration
+	// MaxCallsPerCell limits the incomplete calls to one cell. An account with
+	// queued calls may fill seven eighths of it. Further calls fail at once.
+	MaxCallsPerCell int
+	// MaxQueueDelay makes an account's new calls to a cell fail with OVERLOADED
+	// while its earlier ones have waited this long, although the cell is serving.
+	MaxQueueDelay time.Duration
+
+	// DisableTermCheck has the leader confirm every read with its followers. By
+	// default the client does so itself, in parallel with the read, which saves
+	// a round trip and costs the client one more message. Set it if the client is
+	// much closer to leaders than to followers. See journal/read-confirmation.md.
+	DisableTermCheck bool
+
+	// Network defaults to TCP. Tests replace it to inject faults.
+	Network Network
+	// Logger receives problems with MapCacheFile. It defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+func (c Config) validate() error {
+	if len(c.Endpoints) == 0 && c.MapCacheFile == "" {
+		return errors.New("client configuration has neither Endpoints nor MapCacheFile")
+	}
+	if c.CallTimeout < 0 || c.MaxCallsPerCell < 0 || c.MaxQueueDelay < 0 {
+		return fmt.Errorf("client configuration has CallTimeout %v, MaxCallsPerCell %d and MaxQueueDelay %v, expected no negative value",
+			c.CallTimeout, c.MaxCallsPerCell, c.MaxQueueDelay)
+	}
+	return nil
+}
+
+func (c Config) withDefaults() Config {
+	c.CallTimeout = cmp.Or(c.CallTimeout, DefaultCallTimeout)
+	c.MaxCallsPerCell = cmp.Or(c.MaxCallsPerCell, DefaultMaxCallsPerCell)
+	c.MaxQueueDelay = cmp.Or(c.MaxQueueDelay, DefaultMaxQueueDelay)
+	if c.GetTLS == nil {
+		c.GetTLS = func() *tls.Config { return c.TLS }
+	}
+	return c
+}

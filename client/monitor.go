@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// tickInterval is the resolution of call timeouts, backoff and failure detection.
+// A call that succeeds at its first attempt never waits for a tick.
+const tickInterval = 10 * time.Millisecond
+
+// monitor drives the time-based work of all sessions from one timer, so that a
+// call needs none. It sleeps while no call is incomplete.
+type monitor struct {
+	wakeSignal chan struct{}
+
+	mutex sync.Mutex
+	added []*session
+}
+
+func newMonitor() *monitor {
+	return &monitor{wakeSignal: make(chan struct{}, 1)}
+}
+
+// add makes the monitor call s.tick until that returns false.
+func (m *monitor) add(s *session) {
+	m.mutex.Lock()
+	m.added = append(m.added, s)
+	m.mutex.Unlock()
+	sendSignal(m.wakeSignal)
+}
+
+func (m *monitor) run(ctx context.Context) {
+	var active []*session
+	for {
+		if len(active) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-m.wakeSignal:
+			}
+		}
+		if !sleep(ctx, tickInterval) {
+			return
+		}
+		m.mutex.Lock()
+		active, m.added = append(active, m.added...), m.added[:0]
+		m.mutex.Unlock()
+		active = slices.DeleteFunc(active, func(s *session) bool { return !s.tick() })
+	}
+}
+
+// sendSignal leaves a value in a channel of capacity 1.
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// pingCell marks pings. No request is addressed to it.
+const pingCell = routing.ControlCell
+
+// Ping exchanges an empty message with the named node, over the connection that
+// calls use. Its latency is the lower bound for any call to that node.
+func (c *Client) Ping(ctx context.Context, nodeName string) error {
+	node, found := c.Map().Node(nodeName)
+	if !found {
+		return fmt.Errorf("ping node %q: not in the routing map", nodeName)
+	}
+	id, answered := c.pings.add()
+	defer c.pings.complete(id)
+	stream := c.streams.Stream(node.Address)
+	err := stream.Send(&callpb.Call{Kind: callpb.Call_PING, Id: id, Cell: uint32(pingCell)})
+	if err == nil {
+		select {
+		case <-answered:
+			return nil
+		case <-stream.Done():
+			err = stream.Err()
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return fmt.Errorf("ping node %q: %w", nodeName, err)
+}
+
+// pingTable holds the pings that await a reply.
+type pingTable struct {
+	mutex    sync.Mutex
+	lastID   uint64
+	answered map[uint64]chan struct{}
+}
+
+func (t *pingTable) add() (id uint64, answered <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.answered == nil {
+		t.answered = make(map[uint64]chan struct{})
+	}
+	t.lastID++
+	t.answered[t.lastID] = make(chan struct{})
+	return t.lastID, t.answered[t.lastID]
+}
+
+func (t *pingTable) complete(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if answered, found := t.answered[id]; found {
+		close(answered)
+		delete(t.answered, id)
+	}
+}

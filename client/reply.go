@@ -1,0 +1,150 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/transport"
+)
+
+const (
+	// immediateAttempts need no backoff if the previous reply said what to
+	// change: enough for a redirect and then a correction of the deadline.
+	immediateAttempts = 3
+	maxBackoff        = 100 * time.Millisecond
+)
+
+func (s *session) handleReply(stream *transport.Stream, reply *callpb.Reply) {
+	s.lock()
+	defer s.unlock()
+	if reply.Replica != nil {
+		s.handleProbeReplyLocked(stream, reply)
+		return
+	}
+	c := s.inFlight[reply.Id]
+	if c == nil {
+		return
+	}
+	s.learnRouteLocked(c, reply)
+	if reply.Unconfirmed != nil && c.termCheck != nil {
+		s.holdUnconfirmedLocked(c, reply)
+	} else {
+		s.handleResultLocked(c, reply.Response, reply.Error)
+	}
+}
+
+// learnRouteLocked records the span and the span time that an owning cell reports.
+func (s *session) learnRouteLocked(c *call, reply *callpb.Reply) {
+	switch {
+	case reply.SpanTime == 0:
+	case reply.Span != nil:
+		if span, err := routing.ParseSpan(reply.Span); err == nil && span.Contains(c.key) {
+			c.owner = s.client.routes.confirm(span, s.cell, reply.SpanTime, s.now)
+		}
+	case c.owner != nil:
+		c.owner.observeTime(reply.SpanTime, s.now)
+	}
+}
+
+// handleResultLocked ends the attempt of c, and finishes or retries the call.
+func (s *session) handleResultLocked(c *call, response *cellindexv1.Response, failure *cellindexv1.Error) {
+	if failure == nil || failure.Outcome == cellindexv1.Error_REJECTED {
+		s.recordAdmissionLocked(c)
+		s.endAttemptLocked(c)
+		if failure == nil {
+			s.succeedLocked(c, response)
+		} else {
+			s.failLocked(c, failure)
+		}
+		s.recordProgressLocked()
+		return
+	}
+	if failure.Reason == cellindexv1.Error_OVERLOADED {
+		s.recordOverloadLocked(c)
+	}
+	if failure.Outcome == cellindexv1.Error_UNKNOWN {
+		c.recordUnknownOutcome()
+	}
+	s.endAttemptLocked(c)
+	c.failure = failure
+	if !s.retryLocked(c) {
+		s.failLocked(c, failure)
+	}
+}
+
+// retryLocked arranges the next attempt after c.failure, and reports whether there is one.
+func (s *session) retryLocked(c *call) bool {
+	switch c.failure.Reason {
+	case cellindexv1.Error_NOT_LEADER:
+		s.enqueueLocked(c)
+		s.dropLeaderLocked(c.failure)
+	case cellindexv1.Error_WRONG_CELL:
+		s.redirectLocked(c, c.failure.Redirect)
+		s.recordProgressLocked()
+	case cellindexv1.Error_MOVING, cellindexv1.Error_UNAVAILABLE:
+		s.backOffLocked(c)
+	case cellindexv1.Error_OUTCOME_UNKNOWN:
+		if c.isPastDeadline(s.now) {
+			return false
+		}
+		s.backOffLocked(c)
+	case cellindexv1.Error_OVERLOADED:
+		if !s.spendRetryBudgetLocked() {
+			return false
+		}
+		s.backOffLocked(c)
+	case cellindexv1.Error_DEADLINE_PASSED, cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD:
+		if !c.canChangeDeadline() {
+			return false
+		}
+		if c.attemptCount < immediateAttempts {
+			s.enqueueLocked(c)
+		} else {
+			s.backOffLocked(c)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// redirectLocked forwards a call that this cell does not own. It ignores a
+// redirect that is older than one which the call has followed.
+func (s *session) redirectLocked(c *call, redirect *cellindexv1.Redirect) {
+	s.client.counters.redirects.Add(1)
+	if cell := CellID(redirect.GetCell()); cell != routing.ControlCell && redirect.Epoch >= c.redirectEpoch {
+		c.cell, c.redirectEpoch, c.handoffProof = cell, redirect.Epoch, redirect.Proof
+	} else {
+		c.cell = s.client.routes.findAlternative(c.key, s.cell)
+		s.client.maps.requestPoll()
+	}
+	if c.attemptCount >= immediateAttempts {
+		c.retryTime = s.now + computeBackoff(c.attemptCount)
+	}
+	s.releaseLocked(c)
+}
+
+func (s *session) backOffLocked(c *call) {
+	c.retryTime = s.now + computeBackoff(c.attemptCount)
+	s.backingOff = append(s.backingOff, c)
+}
+
+func (s *session) endBackoffsLocked() {
+	s.backingOff = slices.DeleteFunc(s.backingOff, func(c *call) bool {
+		if c.retryTime <= s.now {
+			s.enqueueLocked(c)
+		}
+		return c.retryTime <= s.now
+	})
+}
+
+func computeBackoff(attemptCount int) time.Duration {
+	return addJitter(min(time.Millisecond<<min(attemptCount, 16), maxBackoff))
+}
+
+// addJitter returns a random duration between half and one and a half times mean.
+func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean) }

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokara/cellindex/internal/mapstore"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// spanOwner is a cell that has answered as the owner of a span.
+type spanOwner struct {
+	cell CellID
+	// clockOffset is the span's time minus the client's time at the latest reply.
+	clockOffset atomic.Int64
+}
+
+func (o *spanOwner) observeTime(spanTime int64, now time.Duration) {
+	o.clockOffset.Store(spanTime - int64(now))
+}
+
+// estimateTime converts a time of the client to span time. A wrong estimate
+// costs a retry, since the cell checks every deadline against its own time.
+func (o *spanOwner) estimateTime(clientTime time.Duration) int64 {
+	return int64(clientTime) + o.clockOffset.Load()
+}
+
+type confirmedRoute struct {
+	span  routing.Span
+	owner *spanOwner
+}
+
+// routeTable chooses the cell for a routing key.
+//
+// A route that a cell has confirmed is replaced only by another cell's
+// confirmation. The routing map supplies the first guess and the alternatives
+// when a route fails, so a wrong map cannot break a route that works.
+type routeTable struct {
+	hasher routing.Hasher
+	maps   *mapstore.Store
+	// firstMap is the last resort for a key without a confirmed route.
+	firstMap *routing.Map
+
+	mutex sync.RWMutex
+	// confirmed is sorted, and its spans are disjoint.
+	confirmed []confirmedRoute
+}
+
+func newRouteTable(maps *mapstore.Store) *routeTable {
+	firstMap := maps.Current()
+	return &routeTable{hasher: firstMap.Hasher(), maps: maps, firstMap: firstMap}
+}
+
+// lookup returns the most likely cell of key. The owner is nil if no cell has confirmed it.
+func (t *routeTable) lookup(key routing.Key) (CellID, *spanOwner) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if index := t.searchLocked(key); index < len(t.confirmed) && t.confirmed[index].span.Contains(key) {
+		owner := t.confirmed[index].owner
+		return owner.cell, owner
+	}
+	return t.maps.Current().Lookup(key).Cell, nil
+}
+
+// searchLocked returns the index of the first route that ends at or after key.
+func (t *routeTable) searchLocked(key routing.Key) int {
+	return sort.Search(len(t.confirmed), func(i int) bool { return t.confirmed[i].span.Last.Compare(key) >= 0 })
+}
+
+// confirm records that cell answered as the owner of span.
+func (t *routeTable) confirm(span routing.Span, cell CellID, spanTime int64, now time.Duration) *spanOwner {
+	owner := &spanOwner{cell: cell}
+	owner.observeTime(spanTime, now)
+	replacements := []confirmedRoute{{span, owner}}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	start := t.searchLocked(span.First)
+	end := start
+	for ; end < len(t.confirmed) && t.confirmed[end].span.Overlaps(span); end++ {
+		for _, remainder := range t.confirmed[end].span.Subtract(span) {
+			replacements = append(replacements, confirmedRoute{remainder, t.confirmed[end].owner})
+		}
+	}
+	slices.SortFunc(replacements, func(a, b confirmedRoute) int { return a.span.First.Compare(b.span.First) })
+	t.confirmed = slices.Replace(t.confirmed, start, end, replacements...)
+	return owner
+}
+
+// findAlternative returns the cell to try for key after failedCell. Repeated
+// calls cycle through all candidates. It returns failedCell if there is no other.
+func (t *routeTable) findAlternative(key routing.Key, failedCell CellID) CellID {
+	likelyCell, _ := t.lookup(key)
+	mapped := t.maps.Current().Lookup(key)
+	candidates := make([]CellID, 0, 4)
+	for _, cell := range [...]CellID{likelyCell, mapped.Cell, mapped.MoveDestination, t.firstMap.Lookup(key).Cell} {
+		if cell != routing.ControlCell && !slices.Contains(candidates, cell) {
+			candidates = append(candidates, cell)
+		}
+	}
+	return candidates[(slices.Index(candidates, failedCell)+1)%len(candidates)]
+}

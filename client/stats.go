@@ -1,0 +1,32 @@
+package client
+
+import "sync/atomic"
+
+// Stats counts the unusual events of a Client since New.
+type Stats struct {
+	// Retries counts the attempts after the first of each call.
+	Retries uint64
+	// Redirects counts the answers of cells that did not own the bucket.
+	Redirects uint64
+	// LeadersLost counts the leaders that stepped down, disconnected or were replaced.
+	LeadersLost uint64
+	// FailedTermChecks counts the reads that were repeated because no follower confirmed them.
+	FailedTermChecks uint64
+	// RefusedCalls counts the calls that exceeded MaxCallsPerCell or MaxQueueDelay.
+	RefusedCalls uint64
+}
+
+type counters struct {
+	retries, redirects, leadersLost, failedTermChecks, refusedCalls atomic.Uint64
+}
+
+// Stats returns the current counts.
+func (c *Client) Stats() Stats {
+	return Stats{
+		Retries:          c.counters.retries.Load(),
+		Redirects:        c.counters.redirects.Load(),
+		LeadersLost:      c.counters.leadersLost.Load(),
+		FailedTermChecks: c.counters.failedTermChecks.Load(),
+		RefusedCalls:     c.counters.refusedCalls.Load(),
+	}
+}

@@ -1,0 +1,158 @@
+// Package fairqueue provides a queue that serves its flows in round-robin order
+// and limits the concurrency of each. A flow that submits more than its share
+// lengthens only its own wait. A Queue is not safe for concurrent use.
+package fairqueue
+
+import "slices"
+
+// maxRecycledCapacity bounds the memory that the recycled flow retains.
+const maxRecycledCapacity = 1024
+
+// Flow is the FIFO queue of one key. It exists while it has waiting or active
+// items; an item is active from Pop until Release.
+type Flow[K comparable, T any] struct {
+	key K
+	// items[head:] are waiting.
+	items       []T
+	head        int
+	activeCount int
+	limit       int
+	// next and previous link the ring of ready flows, and are nil outside it.
+	next, previous *Flow[K, T]
+}
+
+// Len returns the number of waiting items.
+func (f *Flow[K, T]) Len() int { return len(f.items) - f.head }
+
+// Limit returns the largest number of items that Pop makes active at a time.
+func (f *Flow[K, T]) Limit() int { return f.limit }
+
+// ActiveCount returns the number of active items.
+func (f *Flow[K, T]) ActiveCount() int { return f.activeCount }
+
+// Queue holds items of type T in flows identified by keys of type K.
+type Queue[K comparable, T any] struct {
+	initialLimit int
+	flows        map[K]*Flow[K, T]
+	// ready is the flow that Pop serves next.
+	//
+	// Invariant: its ring holds exactly the flows with Len() > 0 and
+	// activeCount < limit. update restores it after each change to a flow.
+	ready        *Flow[K, T]
+	waitingCount int
+	// recycled saves an allocation per item when flows are short-lived.
+	recycled *Flow[K, T]
+}
+
+// New returns an empty queue whose flows start with the given limit.
+func New[K comparable, T any](flowLimit int) *Queue[K, T] {
+	return &Queue[K, T]{initialLimit: flowLimit, flows: make(map[K]*Flow[K, T])}
+}
+
+// Len returns the number of waiting items in all flows.
+func (q *Queue[K, T]) Len() int { return q.waitingCount }
+
+// Ready reports whether Pop would return an item.
+func (q *Queue[K, T]) Ready() bool { return q.ready != nil }
+
+// Push appends item to the flow of key.
+func (q *Queue[K, T]) Push(key K, item T) {
+	flow := q.flows[key]
+	if flow == nil {
+		if flow, q.recycled = q.recycled, nil; flow == nil {
+			flow = &Flow[K, T]{}
+		}
+		flow.key, flow.limit = key, q.initialLimit
+		q.flows[key] = flow
+	}
+	flow.items = append(flow.items, item)
+	q.waitingCount++
+	q.update(flow)
+}
+
+// Oldest returns the first waiting item of the flow of key, if there is one.
+func (q *Queue[K, T]) Oldest(key K) (item T, found bool) {
+	if q.waitingCount == 0 {
+		return item, false
+	}
+	flow := q.flows[key]
+	if flow == nil || flow.Len() == 0 {
+		return item, false
+	}
+	return flow.items[flow.head], true
+}
+
+// Pop makes the first item of the next ready flow active. Ready must be true.
+// The caller must pass the flow to Release when the item is complete.
+func (q *Queue[K, T]) Pop() (T, *Flow[K, T]) {
+	flow := q.ready
+	item := flow.items[flow.head]
+	clear(flow.items[flow.head : flow.head+1])
+	flow.head++
+	if flow.head > flow.Len() {
+		flow.items, flow.head = slices.Delete(flow.items, 0, flow.head), 0
+	}
+	flow.activeCount++
+	q.waitingCount--
+	q.ready = flow.next
+	q.update(flow)
+	return item, flow
+}
+
+// Release ends one active item of flow.
+func (q *Queue[K, T]) Release(flow *Flow[K, T]) {
+	flow.activeCount--
+	q.update(flow)
+}
+
+// SetLimit changes the limit of a flow that has an active item, until the flow is empty.
+func (q *Queue[K, T]) SetLimit(flow *Flow[K, T], limit int) {
+	flow.limit = limit
+	q.update(flow)
+}
+
+// RemoveFunc removes the waiting items for which remove returns true. It visits
+// the items of each flow in order. remove must not modify the queue.
+func (q *Queue[K, T]) RemoveFunc(remove func(T) bool) {
+	for _, flow := range q.flows {
+		keptCount := len(slices.DeleteFunc(flow.items[flow.head:], remove))
+		q.waitingCount -= flow.Len() - keptCount
+		flow.items = flow.items[:flow.head+keptCount]
+		q.update(flow)
+	}
+}
+
+func (q *Queue[K, T]) update(flow *Flow[K, T]) {
+	isReady := flow.Len() > 0 && flow.activeCount < flow.limit
+	if isLinked := flow.next != nil; isReady && !isLinked {
+		q.link(flow)
+	} else if !isReady && isLinked {
+		q.unlink(flow)
+	}
+	if flow.Len() == 0 && flow.activeCount == 0 {
+		delete(q.flows, flow.key)
+		if cap(flow.items) <= maxRecycledCapacity {
+			q.recycled = flow
+		}
+	}
+}
+
+// link makes flow the last of the ring.
+func (q *Queue[K, T]) link(flow *Flow[K, T]) {
+	if q.ready == nil {
+		flow.next, flow.previous, q.ready = flow, flow, flow
+		return
+	}
+	flow.next, flow.previous = q.ready, q.ready.previous
+	flow.previous.next, flow.next.previous = flow, flow
+}
+
+func (q *Queue[K, T]) unlink(flow *Flow[K, T]) {
+	if flow.next == flow {
+		q.ready = nil
+	} else if q.ready == flow {
+		q.ready = flow.next
+	}
+	flow.previous.next, flow.next.previous = flow.next, flow.previous
+	flow.next, flow.previous = nil, nil
+}
