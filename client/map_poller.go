@@ -13,6 +13,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/mapstore"
 	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/wait"
 )
 
 const (
@@ -66,7 +67,7 @@ func (p *mapPoller) bootstrap(ctx context.Context, timeout time.Duration) error 
 	var attempts sync.WaitGroup
 	for position, index := range rand.Perm(len(p.endpoints)) {
 		attempts.Go(func() {
-			for delay := time.Duration(position) * bootstrapStagger; sleep(ctx, delay); delay = bootstrapRetryDelay {
+			for delay := time.Duration(position) * bootstrapStagger; wait.Sleep(ctx, delay); delay = bootstrapRetryDelay {
 				if err := p.fetch(ctx, p.endpoints[index]); err == nil {
 					p.sourceIndex.Store(uint32(index))
 					cancel()
@@ -135,7 +136,7 @@ func (p *mapPoller) run(ctx context.Context) {
 		if err := p.refresh(ctx); err == nil && pollCount%pollsPerSource == 0 {
 			p.changeSource()
 		}
-		sleep(ctx, minMapPollInterval)
+		wait.Sleep(ctx, minMapPollInterval)
 	}
 }
 

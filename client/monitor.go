@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/vokara/cellindex/internal/wait"
 )
 
 // tickInterval is the resolution of call timeouts, backoff and failure detection.
@@ -41,7 +43,7 @@ func (m *monitor) run(ctx context.Context) {
 			case <-m.wakeSignal:
 			}
 		}
-		if !sleep(ctx, tickInterval) {
+		if !wait.Sleep(ctx, tickInterval) {
 			return
 		}
 		m.mutex.Lock()
@@ -56,15 +58,5 @@ func sendSignal(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:
-	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

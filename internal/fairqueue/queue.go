@@ -13,10 +13,11 @@ const maxRecycledCapacity = 1024
 type Flow[K comparable, T any] struct {
 	key K
 	// items[head:] are waiting.
-	items       []T
-	head        int
-	activeCount int
-	limit       int
+	items        []T
+	head         int
+	activeCount  int
+	limit        int
+	skippedTurns int
 	// next and previous link the ring of ready flows, and are nil outside it.
 	next, previous *Flow[K, T]
 }
@@ -29,6 +30,10 @@ func (f *Flow[K, T]) Limit() int { return f.limit }
 
 // ActiveCount returns the number of active items.
 func (f *Flow[K, T]) ActiveCount() int { return f.activeCount }
+
+// SkipTurns makes Pop pass over the flow count times in favor of other ready
+// flows. It charges the flow for an item that costs more than one turn.
+func (f *Flow[K, T]) SkipTurns(count int) { f.skippedTurns = count }
 
 // Queue holds items of type T in flows identified by keys of type K.
 type Queue[K comparable, T any] struct {
@@ -62,7 +67,7 @@ func (q *Queue[K, T]) Push(key K, item T) {
 		if flow, q.recycled = q.recycled, nil; flow == nil {
 			flow = &Flow[K, T]{}
 		}
-		flow.key, flow.limit = key, q.initialLimit
+		flow.key, flow.limit, flow.skippedTurns = key, q.initialLimit, 0
 		q.flows[key] = flow
 	}
 	flow.items = append(flow.items, item)
@@ -86,6 +91,10 @@ func (q *Queue[K, T]) Oldest(key K) (item T, found bool) {
 // The caller must pass the flow to Release when the item is complete.
 func (q *Queue[K, T]) Pop() (T, *Flow[K, T]) {
 	flow := q.ready
+	for ; flow.skippedTurns > 0 && flow.next != flow; flow = flow.next {
+		flow.skippedTurns--
+	}
+	flow.skippedTurns = 0
 	item := flow.items[flow.head]
 	clear(flow.items[flow.head : flow.head+1])
 	flow.head++

@@ -35,17 +35,6 @@ var (
 	ErrPeerSilent = errors.New("peer does not answer")
 )
 
-// Receiver consumes the messages of a Stream.
-type Receiver interface {
-	// Receive handles the messages that arrived together, in order, on the
-	// goroutine that reads the stream. Their bytes are valid until it returns.
-	// Messages sent on stream meanwhile leave in one frame when it returns.
-	// An error closes the stream.
-	Receive(stream *Stream, messages [][]byte) error
-	// Closed is called once, after the last Receive, with the cause.
-	Closed(stream *Stream, err error)
-}
-
 // Stream is an ordered, bidirectional message stream over one connection. It
 // does not reconnect. The peer receives a prefix of the accepted messages.
 // No method blocks on the network.
@@ -59,6 +48,11 @@ type Stream struct {
 	writeSignal chan struct{}
 	done        chan struct{}
 
+	// Only the current reader goroutine uses these.
+	receiver   Receiver
+	records    recordReader
+	readerDone chan struct{}
+
 	mutex sync.Mutex
 	err   error
 	link  link
@@ -69,6 +63,7 @@ type Stream struct {
 	writing bool
 	// receiving is true during Receive. The reader flushes afterwards.
 	receiving bool
+	readerID  uint64
 	liveness  liveness
 }
 
@@ -81,6 +76,7 @@ func newStream(peerAddress string) *Stream {
 		cancel:      cancel,
 		writeSignal: make(chan struct{}, 1),
 		done:        make(chan struct{}),
+		readerDone:  make(chan struct{}),
 		writing:     true,
 	}
 }
@@ -216,17 +212,13 @@ func (s *Stream) endWriteLocked(frame []byte, err error) {
 func (s *Stream) run(established link, receiver Receiver) {
 	context.AfterFunc(s.ctx, func() { established.Close() })
 	s.mutex.Lock()
-	s.link = established
+	s.link, s.receiver, s.records.source = established, receiver, established
 	s.signalWriterLocked()
+	s.startReaderLocked()
 	s.mutex.Unlock()
 
-	readerDone := make(chan struct{})
-	go func() {
-		defer close(readerDone)
-		s.fail(s.readMessages(&recordReader{source: established}, receiver))
-	}()
 	s.writeFrames()
-	<-readerDone
+	<-s.readerDone
 	s.finish(receiver)
 }
 
@@ -254,62 +246,6 @@ func (s *Stream) writeFrames() {
 			s.endWriteLocked(frame, err)
 		}
 		s.mutex.Unlock()
-	}
-}
-
-// readMessages is the body of the reader goroutine.
-func (s *Stream) readMessages(reader *recordReader, receiver Receiver) error {
-	var messages [][]byte
-	for {
-		err := reader.fill()
-		if err != nil {
-			return err
-		}
-		s.beginReceive()
-		if messages, err = s.parseRecords(reader, messages[:0]); err != nil {
-			return err
-		}
-		if len(messages) > 0 {
-			if err := receiver.Receive(s, messages); err != nil {
-				return err
-			}
-			clear(messages)
-		}
-		s.endReceive()
-	}
-}
-
-func (s *Stream) beginReceive() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.receiving = true
-	s.liveness.recordAnswer()
-}
-
-func (s *Stream) endReceive() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.receiving = false
-	s.flushLocked()
-}
-
-// parseRecords appends the buffered messages to messages and handles all other records.
-func (s *Stream) parseRecords(reader *recordReader, messages [][]byte) ([][]byte, error) {
-	for {
-		kind, payload, err := reader.next()
-		switch kind {
-		case 0:
-			return messages, err
-		case recordMessage:
-			messages = append(messages, payload)
-		case recordPing:
-			s.queuePong()
-		case recordPong:
-		case recordRefusal:
-			return nil, &RefusedError{Reason: string(payload)}
-		default:
-			return nil, fmt.Errorf("record has unexpected kind %d", kind)
-		}
 	}
 }
 

@@ -1,0 +1,97 @@
+package transport
+
+import "fmt"
+
+// Receiver consumes the messages of a Stream.
+type Receiver interface {
+	// Receive handles the messages that arrived together, in order, on the
+	// goroutine that reads the stream. Their bytes are valid until it returns.
+	// Messages sent on stream meanwhile leave in one frame when it returns.
+	// An error closes the stream.
+	Receive(stream *Stream, messages [][]byte) error
+	// Closed is called once, after the last Receive, with the cause.
+	Closed(stream *Stream, err error)
+}
+
+// ReplaceReader continues to read on a new goroutine, as if the Receive call in
+// progress had returned. The caller must ensure that there is such a call, and
+// that it no longer uses its messages. Closed does not wait for that call.
+func (s *Stream) ReplaceReader() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.receiving = false
+	s.wakeWriterLocked()
+	s.startReaderLocked()
+}
+
+func (s *Stream) startReaderLocked() {
+	s.readerID++
+	readerID := s.readerID
+	go func() {
+		if err := s.readMessages(readerID); err != nil {
+			s.fail(err)
+			close(s.readerDone)
+		}
+	}()
+}
+
+// readMessages is the body of a reader goroutine. It returns nil if the reader was replaced.
+func (s *Stream) readMessages(readerID uint64) error {
+	var messages [][]byte
+	for {
+		err := s.records.fill()
+		if err != nil {
+			return err
+		}
+		s.beginReceive()
+		if messages, err = s.parseRecords(messages[:0]); err == nil && len(messages) > 0 {
+			err = s.receiver.Receive(s, messages)
+			clear(messages)
+		}
+		if !s.endReceive(readerID) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Stream) beginReceive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.receiving = true
+	s.liveness.recordAnswer()
+}
+
+// endReceive reports whether readerID is still the stream's reader.
+func (s *Stream) endReceive(readerID uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if readerID != s.readerID {
+		return false
+	}
+	s.receiving = false
+	s.flushLocked()
+	return true
+}
+
+// parseRecords appends the buffered messages to messages and handles all other records.
+func (s *Stream) parseRecords(messages [][]byte) ([][]byte, error) {
+	for {
+		kind, payload, err := s.records.next()
+		switch kind {
+		case 0:
+			return messages, err
+		case recordMessage:
+			messages = append(messages, payload)
+		case recordPing:
+			s.queuePong()
+		case recordPong:
+		case recordRefusal:
+			return nil, &RefusedError{Reason: string(payload)}
+		default:
+			return nil, fmt.Errorf("record has unexpected kind %d", kind)
+		}
+	}
+}
