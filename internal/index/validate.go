@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/routing"
 )
@@ -44,8 +46,19 @@ func checkMutationFields(request *cellindexv1.Request) error {
 		}
 	}
 	return cmp.Or(
+		checkNoUnknownFields(request.UnknownFields()),
 		checkSize("request_id", len(request.RequestID()), 0, maxIdentifierSize),
 		checkNotNegative("commit_deadline", request.CommitDeadline()))
+}
+
+// checkNoUnknownFields rejects a mutation from a newer client instead of
+// ignoring a field that could be a precondition.
+func checkNoUnknownFields(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	number, _, _ := protowire.ConsumeTag(encoded)
+	return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED, "field %d is set, but this version does not support it", number)
 }
 
 func checkBucketRequest(request *cellindexv1.Request) error {
@@ -119,7 +132,7 @@ func checkDeleteObjects(request *cellindexv1.DeleteObjectsRequest) error {
 		return err
 	}
 	for i, object := range request.Objects {
-		err := cmp.Or(checkKey(object.GetKey()),
+		err := cmp.Or(checkKey(object.GetKey()), checkNoUnknownFields(object.ProtoReflect().GetUnknown()),
 			checkText("version_id", object.GetVersionId(), maxIdentifierSize), checkCondition("if_match", object.GetIfMatch()))
 		if err != nil {
 			return qualifyField("objects", i, err)

@@ -8,9 +8,10 @@ const routingKeySize = 16
 type header struct {
 	method, account, bucket, bucketID string
 
-	// Both are nil for a read.
+	// These are nil for a read.
 	requestID      *string
 	commitDeadline *int64
+	unknownFields  []byte
 }
 
 func (r *Request) header() header {
@@ -19,49 +20,49 @@ func (r *Request) header() header {
 		return header{method: "GetObject", account: body.GetObject.Account, bucket: body.GetObject.Bucket}
 	case *Request_PutObject:
 		m := body.PutObject
-		return header{"PutObject", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"PutObject", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_DeleteObject:
 		m := body.DeleteObject
-		return header{"DeleteObject", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"DeleteObject", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_ListObjects:
 		return header{method: "ListObjects", account: body.ListObjects.Account, bucket: body.ListObjects.Bucket}
 	case *Request_DeleteObjects:
 		m := body.DeleteObjects
-		return header{"DeleteObjects", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"DeleteObjects", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_ListObjectVersions:
 		return header{method: "ListObjectVersions", account: body.ListObjectVersions.Account, bucket: body.ListObjectVersions.Bucket}
 	case *Request_PutObjectTagging:
 		m := body.PutObjectTagging
-		return header{"PutObjectTagging", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"PutObjectTagging", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_GetObjectTagging:
 		return header{method: "GetObjectTagging", account: body.GetObjectTagging.Account, bucket: body.GetObjectTagging.Bucket}
 	case *Request_CreateBucket:
 		m := body.CreateBucket
-		return header{"CreateBucket", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"CreateBucket", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_DeleteBucket:
 		m := body.DeleteBucket
-		return header{"DeleteBucket", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"DeleteBucket", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_GetBucket:
 		return header{method: "GetBucket", account: body.GetBucket.Account, bucket: body.GetBucket.Bucket}
 	case *Request_PutBucketVersioning:
 		m := body.PutBucketVersioning
-		return header{"PutBucketVersioning", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"PutBucketVersioning", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_GetBucketUsage:
 		return header{method: "GetBucketUsage", account: body.GetBucketUsage.Account, bucket: body.GetBucketUsage.Bucket}
 	case *Request_ListBuckets:
 		return header{method: "ListBuckets", account: body.ListBuckets.Account}
 	case *Request_CreateMultipartUpload:
 		m := body.CreateMultipartUpload
-		return header{"CreateMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"CreateMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_UploadPart:
 		m := body.UploadPart
-		return header{"UploadPart", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"UploadPart", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_CompleteMultipartUpload:
 		m := body.CompleteMultipartUpload
-		return header{"CompleteMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"CompleteMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_AbortMultipartUpload:
 		m := body.AbortMultipartUpload
-		return header{"AbortMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline}
+		return header{"AbortMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_ListParts:
 		return header{method: "ListParts", account: body.ListParts.Account, bucket: body.ListParts.Bucket}
 	case *Request_ListMultipartUploads:
@@ -70,7 +71,7 @@ func (r *Request) header() header {
 		return header{method: "FetchGarbage"}
 	case *Request_AcknowledgeGarbage:
 		m := body.AcknowledgeGarbage
-		return header{method: "AcknowledgeGarbage", requestID: &m.RequestId, commitDeadline: &m.CommitDeadline}
+		return header{method: "AcknowledgeGarbage", requestID: &m.RequestId, commitDeadline: &m.CommitDeadline, unknownFields: m.unknownFields}
 	case *Request_ResolveLocation:
 		return header{method: "ResolveLocation", account: body.ResolveLocation.Account, bucket: body.ResolveLocation.Bucket}
 	default:
@@ -110,6 +111,10 @@ func (r *Request) CommitDeadline() int64 {
 	}
 	return 0
 }
+
+// UnknownFields returns the encoded fields of a mutation that this version of
+// the API does not define.
+func (r *Request) UnknownFields() []byte { return r.header().unknownFields }
 
 // SetRequestID modifies the message inside r, which must be a mutation.
 func (r *Request) SetRequestID(requestID string) { *r.header().requestID = requestID }
