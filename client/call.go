@@ -37,7 +37,12 @@ type Callback func(response *cellindexv1.Response, err error)
 // exactly once, before Start returns if the call is refused. Until then the
 // caller must not modify request. The client never does.
 func (c *Client) Start(request *cellindexv1.Request, timeout time.Duration, callback Callback) {
-	c.startCall(request, cmp.Or(timeout, c.config.CallTimeout), callback)
+	timeout = cmp.Or(timeout, c.config.CallTimeout)
+	if spansCells(request) {
+		c.startBucketListing(request.GetListBuckets(), timeout, callback)
+		return
+	}
+	c.startCall(request, timeout, callback)
 }
 
 // Do makes a call of any method and waits for its result, until ctx ends or,
@@ -45,6 +50,9 @@ func (c *Client) Start(request *cellindexv1.Request, timeout time.Duration, call
 func (c *Client) Do(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, &contextError{cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", request.Method(), err), err}
+	}
+	if spansCells(request) {
+		return c.listAccountBuckets(ctx, request.GetListBuckets())
 	}
 	done := make(chan struct{})
 	started := c.startCall(request, c.getTimeout(ctx), func(*cellindexv1.Response, error) { close(done) })

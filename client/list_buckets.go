@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// spansCells reports whether the answer to request is merged from several cells.
+func spansCells(request *cellindexv1.Request) bool {
+	return request.GetListBuckets() != nil && request.GetListBuckets().Span == nil
+}
+
+func (c *Client) startBucketListing(request *cellindexv1.ListBucketsRequest, timeout time.Duration, callback Callback) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		callback(c.listAccountBuckets(ctx, request))
+	}()
+}
+
+// bucketListing collects one page of an account's buckets.
+type bucketListing struct {
+	client  *Client
+	request *cellindexv1.ListBucketsRequest
+
+	mutex       sync.Mutex
+	merged      cellindexv1.ListBucketsResponse
+	isTruncated bool
+}
+
+func (c *Client) listAccountBuckets(ctx context.Context, request *cellindexv1.ListBucketsRequest) (*cellindexv1.Response, error) {
+	timeout := c.getTimeout(ctx)
+	if request.AllowPartial {
+		timeout /= 2 // The partial result must arrive before the caller's deadline.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+
+	listing := &bucketListing{client: c, request: request}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, shard := range c.routes.hasher.AccountSpans(request.Account) {
+		for route := range c.Map().RoutesIn(shard) {
+			span, _ := shard.Intersect(route.Span)
+			group.Go(func() error { return listing.handleFailure(listing.listSpan(ctx, span)) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return listing.buildPage().Envelope(), nil
+}
+
+// listSpan continues until the owners' answers cover span, so a stale map
+// cannot make it omit a bucket.
+func (l *bucketListing) listSpan(ctx context.Context, span routing.Span) error {
+	for {
+		request := l.request.CloneVT()
+		request.Span = span.Proto()
+		page, err := l.client.ListBuckets(ctx, request)
+		if err != nil {
+			return err
+		}
+		covered, err := routing.ParseSpan(page.GetSpan())
+		if err != nil || covered.First != span.First || !span.Covers(covered) {
+			return cellindexv1.Errorf(cellindexv1.Error_INTERNAL, "ListBuckets covered span %v, expected a leading part of %v", covered, span)
+		}
+		l.addPage(page)
+		if covered.Last == span.Last {
+			return nil
+		}
+		span.First = covered.Last.Next()
+	}
+}
+
+func (l *bucketListing) addPage(page *cellindexv1.ListBucketsResponse) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.merged.Buckets = append(l.merged.Buckets, page.Buckets...)
+	l.isTruncated = l.isTruncated || page.NextContinuationToken != ""
+}
+
+// handleFailure returns err unless the caller accepts a partial result in its place.
+func (l *bucketListing) handleFailure(err error) error {
+	if err == nil || !l.request.AllowPartial || cellindexv1.AsError(err).Outcome == cellindexv1.Error_REJECTED {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.merged.Partial = true
+	return nil
+}
+
+func (l *bucketListing) buildPage() *cellindexv1.ListBucketsResponse {
+	page := &l.merged
+	slices.SortFunc(page.Buckets, cellindexv1.CompareBuckets)
+	if size := l.request.PageSize(); len(page.Buckets) > size {
+		page.Buckets, l.isTruncated = page.Buckets[:size], true
+	}
+	if l.isTruncated {
+		page.NextContinuationToken = page.Buckets[len(page.Buckets)-1].Name
+	}
+	return page
+}
