@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 )
 
@@ -54,8 +55,20 @@ func Listen(config ServerConfig) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := append([]grpc.ServerOption{
-		grpc.Creds(newServerCredentials(config.TLS)),
+	server := &Server{
+		listener:     listener,
+		tls:          config.TLS,
+		grpc:         newGRPCServer(newServerCredentials(config.TLS), config.GRPCOptions),
+		grpcListener: newChannelListener(listener.Addr()),
+		acceptors:    make(map[Protocol]Acceptor),
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	return server, nil
+}
+
+func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(handshake),
 		grpc.StaticStreamWindowSize(grpcWindowSize),
 		grpc.StaticConnWindowSize(grpcWindowSize),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
@@ -63,16 +76,7 @@ func Listen(config ServerConfig) (*Server, error) {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * grpcKeepaliveInterval, Timeout: grpcKeepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: grpcKeepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
-	}, config.GRPCOptions...)
-	server := &Server{
-		listener:     listener,
-		tls:          config.TLS,
-		grpc:         grpc.NewServer(options...),
-		grpcListener: newChannelListener(listener.Addr()),
-		acceptors:    make(map[Protocol]Acceptor),
-	}
-	server.ctx, server.cancel = context.WithCancel(context.Background())
-	return server, nil
+	}, options...)...)
 }
 
 // Address returns the bound address.
