@@ -8,6 +8,21 @@ func newCommands(env *environment) []*cobra.Command {
 		// Running a region.
 
 		// Data.
+		newGroupCommand("router", "Run a router", newRouterStartCommand(env)),
+		newGroupCommand("bucket", "Create, inspect and move buckets",
+			newBucketCreateCommand(env),
+			newBucketDeleteCommand(env),
+			newBucketListCommand(env),
+			newBucketLocateCommand(env),
+			newBucketVersioningCommand(env),
+			newBucketUsageCommand(env),
+		),
+		newGroupCommand("object", "Write, read, list and delete object metadata",
+			newObjectPutCommand(env),
+			newObjectGetCommand(env),
+			newObjectDeleteCommand(env),
+			newObjectListCommand(env),
+		),
 
 		// Operating a region.
 

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"encoding/base64"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokara/cellindex/client"
+)
+
+// addressForm is the syntax of a data command's first argument.
+type addressForm string
+
+const (
+	accountAddress addressForm = "ACCOUNT"
+	bucketAddress  addressForm = "ACCOUNT/BUCKET"
+	objectAddress  addressForm = "ACCOUNT/BUCKET/KEY"
+	prefixAddress  addressForm = "ACCOUNT/BUCKET[/PREFIX]"
+)
+
+// dataAddress names an account, a bucket, or a key or prefix in a bucket.
+type dataAddress struct {
+	account, bucket, key string
+}
+
+func (a dataAddress) formatBucket() string { return a.account + "/" + a.bucket }
+
+func parseDataAddress(argument string, form addressForm) (dataAddress, error) {
+	account, remainder, _ := strings.Cut(argument, "/")
+	bucket, key, _ := strings.Cut(remainder, "/")
+	hasExpectedBucket := (bucket != "") == (form != accountAddress)
+	hasExpectedKey := (key != "") == (form == objectAddress) || form == prefixAddress
+	if account == "" || !hasExpectedBucket || !hasExpectedKey {
+		return dataAddress{}, newUsageError("argument", argument, string(form))
+	}
+	return dataAddress{account, bucket, key}, nil
+}
+
+// newDataRunner returns a RunE that parses the first argument, connects and calls run.
+func newDataRunner(env *environment, form addressForm, run func(context.Context, *client.Client, dataAddress) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		address, err := parseDataAddress(arguments[0], form)
+		if err != nil {
+			return err
+		}
+		region, err := env.newClient(command.Context())
+		if err != nil {
+			return err
+		}
+		defer region.Close()
+		return run(command.Context(), region, address)
+	}
+}
+
+func formatUnixMilliseconds(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
+}
+
+// binaryLocationPrefix marks a location that is written in base64.
+const binaryLocationPrefix = "base64:"
+
+func parseLocation(text string) ([]byte, error) {
+	encoded, isBinary := strings.CutPrefix(text, binaryLocationPrefix)
+	if !isBinary {
+		return []byte(text), nil
+	}
+	location, err := base64.StdEncoding.DecodeString(encoded)
+	if err != nil {
+		return nil, newUsageError("--location", text, "standard base64 after "+binaryLocationPrefix)
+	}
+	return location, nil
+}
+
+func formatLocation(location []byte) string {
+	if text := string(location); utf8.ValidString(text) && escapeText(text) == text && !strings.HasPrefix(text, binaryLocationPrefix) {
+		return text
+	}
+	return binaryLocationPrefix + base64.StdEncoding.EncodeToString(location)
+}

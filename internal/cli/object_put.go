@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+)
+
+func newObjectPutCommand(env *environment) *cobra.Command {
+	request := &cellindexv1.PutObjectRequest{}
+	var location string
+	var tags map[string]string
+	command := &cobra.Command{
+		Use:   "put " + string(objectAddress),
+		Short: "Write the metadata of an object",
+		Long: `Write a version of a key. The index stores no object bytes: --location refers to
+them in the data plane. A failed condition changes nothing and exits with 1.`,
+		Example: "  cellindex object put acme/photos/2026/a.jpg --size 52311 --etag 9b2cf535 --location volume-7/91",
+		Args:    cobra.ExactArgs(1),
+		PreRunE: func(*cobra.Command, []string) (err error) {
+			request.Location, err = parseLocation(location)
+			return err
+		},
+		RunE: newDataRunner(env, objectAddress, func(ctx context.Context, region *client.Client, address dataAddress) error {
+			request.Account, request.Bucket, request.Key = address.account, address.bucket, address.key
+			for _, key := range slices.Sorted(maps.Keys(tags)) {
+				request.Tags = append(request.Tags, &cellindexv1.Tag{Key: key, Value: tags[key]})
+			}
+			response, err := region.PutObject(ctx, request)
+			if err != nil {
+				return err
+			}
+			return printResult(env, response, printLine("Wrote version "+response.VersionId+" of "+escapeText(address.key)+"."))
+		}),
+	}
+	flags := command.Flags()
+	flags.Var((*byteSize)(&request.Size), "size", "Size of the object, such as 52311 or 5MiB")
+	flags.StringVar(&request.Etag, "etag", "", "`ETAG` of the object")
+	flags.StringVar(&location, "location", "", "`LOCATION` of the bytes, as text or as base64:DATA")
+	flags.StringVar(&request.ContentType, "content-type", "", "Media `TYPE` of the object")
+	flags.StringToStringVar(&request.UserMetadata, "metadata", nil, "User metadata as `NAME=VALUE,...`")
+	flags.StringToStringVar(&tags, "tags", nil, "Tags as `KEY=VALUE,...`")
+	flags.StringVar(&request.IfMatch, "if-match", "", "Write only if the current version has `ETAG`, or exists for *")
+	flags.StringVar(&request.IfNoneMatch, "if-none-match", "", "Write only if the current version does not have `ETAG`, or is absent for *")
+	command.MarkFlagsMutuallyExclusive("if-match", "if-none-match")
+	return command
+}
