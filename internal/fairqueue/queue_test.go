@@ -1,0 +1,115 @@
+package fairqueue
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func pushRepeatedly(queue *Queue[string, string], key string, count int) {
+	for range count {
+		queue.Push(key, key)
+	}
+}
+
+// drain returns the items in the order in which they are served. costs defaults to 1.
+func drain(queue *Queue[string, string], costs map[string]int) (order string) {
+	for queue.Ready() {
+		item, flow := queue.Pop()
+		flow.SkipTurns(max(costs[item]-1, 0))
+		queue.Release(flow)
+		order += item
+	}
+	return order
+}
+
+func TestQueue_AlternatesBetweenFlows(t *testing.T) {
+	queue := New[string, string](1)
+	pushRepeatedly(queue, "a", 5)
+	pushRepeatedly(queue, "b", 2)
+	pushRepeatedly(queue, "c", 1)
+	require.Equal(t, "abcabaaa", drain(queue, nil))
+}
+
+func TestQueue_ServesExpensiveItemsLessOften(t *testing.T) {
+	queue := New[string, string](8)
+	pushRepeatedly(queue, "a", 4)
+	pushRepeatedly(queue, "b", 6)
+	require.Equal(t, "abbbabbbaa", drain(queue, map[string]int{"a": 3}))
+}
+
+func TestQueue_MatchesModel(t *testing.T) {
+	const flowCount, initialLimit = 3, 2
+	type modelFlow struct {
+		waiting            []int
+		activeCount, limit int
+		actual             *Flow[int, int]
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		queue := New[int, int](initialLimit)
+		var model [flowCount]modelFlow
+		itemCount := 0
+		drawActiveFlow := func(t *rapid.T) *modelFlow {
+			flow := &model[rapid.IntRange(0, flowCount-1).Draw(t, "key")]
+			if flow.activeCount == 0 {
+				t.Skip("flow has no active item")
+			}
+			return flow
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"push": func(t *rapid.T) {
+				key := rapid.IntRange(0, flowCount-1).Draw(t, "key")
+				itemCount++
+				queue.Push(key, itemCount*flowCount+key)
+				model[key].waiting = append(model[key].waiting, itemCount*flowCount+key)
+			},
+			"pop": func(t *rapid.T) {
+				if !queue.Ready() {
+					t.Skip("no flow is ready")
+				}
+				item, actual := queue.Pop()
+				flow := &model[item%flowCount]
+				require.Equal(t, flow.waiting[0], item)
+				require.Less(t, flow.activeCount, flow.limit)
+				flow.waiting, flow.activeCount, flow.actual = flow.waiting[1:], flow.activeCount+1, actual
+			},
+			"release": func(t *rapid.T) {
+				flow := drawActiveFlow(t)
+				flow.activeCount--
+				queue.Release(flow.actual)
+			},
+			"set limit": func(t *rapid.T) {
+				flow := drawActiveFlow(t)
+				flow.limit = rapid.IntRange(1, 4).Draw(t, "limit")
+				queue.SetLimit(flow.actual, flow.limit)
+			},
+			"remove": func(*rapid.T) {
+				isEven := func(item int) bool { return item%2 == 0 }
+				queue.RemoveFunc(isEven)
+				for key := range model {
+					model[key].waiting = slices.DeleteFunc(model[key].waiting, isEven)
+				}
+			},
+			"": func(t *rapid.T) {
+				expectedLength, expectedFlowCount, expectedReady := 0, 0, false
+				for key := range model {
+					flow := &model[key]
+					if len(flow.waiting)+flow.activeCount == 0 {
+						flow.limit = initialLimit
+					} else {
+						expectedFlowCount++
+					}
+					expectedLength += len(flow.waiting)
+					expectedReady = expectedReady || len(flow.waiting) > 0 && flow.activeCount < flow.limit
+					_, found := queue.Oldest(key)
+					require.Equal(t, len(flow.waiting) > 0, found)
+				}
+				require.Equal(t, expectedLength, queue.Len())
+				require.Equal(t, expectedReady, queue.Ready())
+				require.Len(t, queue.flows, expectedFlowCount)
+			},
+		})
+	})
+}
