@@ -168,7 +168,7 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 		ReportSpan:          c.owner == nil || c.owner.cell != s.cell || c.attemptCount > 1,
 		AllowUnconfirmed:    c.termCheck != nil,
 	}
-	err := s.leader.stream.Send(&s.message)
+	err := sendCall(s.leader.stream, &s.message)
 	s.message.Request = nil
 	if err == nil {
 		return
@@ -183,6 +183,14 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 		s.enqueueLocked(c)
 		s.dropLeaderLocked(err)
 	}
+}
+
+// sendCall refuses a call for which the node would close the stream.
+func sendCall(stream *transport.Stream, message *callpb.Call) error {
+	if size := message.SizeVT(); size > callpb.MaxCallSize {
+		return fmt.Errorf("%w: %d bytes, expected at most %d", transport.ErrMessageTooLarge, size, callpb.MaxCallSize)
+	}
+	return stream.Send(message)
 }
 
 // endAttemptLocked removes c from inFlight. The caller must finish, queue or forward it.

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,7 @@ type watched interface {
 
 // Controller holds what the queues of one node share.
 type Controller struct {
-	idle    *idleWaiter
+	idle    idleWaiter
 	workers sync.WaitGroup
 
 	// One timer serves all queues and runs only after an inline execution: a timer
@@ -32,15 +31,11 @@ type Controller struct {
 }
 
 // NewController returns a controller without queues.
-func NewController() (*Controller, error) {
-	idle, err := newIdleWaiter()
-	if err != nil {
-		return nil, fmt.Errorf("create admission controller: %w", err)
-	}
-	c := &Controller{idle: idle}
+func NewController() *Controller {
+	c := &Controller{}
 	c.watchdog = time.AfterFunc(time.Hour, c.checkQueues)
 	c.watchdog.Stop()
-	return c, nil
+	return c
 }
 
 // Close waits for all workers. Close every Queue first.

@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"errors"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 )
@@ -14,25 +16,12 @@ import (
 // wait for a pipe that is already readable: the poll that resumes them also
 // resumes the reader of every connection with pending data.
 type idleWaiter struct {
+	// The pipe is created at its first use.
 	readEnd, writeEnd *os.File
-	raw               syscall.RawConn
 
 	mutex sync.Mutex
 	// roundDone is non-nil while a goroutine waits for the pipe on behalf of all.
 	roundDone chan struct{}
-}
-
-func newIdleWaiter() (*idleWaiter, error) {
-	readEnd, writeEnd, err := os.Pipe()
-	if err != nil {
-		return nil, err
-	}
-	w := &idleWaiter{readEnd: readEnd, writeEnd: writeEnd}
-	if w.raw, err = readEnd.SyscallConn(); err != nil {
-		w.close()
-		return nil, err
-	}
-	return w, nil
 }
 
 func (w *idleWaiter) wait() {
@@ -45,7 +34,10 @@ func (w *idleWaiter) wait() {
 	w.roundDone = make(chan struct{})
 	w.mutex.Unlock()
 
-	w.waitForPoll()
+	if w.waitForPoll() != nil {
+		// Out of file descriptors, for example. Only fairness suffers.
+		runtime.Gosched()
+	}
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -53,22 +45,35 @@ func (w *idleWaiter) wait() {
 	w.roundDone = nil
 }
 
-// waitForPoll ignores errors, since returning early affects only fairness.
-func (w *idleWaiter) waitForPoll() {
+func (w *idleWaiter) waitForPoll() (err error) {
+	if w.readEnd == nil {
+		if w.readEnd, w.writeEnd, err = os.Pipe(); err != nil {
+			return err
+		}
+	}
+	raw, err := w.readEnd.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// Writing inside the callback, and then reporting the pipe as not ready, parks
+	// the goroutine until the poller delivers the event.
 	var token [1]byte
 	written := false
-	_ = w.raw.Read(func(descriptor uintptr) (done bool) {
+	pollErr := raw.Read(func(descriptor uintptr) (done bool) {
 		if written {
-			_, _ = syscall.Read(int(descriptor), token[:])
+			_, err = syscall.Read(int(descriptor), token[:])
 			return true
 		}
-		_, err := w.writeEnd.Write(token[:])
+		_, err = w.writeEnd.Write(token[:])
 		written = err == nil
 		return !written
 	})
+	return errors.Join(pollErr, err)
 }
 
 func (w *idleWaiter) close() {
-	w.readEnd.Close()
-	w.writeEnd.Close()
+	if w.readEnd != nil {
+		w.readEnd.Close()
+		w.writeEnd.Close()
+	}
 }

@@ -3,3 +3,7 @@ package callpb
 
 // Protocol identifies the transport streams that carry Call and Reply.
 const Protocol = "calls"
+
+// MaxCallSize bounds the encoded size of a Call, and so the memory that decoding
+// it takes. It is several times the size of the largest valid request.
+const MaxCallSize = 8 << 20

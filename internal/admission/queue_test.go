@@ -1,0 +1,174 @@
+package admission
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+type testCall struct {
+	ticket Ticket[*testCall]
+}
+
+// testCell is an Executor and a StallHandler. Its recorded fields are stable after synctest.Wait.
+type testCell struct {
+	*Queue[*testCall]
+	// callDuration is the simulated disk time of one call.
+	callDuration time.Duration
+	// holdMutations leaves mutations active, as the fence of a move does.
+	holdMutations bool
+
+	mutex      sync.Mutex
+	executed   []*testCall
+	refusals   map[string][]*cellindexv1.Error
+	stallCount int
+}
+
+func newTestCell(t *testing.T) *testCell {
+	controller := NewController()
+	cell := &testCell{refusals: make(map[string][]*cellindexv1.Error)}
+	cell.Queue = NewQueue(controller, cell)
+	t.Cleanup(controller.Close)
+	t.Cleanup(cell.Close)
+	return cell
+}
+
+func (c *testCell) Execute(calls []*testCall) {
+	c.mutex.Lock()
+	c.executed = append(c.executed, calls...)
+	c.mutex.Unlock()
+	for _, call := range calls {
+		time.Sleep(c.callDuration)
+		if !c.holdMutations || !call.ticket.IsMutation {
+			c.Release(&call.ticket)
+		}
+	}
+}
+
+func (c *testCell) Refuse(call *testCall, reason *cellindexv1.Error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refusals[call.ticket.Account] = append(c.refusals[call.ticket.Account], reason)
+}
+
+func (c *testCell) HandleStall() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stallCount++
+}
+
+func newReads(account string, count int) (tickets []*Ticket[*testCall]) {
+	for range count {
+		call := &testCall{}
+		call.ticket = Ticket[*testCall]{Call: call, Account: account, Cost: 1, ArrivalTime: time.Now(), ExpiryTime: time.Now().Add(time.Hour)}
+		tickets = append(tickets, &call.ticket)
+	}
+	return tickets
+}
+
+func newMutations(account string, count, size int) []*Ticket[*testCall] {
+	tickets := newReads(account, count)
+	for _, ticket := range tickets {
+		ticket.IsMutation, ticket.Size = true, size
+	}
+	return tickets
+}
+
+func TestQueue_RunsLightLoadInline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := newTestCell(t)
+		cell.callDuration = 20 * time.Microsecond
+		for range 1000 {
+			cell.Run(newReads("a", 2), cell)
+			time.Sleep(100 * time.Microsecond)
+		}
+		require.Equal(t, Stats{InlineCalls: 2000}, cell.Stats())
+	})
+}
+
+func TestQueue_ReportsStallAndThenUsesWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := newTestCell(t)
+		cell.callDuration = time.Second
+		cell.Run(newReads("a", 1), cell)
+		cell.Run(newReads("a", 1), cell)
+		synctest.Wait()
+		require.Equal(t, 1, cell.stallCount)
+		require.Equal(t, Stats{InlineCalls: 1, WorkerCalls: 1, Workers: 1, Stalls: 1}, cell.Stats())
+	})
+}
+
+func TestQueue_AddsBoundedWorkersForBlockedCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := newTestCell(t)
+		cell.callDuration = time.Minute
+		for range maxWorkers + 3 {
+			cell.Enqueue(newReads("a", 1))
+			time.Sleep(2 * blockedTimeout)
+		}
+		require.Equal(t, Stats{QueuedCalls: 3, Workers: maxWorkers, WorkerCalls: maxWorkers}, cell.Stats())
+	})
+}
+
+func TestQueue_RefusesOnlyTheOverloadingAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount = 100
+		cell := newTestCell(t)
+		cell.callDuration = 10 * time.Millisecond
+		cell.unitDuration = cell.callDuration
+		for range roundCount {
+			cell.Enqueue(newReads("busy", 3*maxWorkers))
+			cell.Enqueue(newReads("quiet", 2))
+			time.Sleep(cell.callDuration)
+		}
+		synctest.Wait()
+		require.Empty(t, cell.refusals["quiet"])
+		require.Contains(t, cell.refusals["busy"], errAccountBacklog)
+		require.Greater(t, len(cell.executed), roundCount*maxWorkers*9/10)
+	})
+}
+
+func TestQueue_HeldMutationsBlockNeitherReadsNorOtherAccounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := newTestCell(t)
+		cell.holdMutations = true
+		cell.Enqueue(newMutations("moving", maxActiveCallsPerFlow+10, 100))
+		cell.Enqueue(slices.Concat(newReads("moving", 1), newMutations("other", 1, 100)))
+		synctest.Wait()
+		require.Equal(t, Stats{QueuedCalls: 10, WorkerCalls: maxActiveCallsPerFlow + 2}, cell.Stats())
+	})
+}
+
+func TestQueue_BoundsMemoryAndReservesSomeForOtherAccounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callSize = 1 << 20
+		cell := newTestCell(t)
+		cell.holdMutations = true
+		cell.Enqueue(newMutations("busy", maxBacklogSize/callSize+2, callSize))
+		cell.Enqueue(newMutations("quiet", 1, callSize))
+		synctest.Wait()
+		require.Equal(t, map[string][]*cellindexv1.Error{"busy": {errQueueFull, errQueueFull}}, cell.refusals)
+		require.Len(t, cell.executed, maxActiveSize/callSize)
+	})
+}
+
+func TestQueue_DropsCallThatExpiredWhileQueued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := newTestCell(t)
+		cell.holdMutations = true
+		tickets := newMutations("a", 2, maxActiveSize)
+		cell.Enqueue(tickets)
+		time.Sleep(2 * time.Hour)
+		cell.Release(tickets[0])
+		synctest.Wait()
+		require.Equal(t, []*testCall{tickets[0].Call}, cell.executed)
+		require.Equal(t, []*cellindexv1.Error{errExpired}, cell.refusals["a"])
+		require.Zero(t, cell.heldSize)
+	})
+}
