@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/transport/transporttest"
 )
 
 func TestStream_PreservesOrderOfConcurrentSenders(t *testing.T) {
@@ -113,25 +112,14 @@ func TestStream_ReportsStoppedServer(t *testing.T) {
 	require.Equal(t, cause, stream.Send(textMessage("late")))
 }
 
-// pipeNetwork connects every dial to one listener, in memory.
-type pipeNetwork struct {
-	listener *channelListener
-}
-
-func (n pipeNetwork) Listen(string) (net.Listener, error) { return n.listener, nil }
-
-func (n pipeNetwork) Dial(context.Context, string) (net.Conn, error) {
-	local, remote := net.Pipe()
-	go n.listener.deliver(remote)
-	return local, nil
-}
-
 func TestStream_FailsWhenPeerIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := pipeNetwork{newChannelListener(&net.TCPAddr{})}
+		network := transporttest.NewNetwork()
+		listener, err := network.Listen("peer")
+		require.NoError(t, err)
 		stream, receiver := openTestStream(t, Dialer{Network: network}, "peer")
 		require.NoError(t, stream.Send(textMessage("request")))
-		conn, err := network.listener.Accept()
+		conn, err := listener.Accept()
 		require.NoError(t, err)
 		_, err = io.Copy(io.Discard, conn)
 		require.NoError(t, err)
@@ -141,8 +129,8 @@ func TestStream_FailsWhenPeerIsSilent(t *testing.T) {
 
 func TestStream_StaysOpenWhilePeerAnswersOnlyPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := pipeNetwork{newChannelListener(&net.TCPAddr{})}
-		server, err := Listen(ServerConfig{Network: network})
+		network := transporttest.NewNetwork()
+		server, err := Listen(ServerConfig{Network: network, Address: "peer"})
 		require.NoError(t, err)
 		server.Handle(testProtocol, newTestReceiver().accept)
 		server.Serve()

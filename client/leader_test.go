@@ -1,0 +1,92 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func TestClient_RetriesLostReplyExactlyOnce(t *testing.T) {
+	for name, failLeader := range map[string]func(*fakeNode){
+		"silent leader": func(*fakeNode) {},
+		"dead leader":   func(leader *fakeNode) { leader.server.Stop() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+				c, account := connectAndWrite(t, region, Config{CallTimeout: 600 * time.Millisecond})
+				nodes := region.cells[1].nodes
+				region.update(func() { nodes[0].silent = true })
+				results := startPuts(c, account, 1)
+				time.Sleep(time.Millisecond)
+				failLeader(nodes[0])
+				time.Sleep(500 * time.Millisecond)
+				region.elect(nodes[1], nodes[2])
+
+				require.NoError(t, <-results)
+				attempts := region.takeAttempts()
+				require.Len(t, attempts, 2)
+				require.Equal(t, attempts[0].CommitDeadline, attempts[1].CommitDeadline)
+				requireGet(t, c, account, 2)
+			})
+		})
+	}
+}
+
+func TestClient_FindsLeaderThatIsNotInTheMap(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		followers := region.cells[1].nodes
+		region.elect(region.addNode(1), followers...)
+		requirePut(t, c, account, 2)
+	})
+}
+
+func TestClient_CorrectsDeadlineWhenSpanTimeJumps(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		for i, jump := range []time.Duration{time.Hour, -time.Hour} {
+			region.update(func() { region.spanTimeOrigin = region.spanTimeOrigin.Add(jump) })
+			requirePut(t, c, account, 2+i)
+		}
+	})
+}
+
+func TestClient_KeepsDeadlineOnceAnAttemptMayHaveCommitted(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		nodes := region.cells[1].nodes
+		region.update(func() { nodes[0].silent = true })
+		results := startPuts(c, account, 1)
+		region.update(func() {
+			region.spanTimeOrigin = region.spanTimeOrigin.Add(-time.Hour)
+			clear(region.results)
+		})
+		region.elect(nodes[1], nodes[2])
+
+		requireFailure(t, <-results, cellindexv1.Error_OUTCOME_UNKNOWN, cellindexv1.Error_UNKNOWN)
+		requireGet(t, c, account, 2)
+	})
+}
+
+func TestClient_KeepsRequestIDAndDeadlineOfCaller(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := region.connect(Config{}), region.findAccount(1)
+		deadline, err := c.CommitDeadline(t.Context(), account, testBucket, time.Second)
+		require.NoError(t, err)
+		request := newPut(account)
+		request.RequestId, request.CommitDeadline = NewRequestID(), deadline
+		for range 2 {
+			_, err = c.PutObject(t.Context(), request)
+			require.NoError(t, err)
+		}
+
+		time.Sleep(2 * time.Second)
+		request.RequestId = NewRequestID()
+		_, err = c.PutObject(t.Context(), request)
+		requireFailure(t, err, cellindexv1.Error_DEADLINE_PASSED, cellindexv1.Error_NOT_APPLIED)
+		requireGet(t, c, account, 1)
+	})
+}

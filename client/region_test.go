@@ -1,0 +1,275 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/mapstore"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/transport/transporttest"
+)
+
+const (
+	testBucket    = "photos"
+	replicaCount  = 3
+	fakeCellCount = 2
+)
+
+// fakeRegion implements the call protocol for two cells on three nodes each,
+// with leaders, terms and ownership set by the test. Each bucket holds one
+// counter, which PutObject increments and both it and GetObject return.
+type fakeRegion struct {
+	t       *testing.T
+	network *transporttest.Network
+	maps    *mapstore.Store
+
+	// mutex guards the fields below, and those of the cells and nodes.
+	mutex    sync.Mutex
+	cells    map[CellID]*fakeCell
+	owners   *routing.Map
+	moved    map[routing.Key]*cellindexv1.Redirect
+	counters map[string]int
+	results  map[string]*cellindexv1.Response
+	// spanTimeOrigin is the simulated time at which span time was 0.
+	spanTimeOrigin time.Time
+	// attempts holds every call that a leader received.
+	attempts []*callpb.Call
+	// refuse, if set, can fail a call before it is executed.
+	refuse func(*callpb.Call) *cellindexv1.Error
+}
+
+type fakeCell struct {
+	id    CellID
+	nodes []*fakeNode
+}
+
+type fakeNode struct {
+	region  *fakeRegion
+	cell    *fakeCell
+	address string
+	server  *transport.Server
+	state   *callpb.ReplicaState
+	// silent nodes execute calls and send no replies.
+	silent bool
+	// staleCounter, if not 0, makes the node a deposed leader that is unaware of it.
+	staleCounter int
+}
+
+// runWithRegion runs test on a simulated clock.
+func runWithRegion(t *testing.T, test func(t *testing.T, region *fakeRegion)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newFakeRegion(t)) })
+}
+
+func newFakeRegion(t *testing.T) *fakeRegion {
+	r := &fakeRegion{
+		t:              t,
+		network:        transporttest.NewNetwork(),
+		maps:           mapstore.Open(mapstore.Config{}),
+		cells:          make(map[CellID]*fakeCell),
+		moved:          make(map[routing.Key]*cellindexv1.Redirect),
+		counters:       make(map[string]int),
+		results:        make(map[string]*cellindexv1.Response),
+		spanTimeOrigin: time.Now().Add(-24 * time.Hour),
+	}
+	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
+	require.NoError(t, err)
+	config := routing.MapConfig{
+		RegionID: "region-1",
+		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
+		Hasher:   hasher,
+		Cells:    []routing.Cell{{ID: routing.ControlCell, Nodes: []string{"node-1-1"}}},
+		Routes:   routing.InitialRoutes(fakeCellCount),
+	}
+	for id := CellID(1); id <= fakeCellCount; id++ {
+		r.cells[id] = &fakeCell{id: id}
+		mapped := routing.Cell{ID: id}
+		for range replicaCount {
+			address := r.addNode(id).address
+			config.Nodes = append(config.Nodes, routing.Node{Name: address, Rack: address, Address: address})
+			mapped.Nodes = append(mapped.Nodes, address)
+		}
+		config.Cells = append(config.Cells, mapped)
+		r.elect(r.cells[id].nodes[0], r.cells[id].nodes[1:]...)
+	}
+	r.owners, err = routing.NewMap(config)
+	require.NoError(t, err)
+	require.NoError(t, r.maps.Set(r.owners))
+	return r
+}
+
+// addNode starts a follower that the routing map does not list.
+func (r *fakeRegion) addNode(id CellID) *fakeNode {
+	cell := r.cells[id]
+	replicaID := uint64(len(cell.nodes) + 1)
+	node := &fakeNode{
+		region:  r,
+		cell:    cell,
+		address: fmt.Sprintf("node-%d-%d", id, replicaID),
+		state:   &callpb.ReplicaState{Incarnation: 1, Term: 1, ReplicaId: replicaID},
+	}
+	server, err := transport.Listen(transport.ServerConfig{Network: r.network, Address: node.address})
+	require.NoError(r.t, err)
+	r.t.Cleanup(server.Stop)
+	cellindexv1.RegisterRoutingServiceServer(server.GRPC(), r.maps)
+	server.Handle(callpb.Protocol, func(*transport.Stream) (transport.Receiver, error) { return node, nil })
+	server.Serve()
+	node.server, cell.nodes = server, append(cell.nodes, node)
+	return node
+}
+
+// update changes the region after all pending messages have been handled.
+func (r *fakeRegion) update(change func()) {
+	synctest.Wait()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change()
+}
+
+// elect starts a new term of which only leader and voters know.
+func (r *fakeRegion) elect(leader *fakeNode, voters ...*fakeNode) {
+	r.update(func() {
+		term := voters[0].state.Term + 1
+		for _, voter := range voters {
+			voter.state.Term, voter.state.IsLeader, voter.state.LeaderAddress = term, false, leader.address
+		}
+		leader.state.Term, leader.state.IsLeader, leader.state.LeaderAddress = term, true, ""
+	})
+}
+
+func (r *fakeRegion) getSpan(account string) routing.Span {
+	return routing.SingleKeySpan(r.owners.Hasher().Key(account, testBucket))
+}
+
+// moveBucket changes the owner of an account's bucket, and not the routing map.
+func (r *fakeRegion) moveBucket(account string, destination CellID) {
+	span := r.getSpan(account)
+	r.update(func() {
+		r.moved[span.First] = &cellindexv1.Redirect{Span: span.Proto(), Cell: uint32(destination), Epoch: 2, Proof: []byte("proof")}
+	})
+}
+
+func (r *fakeRegion) publish(change routing.Change) {
+	next, err := r.maps.Current().Apply(change)
+	require.NoError(r.t, err)
+	require.NoError(r.t, r.maps.Set(next))
+}
+
+// findAccount returns an account whose bucket starts in cell.
+func (r *fakeRegion) findAccount(cell CellID, excluded ...string) string {
+	for i := 0; ; i++ {
+		account := "account-" + strconv.Itoa(i)
+		if r.owners.Lookup(r.getSpan(account).First).Cell == cell && !slices.Contains(excluded, account) {
+			return account
+		}
+	}
+}
+
+// takeAttempts returns and forgets the calls that leaders have received.
+func (r *fakeRegion) takeAttempts() (attempts []*callpb.Call) {
+	r.update(func() { attempts, r.attempts = r.attempts, nil })
+	return attempts
+}
+
+func (r *fakeRegion) connect(config Config) *Client {
+	config.Endpoints, config.Network = []string{"node-1-1", "node-2-1"}, r.network
+	connected, err := New(r.t.Context(), config)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { connected.Close() })
+	return connected
+}
+
+func (n *fakeNode) Closed(*transport.Stream, error) {}
+
+func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
+	n.region.mutex.Lock()
+	defer n.region.mutex.Unlock()
+	for _, message := range messages {
+		received := &callpb.Call{}
+		if err := received.UnmarshalVT(message); err != nil {
+			return err
+		}
+		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell}
+		n.answer(received, reply)
+		if n.silent {
+			continue
+		}
+		if err := stream.Send(reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *fakeNode) answer(received *callpb.Call, reply *callpb.Reply) {
+	isProbe := received.Kind == callpb.Call_PROBE
+	if isProbe {
+		reply.Replica = n.state
+	}
+	switch {
+	case received.Kind == callpb.Call_PING:
+	case CellID(received.Cell) != n.cell.id:
+		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not hosted")
+	case isProbe:
+	case !n.state.IsLeader, n.staleCounter != 0 && !received.AllowUnconfirmed:
+		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not the leader")
+	default:
+		n.region.attempts = append(n.region.attempts, received)
+		reply.Response, reply.Error = n.execute(received, reply)
+	}
+}
+
+func (n *fakeNode) execute(received *callpb.Call, reply *callpb.Reply) (*cellindexv1.Response, *cellindexv1.Error) {
+	r, account := n.region, received.Request.Account()
+	span := r.getSpan(account)
+	redirect := r.moved[span.First]
+	if cmp.Or(CellID(redirect.GetCell()), r.owners.Lookup(span.First).Cell) != n.cell.id {
+		failure := cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, "not the owner")
+		failure.Redirect = redirect
+		return nil, failure
+	}
+	if r.refuse != nil {
+		if failure := r.refuse(received); failure != nil {
+			return nil, failure
+		}
+	}
+	reply.SpanTime = int64(time.Since(r.spanTimeOrigin))
+	if received.ReportSpan {
+		reply.Span = span.Proto()
+	}
+	if received.Request.IsMutation() {
+		return r.increment(received, reply.SpanTime)
+	}
+	if received.AllowUnconfirmed {
+		reply.Unconfirmed = &callpb.Leadership{Incarnation: 1, Term: n.state.Term, Leader: n.state.ReplicaId, Voters: []uint64{1, 2, 3}}
+	}
+	object := &cellindexv1.Object{VersionId: strconv.Itoa(cmp.Or(n.staleCounter, r.counters[account]))}
+	return (&cellindexv1.GetObjectResponse{Object: object}).Envelope(), nil
+}
+
+func (r *fakeRegion) increment(received *callpb.Call, spanTime int64) (*cellindexv1.Response, *cellindexv1.Error) {
+	requestID := cmp.Or(received.RequestId, received.Request.RequestID())
+	deadline := cmp.Or(received.CommitDeadline, received.Request.CommitDeadline())
+	switch {
+	case r.results[requestID] != nil:
+	case deadline < spanTime:
+		return nil, cellindexv1.NewError(cellindexv1.Error_DEADLINE_PASSED, "deadline has passed")
+	case deadline > spanTime+int64(time.Minute):
+		return nil, cellindexv1.NewError(cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD, "deadline is too far ahead")
+	default:
+		account := received.Request.Account()
+		r.counters[account]++
+		r.results[requestID] = (&cellindexv1.PutObjectResponse{VersionId: strconv.Itoa(r.counters[account])}).Envelope()
+	}
+	return r.results[requestID], nil
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+func TestClient_FollowsRedirectOnceAndForwardsProof(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.moveBucket(account, 2)
+		requirePut(t, c, account, 2)
+		requireGet(t, c, account, 2)
+
+		attempts := region.takeAttempts()
+		require.Len(t, attempts, 3)
+		require.Equal(t, []byte("proof"), attempts[1].HandoffProof)
+		require.Equal(t, CellID(2), c.Locate(account, testBucket))
+	})
+}
+
+func TestClient_FindsAnnouncedDestinationWhenSourceIsDown(t *testing.T) {
+	for name, failNode := range map[string]func(*fakeNode){
+		"silent source": func(node *fakeNode) { node.region.update(func() { node.silent = true }) },
+		"dead source":   func(node *fakeNode) { node.server.Stop() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+				c, account := connectAndWrite(t, region, Config{})
+				region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 1, Epoch: 1, MoveDestination: 2}}})
+				require.NoError(t, c.RefreshMap(t.Context()))
+				region.moveBucket(account, 2)
+				for _, node := range region.cells[1].nodes {
+					failNode(node)
+				}
+				requirePut(t, c, account, 2)
+			})
+		})
+	}
+}
+
+func TestClient_IgnoresWrongRouteInNewerMap(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.publish(routing.Change{SetRoutes: []routing.Route{{Span: routing.FullSpan, Cell: 2, Epoch: 9}}})
+		require.NoError(t, c.RefreshMap(t.Context()))
+
+		requirePut(t, c, account, 2)
+		require.Len(t, region.takeAttempts(), 1)
+		requirePut(t, c, region.findAccount(1, account), 1)
+	})
+}
+
+func TestClient_FindsNewLeaderDespiteWrongNodesInNewerMap(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.publish(routing.Change{SetCells: []routing.Cell{{ID: 1, Nodes: []string{"node-2-1"}}}})
+		require.NoError(t, c.RefreshMap(t.Context()))
+
+		nodes := region.cells[1].nodes
+		nodes[0].server.Stop()
+		region.elect(nodes[1], nodes[2])
+		requirePut(t, c, account, 2)
+	})
+}
+
+func TestRouteTable_LatestConfirmationWins(t *testing.T) {
+	const keyCount = 16
+	newKey := func(index int) routing.Key { return routing.Key{routing.KeySize - 1: byte(index)} }
+	rapid.Check(t, func(t *rapid.T) {
+		table := &routeTable{}
+		table.confirm(routing.FullSpan, 0, 1, 1)
+		var expected [keyCount]CellID
+		for cell := range CellID(10) {
+			first := rapid.IntRange(0, keyCount-1).Draw(t, "first")
+			last := rapid.IntRange(first, keyCount-1).Draw(t, "last")
+			table.confirm(routing.Span{First: newKey(first), Last: newKey(last)}, cell, 1, 1)
+			for index := range keyCount {
+				if first <= index && index <= last {
+					expected[index] = cell
+				}
+				actual, _ := table.lookup(newKey(index))
+				require.Equal(t, expected[index], actual)
+			}
+		}
+	})
+}

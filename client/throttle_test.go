@@ -1,0 +1,84 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/callpb"
+)
+
+func TestClient_HungCellUsesOnlyItsOwnLimit(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		const callLimit = 64
+		c, account := connectAndWrite(t, region, Config{MaxCallsPerCell: callLimit})
+		region.update(func() { region.cells[1].nodes[0].silent = true })
+		accepted := startPuts(c, account, callLimit)
+		time.Sleep(time.Second)
+
+		refused := startPuts(c, account, 1)
+		require.Len(t, refused, 1)
+		requireFailure(t, <-refused, cellindexv1.Error_UNAVAILABLE, cellindexv1.Error_NOT_APPLIED)
+		requirePut(t, c, region.findAccount(2), 1)
+		require.Empty(t, accepted)
+	})
+}
+
+func refuseAccount(region *fakeRegion, account string, reason cellindexv1.Error_Reason) {
+	region.update(func() {
+		region.refuse = func(received *callpb.Call) *cellindexv1.Error {
+			if received.Request.Account() != account {
+				return nil
+			}
+			return cellindexv1.NewError(reason, "refused by the test")
+		}
+	})
+}
+
+func TestClient_OutlastsTemporaryRefusal(t *testing.T) {
+	for _, reason := range []cellindexv1.Error_Reason{cellindexv1.Error_OVERLOADED, cellindexv1.Error_MOVING, cellindexv1.Error_OUTCOME_UNKNOWN} {
+		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+			const callCount = 50
+			c, account := connectAndWrite(t, region, Config{})
+			refuseAccount(region, account, reason)
+			results := startPuts(c, account, callCount)
+			time.Sleep(time.Second)
+			region.update(func() { region.refuse = nil })
+			for range callCount {
+				require.NoError(t, <-results, reason)
+			}
+			requireGet(t, c, account, 1+callCount)
+		})
+	}
+}
+
+func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{MaxQueueDelay: 500 * time.Millisecond})
+		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
+		startPuts(c, account, 1000)
+		time.Sleep(time.Second)
+		region.takeAttempts()
+
+		const tickCount = 100
+		quietAccount := region.findAccount(1, account)
+		for range tickCount {
+			requireGet(t, c, quietAccount, 0)
+			time.Sleep(tickInterval)
+		}
+		require.LessOrEqual(t, len(region.takeAttempts())-tickCount, (tickCount+1)*minAccountWindow)
+		requireFailure(t, <-startPuts(c, account, 1), cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
+	})
+}
+
+func TestClient_StopsRetryingWhenBudgetIsSpent(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := region.connect(Config{}), region.findAccount(1)
+		c.getSession(1).retryBudget = 3 * retryCost
+		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
+		requireFailure(t, <-startPuts(c, account, 1), cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
+		require.Len(t, region.takeAttempts(), 4)
+	})
+}
