@@ -12,6 +12,9 @@ var policy = map[string][]Permission{
 
 	"/cellindex.v1.RoutingService": {Discover},
 
+	// The acceptor of each stream authorizes it further.
+	"/cellindex.peer.v1.FrameService": {Discover},
+
 	"/cellindex.v1.IndexService": {AccessData},
 
 	"/cellindex.v1.StatusService":   {Observe},

@@ -36,6 +36,7 @@ func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver)
 func (d Dialer) openStream(address string, greeting hello, receiver Receiver) *Stream {
 	stream := newStream(address)
 	stream.queue = greeting.encode()
+	stream.frameLimit = maxFramesInFlight
 	go func() {
 		established, err := d.connect(stream.ctx, address)
 		if err != nil {
@@ -55,6 +56,9 @@ func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func (d Dialer) connect(ctx context.Context, address string) (link, error) {
+	if useGRPCStreams {
+		return d.connectGRPC(ctx, address)
+	}
 	conn, err := d.dial(ctx, address)
 	if err != nil {
 		return nil, err

@@ -63,6 +63,7 @@ func Listen(config ServerConfig) (*Server, error) {
 		acceptors:    make(map[Protocol]Acceptor),
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.registerFrameService()
 	return server, nil
 }
 

@@ -65,6 +65,8 @@ type Stream struct {
 	receiving bool
 	readerID  uint64
 	liveness  liveness
+
+	frameLimit, framesInFlight int
 }
 
 // newStream returns a stream that queues messages until run is called.
@@ -180,7 +182,7 @@ func (s *Stream) flushLocked() {
 }
 
 func (s *Stream) needsWriterLocked() bool {
-	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil
+	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil && !s.isWindowFullLocked()
 }
 
 func (s *Stream) wakeWriterLocked() {
@@ -196,6 +198,7 @@ func (s *Stream) signalWriterLocked() {
 }
 
 func (s *Stream) beginWriteLocked() (frame []byte) {
+	s.countFrameLocked()
 	s.writing = true
 	frame, s.queue, s.spare = s.queue, s.spare, nil
 	return frame
