@@ -129,6 +129,9 @@ func (d *Directory) writeIdentity(next identity) error {
 	return nil
 }
 
+// NodeName returns the node to which the directory is bound.
+func (d *Directory) NodeName() string { return d.identity.Load().NodeName }
+
 // RegionID returns the region to which the directory is bound, or "".
 func (d *Directory) RegionID() string { return d.identity.Load().RegionID }
 

@@ -669,7 +669,8 @@ type ReplicaManifest struct {
 	// A recent descriptor, which names the peers while the store is closed or empty.
 	Cell *CellDescriptor `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Present if the replica is suspect.
-	Suspicion     *Suspicion `protobuf:"bytes,3,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	Suspicion     *Suspicion  `protobuf:"bytes,3,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	Owner         *HostTarget `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +722,13 @@ func (x *ReplicaManifest) GetCell() *CellDescriptor {
 func (x *ReplicaManifest) GetSuspicion() *Suspicion {
 	if x != nil {
 		return x.Suspicion
+	}
+	return nil
+}
+
+func (x *ReplicaManifest) GetOwner() *HostTarget {
+	if x != nil {
+		return x.Owner
 	}
 	return nil
 }
@@ -824,12 +832,13 @@ const file_internal_peerpb_host_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
 	"\x04cell\x18\x03 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\"\x18\n" +
-	"\x16RecoverReplicaResponse\"\xa3\x01\n" +
+	"\x16RecoverReplicaResponse\"\xd8\x01\n" +
 	"\x0fReplicaManifest\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x125\n" +
 	"\x04cell\x18\x02 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12:\n" +
-	"\tsuspicion\x18\x03 \x01(\v2\x1c.cellindex.peer.v1.SuspicionR\tsuspicion\"=\n" +
+	"\tsuspicion\x18\x03 \x01(\v2\x1c.cellindex.peer.v1.SuspicionR\tsuspicion\x123\n" +
+	"\x05owner\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x05owner\"=\n" +
 	"\tSuspicion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\acorrupt\x18\x02 \x01(\bR\acorrupt2\xd7\x04\n" +
@@ -886,23 +895,24 @@ var file_internal_peerpb_host_proto_depIdxs = []int32{
 	15, // 9: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	15, // 10: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	13, // 11: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 12: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	2,  // 13: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	4,  // 14: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotChunk
-	6,  // 15: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 16: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	10, // 17: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 18: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	3,  // 19: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	5,  // 20: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SnapshotAdmission
-	7,  // 21: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	8,  // 22: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	11, // 23: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 12: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	0,  // 13: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	2,  // 14: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	4,  // 15: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotChunk
+	6,  // 16: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 17: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	10, // 18: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 19: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	3,  // 20: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	5,  // 21: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SnapshotAdmission
+	7,  // 22: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	8,  // 23: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	11, // 24: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_host_proto_init() }

@@ -255,6 +255,7 @@ func (m *ReplicaManifest) CloneVT() *ReplicaManifest {
 	r.ReplicaId = m.ReplicaId
 	r.Cell = m.Cell.CloneVT()
 	r.Suspicion = m.Suspicion.CloneVT()
+	r.Owner = m.Owner.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -578,6 +579,9 @@ func (this *ReplicaManifest) EqualVT(that *ReplicaManifest) bool {
 		return false
 	}
 	if !this.Suspicion.EqualVT(that.Suspicion) {
+		return false
+	}
+	if !this.Owner.EqualVT(that.Owner) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1225,6 +1229,16 @@ func (m *ReplicaManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Owner != nil {
+		size, err := m.Owner.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Suspicion != nil {
 		size, err := m.Suspicion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1529,6 +1543,10 @@ func (m *ReplicaManifest) SizeVT() (n int) {
 	}
 	if m.Suspicion != nil {
 		l = m.Suspicion.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Owner != nil {
+		l = m.Owner.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2960,6 +2978,42 @@ func (m *ReplicaManifest) UnmarshalVT(dAtA []byte) error {
 				m.Suspicion = &Suspicion{}
 			}
 			if err := m.Suspicion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Owner == nil {
+				m.Owner = &HostTarget{}
+			}
+			if err := m.Owner.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

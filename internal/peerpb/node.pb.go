@@ -375,7 +375,9 @@ type ReplicaReport struct {
 	Status    *ReplicaStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	DiskBytes uint64         `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Failures since the replica last ran without one for a minute.
-	FailureCount  uint32 `protobuf:"varint,7,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	FailureCount  uint32       `protobuf:"varint,7,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	Incarnation   uint64       `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Scrub         *ScrubReport `protobuf:"bytes,10,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,82 @@ func (x *ReplicaReport) GetFailureCount() uint32 {
 	return 0
 }
 
+func (x *ReplicaReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetScrub() *ScrubReport {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
+}
+
+// ScrubReport covers the scrubs that a replica has led since its process started.
+type ScrubReport struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	CompletedCount        uint64                 `protobuf:"varint,1,opt,name=completed_count,json=completedCount,proto3" json:"completed_count,omitempty"`
+	DivergentReplicaCount uint64                 `protobuf:"varint,2,opt,name=divergent_replica_count,json=divergentReplicaCount,proto3" json:"divergent_replica_count,omitempty"`
+	// The latest scrub found different digests and no majority for any of them.
+	Unresolved    bool `protobuf:"varint,3,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubReport) Reset() {
+	*x = ScrubReport{}
+	mi := &file_internal_peerpb_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubReport) ProtoMessage() {}
+
+func (x *ScrubReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubReport.ProtoReflect.Descriptor instead.
+func (*ScrubReport) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ScrubReport) GetCompletedCount() uint64 {
+	if x != nil {
+		return x.CompletedCount
+	}
+	return 0
+}
+
+func (x *ScrubReport) GetDivergentReplicaCount() uint64 {
+	if x != nil {
+		return x.DivergentReplicaCount
+	}
+	return 0
+}
+
+func (x *ScrubReport) GetUnresolved() bool {
+	if x != nil {
+		return x.Unresolved
+	}
+	return false
+}
+
 type PushRoutingMapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that the node holds now.
@@ -469,7 +547,7 @@ type PushRoutingMapResponse struct {
 
 func (x *PushRoutingMapResponse) Reset() {
 	*x = PushRoutingMapResponse{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[5]
+	mi := &file_internal_peerpb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +559,7 @@ func (x *PushRoutingMapResponse) String() string {
 func (*PushRoutingMapResponse) ProtoMessage() {}
 
 func (x *PushRoutingMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[5]
+	mi := &file_internal_peerpb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +572,7 @@ func (x *PushRoutingMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRoutingMapResponse.ProtoReflect.Descriptor instead.
 func (*PushRoutingMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PushRoutingMapResponse) GetVersion() *v1.RoutingMapVersion {
@@ -517,7 +595,7 @@ type BootstrapReplicaRequest struct {
 
 func (x *BootstrapReplicaRequest) Reset() {
 	*x = BootstrapReplicaRequest{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[6]
+	mi := &file_internal_peerpb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +607,7 @@ func (x *BootstrapReplicaRequest) String() string {
 func (*BootstrapReplicaRequest) ProtoMessage() {}
 
 func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[6]
+	mi := &file_internal_peerpb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +620,7 @@ func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BootstrapReplicaRequest) GetRegionId() string {
@@ -574,7 +652,7 @@ type BootstrapReplicaResponse struct {
 
 func (x *BootstrapReplicaResponse) Reset() {
 	*x = BootstrapReplicaResponse{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[7]
+	mi := &file_internal_peerpb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +664,7 @@ func (x *BootstrapReplicaResponse) String() string {
 func (*BootstrapReplicaResponse) ProtoMessage() {}
 
 func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[7]
+	mi := &file_internal_peerpb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +677,7 @@ func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{8}
 }
 
 type ChangeCellRequest struct {
@@ -622,7 +700,7 @@ type ChangeCellRequest struct {
 
 func (x *ChangeCellRequest) Reset() {
 	*x = ChangeCellRequest{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[8]
+	mi := &file_internal_peerpb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +712,7 @@ func (x *ChangeCellRequest) String() string {
 func (*ChangeCellRequest) ProtoMessage() {}
 
 func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[8]
+	mi := &file_internal_peerpb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +725,7 @@ func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeCellRequest) GetRegionId() string {
@@ -784,7 +862,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[9]
+	mi := &file_internal_peerpb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +874,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[9]
+	mi := &file_internal_peerpb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +887,7 @@ func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *ChangeCellRequest_ReplaceMember) GetOldReplicaId() uint64 {
@@ -834,7 +912,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_peerpb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +924,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_peerpb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +937,7 @@ func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_CancelReplacement.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{8, 1}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{9, 1}
 }
 
 type ChangeCellRequest_ReleasePermit struct {
@@ -871,7 +949,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_peerpb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +961,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_peerpb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +974,7 @@ func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReleasePermit.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReleasePermit) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{8, 2}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *ChangeCellRequest_ReleasePermit) GetOperationId() string {
@@ -914,7 +992,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_peerpb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1004,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_peerpb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1017,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_FenceControlEpoch.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_FenceControlEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{8, 3}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{9, 3}
 }
 
 type ChangeCellRequest_TransferLeadership struct {
@@ -952,7 +1030,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_peerpb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1042,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_peerpb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1055,7 @@ func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeCellRequest_TransferLeadership.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{8, 4}
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{9, 4}
 }
 
 func (x *ChangeCellRequest_TransferLeadership) GetReplicaId() uint64 {
@@ -1016,7 +1094,7 @@ const file_internal_peerpb_node_proto_rawDesc = "" +
 	"\x0euptime_seconds\x18\x02 \x01(\x04R\ruptimeSeconds\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
-	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\"\xdd\x02\n" +
+	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\"\xb5\x03\n" +
 	"\rReplicaReport\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12\x1d\n" +
 	"\n" +
@@ -1026,12 +1104,21 @@ const file_internal_peerpb_node_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2 .cellindex.peer.v1.ReplicaStatusR\x06status\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x06 \x01(\x04R\tdiskBytes\x12#\n" +
-	"\rfailure_count\x18\a \x01(\rR\ffailureCount\"@\n" +
+	"\rfailure_count\x18\a \x01(\rR\ffailureCount\x12 \n" +
+	"\vincarnation\x18\t \x01(\x04R\vincarnation\x124\n" +
+	"\x05scrub\x18\n" +
+	" \x01(\v2\x1e.cellindex.peer.v1.ScrubReportR\x05scrub\"@\n" +
 	"\x05State\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aRUNNING\x10\x01\x12\x0f\n" +
 	"\vQUARANTINED\x10\x02\x12\v\n" +
-	"\aSUSPECT\x10\x03\"S\n" +
+	"\aSUSPECT\x10\x03\"\x8e\x01\n" +
+	"\vScrubReport\x12'\n" +
+	"\x0fcompleted_count\x18\x01 \x01(\x04R\x0ecompletedCount\x126\n" +
+	"\x17divergent_replica_count\x18\x02 \x01(\x04R\x15divergentReplicaCount\x12\x1e\n" +
+	"\n" +
+	"unresolved\x18\x03 \x01(\bR\n" +
+	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\x96\x01\n" +
 	"\x17BootstrapReplicaRequest\x12\x1b\n" +
@@ -1080,7 +1167,7 @@ func file_internal_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
@@ -1088,51 +1175,53 @@ var file_internal_peerpb_node_proto_goTypes = []any{
 	(*DiskReport)(nil),                           // 3: cellindex.peer.v1.DiskReport
 	(*ProcessReport)(nil),                        // 4: cellindex.peer.v1.ProcessReport
 	(*ReplicaReport)(nil),                        // 5: cellindex.peer.v1.ReplicaReport
-	(*PushRoutingMapResponse)(nil),               // 6: cellindex.peer.v1.PushRoutingMapResponse
-	(*BootstrapReplicaRequest)(nil),              // 7: cellindex.peer.v1.BootstrapReplicaRequest
-	(*BootstrapReplicaResponse)(nil),             // 8: cellindex.peer.v1.BootstrapReplicaResponse
-	(*ChangeCellRequest)(nil),                    // 9: cellindex.peer.v1.ChangeCellRequest
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 10: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 11: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 12: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 13: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 14: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 15: cellindex.v1.RoutingMapVersion
-	(*ReplicaStatus)(nil),                        // 16: cellindex.peer.v1.ReplicaStatus
-	(*CellDescriptor)(nil),                       // 17: cellindex.peer.v1.CellDescriptor
-	(*Permit)(nil),                               // 18: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 19: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 20: cellindex.v1.RoutingMapUpdate
+	(*ScrubReport)(nil),                          // 6: cellindex.peer.v1.ScrubReport
+	(*PushRoutingMapResponse)(nil),               // 7: cellindex.peer.v1.PushRoutingMapResponse
+	(*BootstrapReplicaRequest)(nil),              // 8: cellindex.peer.v1.BootstrapReplicaRequest
+	(*BootstrapReplicaResponse)(nil),             // 9: cellindex.peer.v1.BootstrapReplicaResponse
+	(*ChangeCellRequest)(nil),                    // 10: cellindex.peer.v1.ChangeCellRequest
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 11: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 12: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 13: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 14: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 15: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 16: cellindex.v1.RoutingMapVersion
+	(*ReplicaStatus)(nil),                        // 17: cellindex.peer.v1.ReplicaStatus
+	(*CellDescriptor)(nil),                       // 18: cellindex.peer.v1.CellDescriptor
+	(*Permit)(nil),                               // 19: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 20: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 21: cellindex.v1.RoutingMapUpdate
 }
 var file_internal_peerpb_node_proto_depIdxs = []int32{
-	15, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	16, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
 	3,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
 	5,  // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
 	4,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	0,  // 4: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	16, // 5: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	15, // 6: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	17, // 7: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	10, // 8: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	11, // 9: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	18, // 10: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	12, // 11: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	13, // 12: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	14, // 13: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	19, // 14: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 15: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	20, // 16: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	7,  // 17: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	9,  // 18: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	2,  // 19: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	6,  // 20: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	8,  // 21: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	17, // 22: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 5: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	6,  // 6: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
+	16, // 7: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	18, // 8: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	11, // 9: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	12, // 10: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	19, // 11: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	13, // 12: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	14, // 13: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	15, // 14: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	20, // 15: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 16: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	21, // 17: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	8,  // 18: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	10, // 19: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	2,  // 20: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	7,  // 21: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	9,  // 22: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	18, // 23: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_node_proto_init() }
@@ -1141,7 +1230,7 @@ func file_internal_peerpb_node_proto_init() {
 		return
 	}
 	file_internal_peerpb_replica_proto_init()
-	file_internal_peerpb_node_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_peerpb_node_proto_msgTypes[9].OneofWrappers = []any{
 		(*ChangeCellRequest_ReplaceMember_)(nil),
 		(*ChangeCellRequest_CancelReplacement_)(nil),
 		(*ChangeCellRequest_GrantPermit)(nil),
@@ -1155,7 +1244,7 @@ func file_internal_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_node_proto_rawDesc), len(file_internal_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
