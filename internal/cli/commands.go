@@ -25,6 +25,11 @@ func newCommands(env *environment) []*cobra.Command {
 		),
 
 		// Operating a region.
+		newStatusCommand(env),
+		newGroupCommand("cell", "Add, remove, verify and recover cells",
+			newCellScrubCommand(env),
+			newCellRecoverCommand(env),
+		),
 
 		// Tools.
 		newGroupCommand("cert", "Create a certificate authority and certificates",

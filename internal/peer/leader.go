@@ -1,5 +1,5 @@
-// Package peer sends administrative gRPC calls to the leader of a cell. It is
-// not on the request path.
+// Package peer sends administrative gRPC calls to the leader of a cell or to
+// many nodes. It is not on the request path.
 package peer
 
 import (
@@ -15,6 +15,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/routing"
 	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/wait"
 )
 
 const (
@@ -74,10 +75,7 @@ func CallLeader[Response any](ctx context.Context, caller *Caller, target Target
 		}
 		nodeIndex = target.chooseNextNode(nodeIndex, failure.Leader)
 		if attemptCount%len(target.Nodes) == 0 {
-			select {
-			case <-time.After(retryDelay):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, retryDelay)
 		}
 		if ctx.Err() != nil {
 			return response, fmt.Errorf("call the leader of %s: %w; last attempt, at %s: %w", target.Cell, ctx.Err(), node.Name, err)

@@ -850,6 +850,50 @@ func (*ChangeCellRequest_FenceControlEpoch_) isChangeCellRequest_Change() {}
 
 func (*ChangeCellRequest_TransferLeadership_) isChangeCellRequest_Change() {}
 
+type CompareReplicasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CellId        uint32                 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareReplicasRequest) Reset() {
+	*x = CompareReplicasRequest{}
+	mi := &file_internal_peerpb_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareReplicasRequest) ProtoMessage() {}
+
+func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
+func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CompareReplicasRequest) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
 type ChangeCellRequest_ReplaceMember struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	OldReplicaId uint64                 `protobuf:"varint,1,opt,name=old_replica_id,json=oldReplicaId,proto3" json:"old_replica_id,omitempty"`
@@ -862,7 +906,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_peerpb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +918,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_peerpb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +956,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_peerpb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +968,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_peerpb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +993,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_peerpb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1005,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_peerpb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1036,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_peerpb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1048,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_peerpb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1074,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_peerpb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1086,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_peerpb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,13 +1190,16 @@ const file_internal_peerpb_node_proto_rawDesc = "" +
 	"\x12TransferLeadership\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaIdB\b\n" +
-	"\x06change2\x87\x03\n" +
+	"\x06change\"1\n" +
+	"\x16CompareReplicasRequest\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\rR\x06cellId2\xe6\x03\n" +
 	"\vNodeService\x12W\n" +
 	"\rGetNodeReport\x12'.cellindex.peer.v1.GetNodeReportRequest\x1a\x1d.cellindex.peer.v1.NodeReport\x12[\n" +
 	"\x0ePushRoutingMap\x12\x1e.cellindex.v1.RoutingMapUpdate\x1a).cellindex.peer.v1.PushRoutingMapResponse\x12k\n" +
 	"\x10BootstrapReplica\x12*.cellindex.peer.v1.BootstrapReplicaRequest\x1a+.cellindex.peer.v1.BootstrapReplicaResponse\x12U\n" +
 	"\n" +
-	"ChangeCell\x12$.cellindex.peer.v1.ChangeCellRequest\x1a!.cellindex.peer.v1.CellDescriptorB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
+	"ChangeCell\x12$.cellindex.peer.v1.ChangeCellRequest\x1a!.cellindex.peer.v1.CellDescriptor\x12]\n" +
+	"\x0fCompareReplicas\x12).cellindex.peer.v1.CompareReplicasRequest\x1a\x1f.cellindex.peer.v1.DigestReportB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
 
 var (
 	file_internal_peerpb_node_proto_rawDescOnce sync.Once
@@ -1167,7 +1214,7 @@ func file_internal_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
@@ -1180,45 +1227,49 @@ var file_internal_peerpb_node_proto_goTypes = []any{
 	(*BootstrapReplicaRequest)(nil),              // 8: cellindex.peer.v1.BootstrapReplicaRequest
 	(*BootstrapReplicaResponse)(nil),             // 9: cellindex.peer.v1.BootstrapReplicaResponse
 	(*ChangeCellRequest)(nil),                    // 10: cellindex.peer.v1.ChangeCellRequest
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 11: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 12: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 13: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 14: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 15: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 16: cellindex.v1.RoutingMapVersion
-	(*ReplicaStatus)(nil),                        // 17: cellindex.peer.v1.ReplicaStatus
-	(*CellDescriptor)(nil),                       // 18: cellindex.peer.v1.CellDescriptor
-	(*Permit)(nil),                               // 19: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 20: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 21: cellindex.v1.RoutingMapUpdate
+	(*CompareReplicasRequest)(nil),               // 11: cellindex.peer.v1.CompareReplicasRequest
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 12: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 13: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 14: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 15: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 16: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 17: cellindex.v1.RoutingMapVersion
+	(*ReplicaStatus)(nil),                        // 18: cellindex.peer.v1.ReplicaStatus
+	(*CellDescriptor)(nil),                       // 19: cellindex.peer.v1.CellDescriptor
+	(*Permit)(nil),                               // 20: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 21: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 22: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 23: cellindex.peer.v1.DigestReport
 }
 var file_internal_peerpb_node_proto_depIdxs = []int32{
-	16, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	17, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
 	3,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
 	5,  // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
 	4,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	0,  // 4: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	17, // 5: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	18, // 5: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
 	6,  // 6: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	16, // 7: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	18, // 8: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	11, // 9: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	12, // 10: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	19, // 11: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	13, // 12: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	14, // 13: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	15, // 14: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	20, // 15: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	17, // 7: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	19, // 8: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	12, // 9: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	13, // 10: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	20, // 11: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	14, // 12: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	15, // 13: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	16, // 14: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	21, // 15: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
 	1,  // 16: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	21, // 17: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	22, // 17: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
 	8,  // 18: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
 	10, // 19: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	2,  // 20: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	7,  // 21: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	9,  // 22: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	18, // 23: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
+	11, // 20: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	2,  // 21: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	7,  // 22: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	9,  // 23: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	19, // 24: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	23, // 25: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1244,7 +1295,7 @@ func file_internal_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_node_proto_rawDesc), len(file_internal_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	NodeService_PushRoutingMap_FullMethodName   = "/cellindex.peer.v1.NodeService/PushRoutingMap"
 	NodeService_BootstrapReplica_FullMethodName = "/cellindex.peer.v1.NodeService/BootstrapReplica"
 	NodeService_ChangeCell_FullMethodName       = "/cellindex.peer.v1.NodeService/ChangeCell"
+	NodeService_CompareReplicas_FullMethodName  = "/cellindex.peer.v1.NodeService/CompareReplicas"
 )
 
 // NodeServiceClient is the client API for NodeService service.
@@ -45,6 +46,8 @@ type NodeServiceClient interface {
 	// of a refusal are FAILED_PRECONDITION (the change is unsafe), ABORTED
 	// (another change is in progress) and PERMISSION_DENIED (stale control epoch).
 	ChangeCell(ctx context.Context, in *ChangeCellRequest, opts ...grpc.CallOption) (*CellDescriptor, error)
+	// CompareReplicas scrubs a cell. Only the leader accepts it.
+	CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*DigestReport, error)
 }
 
 type nodeServiceClient struct {
@@ -95,6 +98,16 @@ func (c *nodeServiceClient) ChangeCell(ctx context.Context, in *ChangeCellReques
 	return out, nil
 }
 
+func (c *nodeServiceClient) CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*DigestReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DigestReport)
+	err := c.cc.Invoke(ctx, NodeService_CompareReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServiceServer is the server API for NodeService service.
 // All implementations must embed UnimplementedNodeServiceServer
 // for forward compatibility.
@@ -114,6 +127,8 @@ type NodeServiceServer interface {
 	// of a refusal are FAILED_PRECONDITION (the change is unsafe), ABORTED
 	// (another change is in progress) and PERMISSION_DENIED (stale control epoch).
 	ChangeCell(context.Context, *ChangeCellRequest) (*CellDescriptor, error)
+	// CompareReplicas scrubs a cell. Only the leader accepts it.
+	CompareReplicas(context.Context, *CompareReplicasRequest) (*DigestReport, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }
 
@@ -135,6 +150,9 @@ func (UnimplementedNodeServiceServer) BootstrapReplica(context.Context, *Bootstr
 }
 func (UnimplementedNodeServiceServer) ChangeCell(context.Context, *ChangeCellRequest) (*CellDescriptor, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeCell not implemented")
+}
+func (UnimplementedNodeServiceServer) CompareReplicas(context.Context, *CompareReplicasRequest) (*DigestReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompareReplicas not implemented")
 }
 func (UnimplementedNodeServiceServer) mustEmbedUnimplementedNodeServiceServer() {}
 func (UnimplementedNodeServiceServer) testEmbeddedByValue()                     {}
@@ -229,6 +247,24 @@ func _NodeService_ChangeCell_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_CompareReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompareReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).CompareReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_CompareReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).CompareReplicas(ctx, req.(*CompareReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // NodeService_ServiceDesc is the grpc.ServiceDesc for NodeService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -251,6 +287,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeCell",
 			Handler:    _NodeService_ChangeCell_Handler,
+		},
+		{
+			MethodName: "CompareReplicas",
+			Handler:    _NodeService_CompareReplicas_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func newCellScrubCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "scrub CELL",
+		Short: "Verify and compare the replicas of a cell now",
+		Long: `Have every replica of a cell read its data at one log index, and compare their
+digests. A replica that is corrupt or differs from a majority is rebuilt. The
+command exits 1 unless every replica answers with the same digest.`,
+		Example: "  cellindex cell scrub cell-017",
+		Args:    requireCellArgument,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx, cell := command.Context(), arguments[0]
+			response, err := callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.ScrubCellResponse, error) {
+				return cellindexv1.NewRecoveryServiceClient(connection).ScrubCell(ctx, &cellindexv1.ScrubCellRequest{Cell: cell})
+			})
+			if err != nil {
+				return err
+			}
+			rows := table{{"NODE", "REPLICA", "INDEX", "DIGEST"}}
+			for _, replica := range response.Replicas {
+				rows.addRow(replica.Node, fmt.Sprint(replica.Id), fmt.Sprint(response.Index), cmp.Or(replica.Digest, "no answer"))
+			}
+			if err := printResult(env, response, rows.print); err != nil || response.Consistent {
+				return err
+			}
+			return fmt.Errorf("the replicas of %s did not all report the same digest at index %d", cell, response.Index)
+		},
+	}
+}

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+const (
+	// Without --all, the output has at most maxProblemsPerCode problems of a
+	// kind, and lists cells and nodes only up to maxDefaultRowCount.
+	maxProblemsPerCode = 5
+	maxDefaultRowCount = 16
+)
+
+func newStatusCommand(env *environment) *cobra.Command {
+	var showAll bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the region",
+		Long: `Show the health of the region, problems first. One endpoint asks every node, so
+the command also works while the control cell is down. It exits 0 whenever it
+obtains a status; scripts should read "health" from the JSON output.`,
+		Example: `  cellindex status
+  cellindex status --output json | jq '.cells[] | select(.serving | not)'`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx := command.Context()
+			region, err := callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.RegionStatus, error) {
+				return cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})
+			})
+			if err != nil {
+				return err
+			}
+			return printResult(env, region, func(output io.Writer) error { return printStatus(output, region, showAll) })
+		},
+	}
+	command.Flags().BoolVar(&showAll, "all", false, "List every problem, cell and node, also in a large region")
+	return command
+}
+
+func printStatus(output io.Writer, region *cellindexv1.RegionStatus, showAll bool) error {
+	sections := []table{{{formatHeadline(region)}}}
+	if len(region.Problems) > 0 {
+		sections = append(sections, tabulateProblems(region.Problems, showAll))
+	}
+	sections = append(sections, tabulateSummary(region))
+	if showAll || max(len(region.Cells), len(region.Nodes)) <= maxDefaultRowCount {
+		sections = append(sections, tabulateCells(region), tabulateNodes(region.Nodes))
+	} else {
+		sections = append(sections, table{{"Add --all to list every cell and node."}})
+	}
+	for i, section := range sections {
+		if i > 0 {
+			fmt.Fprintln(output)
+		}
+		if err := section.print(output); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatHeadline(region *cellindexv1.RegionStatus) string {
+	headline := fmt.Sprintf("%s: %d of %d cells serve, %d of %d nodes answer", strings.ToUpper(formatHealth(region.Health)),
+		countIf(region.Cells, (*cellindexv1.CellStatus).GetServing), len(region.Cells),
+		countIf(region.Nodes, (*cellindexv1.NodeStatus).GetReachable), len(region.Nodes))
+	if region.AffectedAccountFraction > 0 {
+		headline += fmt.Sprintf(", about %.1f%% of accounts are affected", 100*region.AffectedAccountFraction)
+	}
+	return headline
+}
+
+func tabulateProblems(problems []*cellindexv1.Problem, showAll bool) table {
+	rows := table{{"PROBLEM", "SUBJECT", "DETAIL"}}
+	totalCounts, seenCounts := map[string]int{}, map[string]int{}
+	for _, problem := range problems {
+		totalCounts[problem.Code]++
+	}
+	for _, problem := range problems {
+		seenCounts[problem.Code]++
+		if showAll || seenCounts[problem.Code] <= maxProblemsPerCode {
+			rows.addRow(problem.Code, problem.Subject, problem.Message)
+		} else if seenCounts[problem.Code] == maxProblemsPerCode+1 {
+			rows.addRow(problem.Code, "...", fmt.Sprintf("and %d more", totalCounts[problem.Code]-maxProblemsPerCode))
+		}
+	}
+	return rows
+}
+
+func tabulateSummary(region *cellindexv1.RegionStatus) table {
+	cellCounts := map[cellindexv1.Health]int{}
+	for _, cell := range region.Cells {
+		cellCounts[cell.Health]++
+	}
+	return table{
+		{"Region:", fmt.Sprintf("%s, routing map %s, as seen from %s", region.RegionId, region.RoutingMapVersion, region.Observer)},
+		{"Control cell:", fmt.Sprintf("%s, %d of %d voters healthy", formatHealth(region.Control.GetHealth()), region.Control.GetHealthyVoterCount(), len(region.Control.GetVoters()))},
+		{"Data cells:", fmt.Sprintf("%d healthy, %d degraded, %d unavailable",
+			cellCounts[cellindexv1.Health_HEALTH_HEALTHY], cellCounts[cellindexv1.Health_HEALTH_DEGRADED], cellCounts[cellindexv1.Health_HEALTH_UNAVAILABLE])},
+		{"Worst node failure:", formatFailureImpact(region.WorstNodeFailure)},
+		{"Worst rack failure:", formatFailureImpact(region.WorstRackFailure)},
+	}
+}
+
+func formatFailureImpact(impact *cellindexv1.FailureImpact) string {
+	if len(impact.GetCells()) == 0 {
+		return "would stop no cell"
+	}
+	return fmt.Sprintf("%s would stop %s, affecting about %.1f%% of accounts", impact.Subject, english.Plural(len(impact.Cells), "cell", ""), 100*impact.AccountFraction)
+}
+
+func tabulateCells(region *cellindexv1.RegionStatus) table {
+	rows := table{{"CELL", "HEALTH", "LEADER", "SIZE", "CALLS/S", "REPLICAS"}}
+	for _, cell := range append([]*cellindexv1.CellStatus{region.Control}, region.Cells...) {
+		var replicas []string
+		for _, replica := range cell.GetReplicas() {
+			replicas = append(replicas, formatReplica(replica))
+		}
+		rows.addRow(cell.GetId(), formatHealth(cell.GetHealth()), cmp.Or(cell.GetLeader(), "-"), humanize.IBytes(cell.GetDiskBytes()),
+			strconv.Itoa(int(cell.GetCallsPerSecond())), strings.Join(replicas, ", "))
+	}
+	return rows
+}
+
+func formatReplica(replica *cellindexv1.CellReplicaStatus) string {
+	switch {
+	case !replica.Voter:
+		return replica.Node + " (learner)"
+	case !replica.Healthy:
+		return replica.Node + " (" + replica.State + ")"
+	}
+	return replica.Node
+}
+
+func tabulateNodes(nodes []*cellindexv1.NodeStatus) table {
+	rows := table{{"NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "DISK FREE", "UPTIME"}}
+	for _, node := range nodes {
+		diskFree, uptime := "-", "unreachable"
+		if node.Reachable {
+			diskFree, uptime = humanize.IBytes(node.DiskAvailableBytes), (time.Duration(node.UptimeSeconds) * time.Second).String()
+		}
+		rows.addRow(node.Name, node.Rack, node.Address, fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount), diskFree, uptime)
+	}
+	return rows
+}
+
+func formatHealth(health cellindexv1.Health) string {
+	return strings.ToLower(strings.TrimPrefix(health.String(), "HEALTH_"))
+}
+
+func countIf[Element any](elements []Element, matches func(Element) bool) (count int) {
+	for _, element := range elements {
+		if matches(element) {
+			count++
+		}
+	}
+	return count
+}

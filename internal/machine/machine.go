@@ -1,0 +1,68 @@
+// Package machine measures the resources of this process and its machine, and
+// sizes the Go garbage collector for them.
+package machine
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// fallbackMemoryBytes is assumed on systems without /proc/meminfo.
+const fallbackMemoryBytes = 4 << 30
+
+// GetMemoryBytes returns the memory that this process may use: the machine's,
+// or the lowest limit of its cgroup and the cgroup's ancestors.
+func GetMemoryBytes() int64 { return readMemoryBytes(os.DirFS("/")) }
+
+func readMemoryBytes(root fs.FS) int64 {
+	memoryBytes := int64(fallbackMemoryBytes)
+	if kibibytes, err := strconv.ParseInt(readField(root, "proc/meminfo", "MemTotal:"), 10, 64); err == nil {
+		memoryBytes = kibibytes << 10
+	}
+	limitFiles := []string{"memory/memory.limit_in_bytes", "memory.max"}
+	for cgroup := path.Join("/", readField(root, "proc/self/cgroup", "0::")); cgroup != "/"; cgroup = path.Dir(cgroup) {
+		limitFiles = append(limitFiles, path.Join(cgroup, "memory.max"))
+	}
+	for _, name := range limitFiles {
+		if limit, err := strconv.ParseInt(readField(root, path.Join("sys/fs/cgroup", name), ""), 10, 64); err == nil {
+			memoryBytes = min(memoryBytes, limit)
+		}
+	}
+	return memoryBytes
+}
+
+// readField returns the first word after prefix in the first line that starts
+// with prefix, or "" if the file has none or cannot be read.
+func readField(root fs.FS, name, prefix string) string {
+	content, _ := fs.ReadFile(root, name)
+	for line := range strings.Lines(string(content)) {
+		if rest, found := strings.CutPrefix(line, prefix); found {
+			word, _, _ := strings.Cut(strings.TrimSpace(rest), " ")
+			return word
+		}
+	}
+	return ""
+}
+
+// ProcessUsage is what this process has used since it started.
+type ProcessUsage struct {
+	CPUTime         time.Duration
+	PeakMemoryBytes uint64
+}
+
+// GetProcessUsage returns the usage that the operating system reports.
+func GetProcessUsage() ProcessUsage {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	peakMemoryBytes := uint64(usage.Maxrss)
+	if runtime.GOOS != "darwin" {
+		peakMemoryBytes <<= 10
+	}
+	return ProcessUsage{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), peakMemoryBytes}
+}
