@@ -9,6 +9,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/bench/workload"
 	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/wait"
 )
 
 const (
@@ -51,11 +52,11 @@ func runProbes(ctx context.Context, target Target, recorder *recorder, probes []
 		return
 	}
 	var pending sync.WaitGroup
-	defer pending.Wait()
 	next := time.Now()
 	for i := 0; sleepUntil(ctx, next); i++ {
 		next = next.Add(probeInterval / time.Duration(len(probes)))
 		current, sentAt := probes[i%len(probes)], time.Now()
+		recorder.beginOutage(current.cell, sentAt)
 		for _, request := range []*cellindexv1.Request{
 			(&cellindexv1.GetBucketRequest{Account: current.account, Bucket: probeName}).Envelope(),
 			(&cellindexv1.PutObjectRequest{Account: current.account, Bucket: probeName, Key: probeName, Etag: probeName}).Envelope(),
@@ -63,17 +64,20 @@ func runProbes(ctx context.Context, target Target, recorder *recorder, probes []
 			pending.Add(1)
 			target.Submit(request, sentAt.Add(timeout), func(_ *cellindexv1.Response, err error) {
 				recorder.recordProbe(current.cell, sentAt, err)
+				if err == nil && request.IsMutation() {
+					recorder.endOutage(current.cell)
+				}
 				pending.Done()
 			})
 		}
+	}
+	pending.Wait()
+	for _, current := range probes {
+		recorder.endOutage(current.cell)
 	}
 }
 
 // sleepUntil reports whether ctx is still live at instant.
 func sleepUntil(ctx context.Context, instant time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(instant)):
-	}
-	return ctx.Err() == nil
+	return wait.Sleep(ctx, time.Until(instant))
 }

@@ -23,6 +23,9 @@ type recorder struct {
 
 	mutex  sync.Mutex
 	result Result
+	// outageStarts holds, per cell, the send time of the first write probe since
+	// the last acknowledgement.
+	outageStarts map[routing.CellID]time.Time
 }
 
 func newRecorder(target Target, config *RunConfig) *recorder {
@@ -31,6 +34,7 @@ func newRecorder(target Target, config *RunConfig) *recorder {
 		dataset:      dataset,
 		watchedCells: config.WatchedCells,
 		cellAccounts: map[routing.CellID]map[int]struct{}{},
+		outageStarts: map[routing.CellID]time.Time{},
 		result: Result{
 			Workload:     dataset.Spec.Name,
 			AccountCount: dataset.AccountCount,
@@ -90,5 +94,22 @@ func (r *recorder) recordProbe(cell routing.CellID, sentAt time.Time, err error)
 	defer r.mutex.Unlock()
 	for accountIndex := range r.cellAccounts[cell] {
 		second.markImpaired(accountIndex)
+	}
+}
+
+func (r *recorder) beginOutage(cell routing.CellID, sentAt time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if _, found := r.outageStarts[cell]; !found && r.findSecond(sentAt) != nil {
+		r.outageStarts[cell] = sentAt
+	}
+}
+
+func (r *recorder) endOutage(cell routing.CellID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if start, found := r.outageStarts[cell]; found {
+		delete(r.outageStarts, cell)
+		r.result.LongestOutage.keepLonger(Outage{cell, time.Since(start).Seconds(), time.Now()})
 	}
 }

@@ -29,8 +29,23 @@ type Result struct {
 
 	EchoBefore Latencies `json:"echo_before"`
 	EchoAfter  Latencies `json:"echo_after"`
-	// ServerUsage is measured by one generator only.
-	ServerUsage *ServerUsage `json:"server_usage,omitempty"`
+	// One generator measures these two.
+	ServerUsage   *ServerUsage `json:"server_usage,omitempty"`
+	LongestOutage Outage       `json:"longest_outage"`
+}
+
+// Outage is the time from the sending of a cell's oldest unanswered write probe
+// until the cell next acknowledged one, or until the end of the run.
+type Outage struct {
+	Cell    routing.CellID `json:"cell"`
+	Seconds float64        `json:"seconds"`
+	EndTime time.Time      `json:"end_time"`
+}
+
+func (o *Outage) keepLonger(other Outage) {
+	if other.Seconds > o.Seconds {
+		*o = other
+	}
 }
 
 // OperationLatencies is indexed by workload.Operation.
@@ -56,13 +71,6 @@ type Second struct {
 	Other   Latencies `json:"other"`
 	// ImpairedAccounts is a bit set, indexed by account.
 	ImpairedAccounts []byte `json:"impaired_accounts,omitempty"`
-}
-
-// Total returns the latencies of all calls of s.
-func (s Second) Total() (total Latencies) {
-	total.merge(s.Watched)
-	total.merge(s.Other)
-	return total
 }
 
 func (s *Second) merge(other Second) {
@@ -114,6 +122,7 @@ func (r *Result) Merge(other *Result) error {
 	r.EchoBefore.merge(other.EchoBefore)
 	r.EchoAfter.merge(other.EchoAfter)
 	r.addErrors(other.WrongAnswerCount, other.ErrorSamples...)
+	r.LongestOutage.keepLonger(other.LongestOutage)
 	if other.ServerUsage != nil {
 		r.ServerUsage = other.ServerUsage
 	}

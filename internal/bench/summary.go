@@ -34,7 +34,8 @@ type Summary struct {
 	EchoBefore Percentiles        `json:"echo_before"`
 	EchoAfter  Percentiles        `json:"echo_after"`
 
-	Impairment Impairment `json:"impairment"`
+	Impairment    Impairment `json:"impairment"`
+	LongestOutage Outage     `json:"longest_outage"`
 
 	ServerUsage            *ServerUsage `json:"server_usage,omitempty"`
 	CPUMicrosecondsPerCall float64      `json:"cpu_microseconds_per_call,omitempty"`
@@ -93,6 +94,7 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 		EchoBefore:       r.EchoBefore.summarize(),
 		EchoAfter:        r.EchoAfter.summarize(),
 		Impairment:       r.summarizeImpairment(),
+		LongestOutage:    r.LongestOutage,
 		ServerUsage:      r.ServerUsage,
 	}
 	for operation := range workload.OperationCount {

@@ -32,6 +32,7 @@ func newCommands(env *environment) []*cobra.Command {
 		),
 
 		// Tools.
+		newBenchCommand(env),
 		newGroupCommand("cert", "Create a certificate authority and certificates",
 			newCertCreateAuthorityCommand(env),
 			newCertIssueCommand(env),

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokara/cellindex/internal/bench"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// benchOptions holds the flags of a benchmark run.
+type benchOptions struct {
+	datasetOptions
+	config       bench.RunConfig
+	skipPreload  bool
+	startSecond  int64
+	echoDuration time.Duration
+	watchedCells []string
+	resultPath   string
+}
+
+func newBenchCommand(env *environment) *cobra.Command {
+	var options benchOptions
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Load a data set, run a workload on it and check every answer",
+		Long: `Load a data set, run a workload on it and check every answer.
+
+With --rate, calls arrive at Poisson times and latency counts from the scheduled
+time. Without it, a closed loop finds the maximum rate. A failed call counts as
+infinitely slow. The command exits 1 after a failed call or a wrong answer, or
+if the generator fell behind.
+
+To use several machines, run "bench preload" and then "bench --skip-preload" on
+each with its own --generator-index and otherwise equal flags, and merge their
+result files with "bench report".`,
+		Example: `  cellindex bench --objects 1000000 --rate 20000 --duration 30s
+  cellindex bench --workload examples/workloads/sequential-log.yaml`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.run(command.Context(), env) },
+	}
+	options.addFlags(command.Flags())
+	flags, config := command.Flags(), &options.config
+	flags.Float64Var(&config.Rate, "rate", 0, "Calls per second of all generators together (default: closed loop)")
+	flags.Float64Var(&config.FinalRate, "final-rate", 0, "Change the rate linearly to this value over the run")
+	flags.IntVar(&config.Concurrency, "concurrency", 1024, "Calls in flight per generator in a closed loop")
+	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "Measured time")
+	flags.DurationVar(&config.Warmup, "warmup", 3*time.Second, "Unmeasured load before the measured time")
+	flags.DurationVar(&config.Timeout, "call-timeout", 5*time.Second, "Deadline of each call")
+	flags.Uint64Var(&config.Seed, "seed", 0, "Seed of arrivals, operations and keys (default: random)")
+	flags.BoolVar(&options.skipPreload, "skip-preload", false, "Use the data set that an earlier command loaded")
+	flags.Int64Var(&options.startSecond, "start-time", 0, "Start measuring at this Unix time in `SECONDS` (default: after the warm-up)")
+	flags.DurationVar(&options.echoDuration, "echo-duration", 2*time.Second, "Time spent on empty calls before and after the run")
+	flags.StringSliceVar(&options.watchedCells, "watch-cells", nil, "`CELLS` that the timeline separates from the others")
+	flags.StringVar(&options.resultPath, "result-file", "", "Write the raw result to `FILE`, for \"bench report\"")
+	command.AddCommand(newBenchPreloadCommand(env), newBenchAuditCommand(env), newBenchReportCommand(env))
+	return command
+}
+
+// buildRunConfig returns this generator's share of the run.
+func (o *benchOptions) buildRunConfig(env *environment) (bench.RunConfig, error) {
+	config := o.config
+	if err := o.share.Validate(); err != nil {
+		return config, err
+	}
+	config.Rate /= float64(o.share.Count)
+	config.FinalRate /= float64(o.share.Count)
+	if config.Seed == 0 {
+		config.Seed = uint64(rand.Uint32())
+	}
+	config.Seed += uint64(o.share.Index)
+	if o.startSecond != 0 {
+		config.StartTime = time.Unix(o.startSecond, 0)
+	}
+	for _, name := range o.watchedCells {
+		cell, err := routing.ParseCellID(name)
+		if err != nil {
+			return config, err
+		}
+		config.WatchedCells = append(config.WatchedCells, cell)
+	}
+	if o.share.Index == 0 {
+		config.ProbeCells = true
+		config.MeasureUsage = func(ctx context.Context, start, end time.Time) *bench.ServerUsage {
+			return bench.MeasureServerUsage(ctx, env.fetchStatus, o.objectCount, start, end)
+		}
+	}
+	return config, config.Validate()
+}
+
+func (o *benchOptions) run(ctx context.Context, env *environment) error {
+	config, err := o.buildRunConfig(env)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	target, dataset, err := o.open(ctx, env)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	if !o.skipPreload {
+		if err := bench.Preload(ctx, target, dataset, o.share, newProgressPrinter(env, "loaded")); err != nil {
+			return err
+		}
+	}
+
+	config.Dataset = dataset
+	echoBefore := target.MeasureEcho(ctx, o.echoDuration)
+	result, err := bench.Run(ctx, target, config)
+	if err != nil {
+		return err
+	}
+	result.EchoBefore, result.EchoAfter = echoBefore, target.MeasureEcho(ctx, o.echoDuration)
+	if o.resultPath != "" {
+		encoded, err := json.Marshal(result)
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(o.resultPath, encoded, 0o644); err != nil {
+			return err
+		}
+	}
+	return reportSummary(env, result.Summarize(0))
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/vokara/cellindex/internal/bench"
+	"github.com/vokara/cellindex/internal/bench/workload"
+)
+
+// generatorGCPercent keeps collections of a generator's small heap out of the
+// latencies that it measures.
+const generatorGCPercent = 800
+
+// datasetOptions holds the flags that select a data set and one generator's share of it.
+type datasetOptions struct {
+	workload    string
+	objectCount int
+	share       bench.Share
+}
+
+func (o *datasetOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.workload, "workload", workload.StandardName, "\"standard\" or a workload `FILE`")
+	flags.IntVar(&o.objectCount, "objects", 1_000_000, "Objects in the data set")
+	flags.IntVar(&o.share.Index, "generator-index", 0, "Index of this generator, from 0")
+	flags.IntVar(&o.share.Count, "generator-count", 1, "Number of generators that share the work")
+}
+
+// open builds the data set and connects to the region. The caller closes the target.
+func (o *datasetOptions) open(ctx context.Context, env *environment) (bench.RegionTarget, *workload.Dataset, error) {
+	dataset, err := o.buildDataset()
+	if err != nil {
+		return bench.RegionTarget{}, nil, withExitCode(exitUsage, err)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(generatorGCPercent)
+	}
+	regionClient, err := env.newClient(ctx)
+	return bench.RegionTarget{Client: regionClient}, dataset, err
+}
+
+func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
+	if err := o.share.Validate(); err != nil {
+		return nil, err
+	}
+	spec, err := workload.LoadSpec(o.workload)
+	if err != nil {
+		return nil, err
+	}
+	return workload.NewDataset(spec, o.objectCount)
+}
+
+func newBenchPreloadCommand(env *environment) *cobra.Command {
+	return newDatasetCommand(env, "preload", "Create the buckets and objects of a data set", "loaded", bench.Preload)
+}
+
+func newBenchAuditCommand(env *environment) *cobra.Command {
+	return newDatasetCommand(env, "audit", "Read every object of a data set and check its record", "checked", bench.Audit)
+}
+
+// datasetJob visits every object in a share of a data set.
+type datasetJob func(context.Context, bench.Target, *workload.Dataset, bench.Share, bench.ProgressFunc) error
+
+func newDatasetCommand(env *environment, name, summary, verb string, job datasetJob) *cobra.Command {
+	var options datasetOptions
+	command := &cobra.Command{
+		Use:     name,
+		Short:   summary,
+		Example: fmt.Sprintf("  cellindex bench %s --objects 10000000 --generator-index 0 --generator-count 4", name),
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			target, dataset, err := options.open(command.Context(), env)
+			if err != nil {
+				return err
+			}
+			defer target.Close()
+			startedAt := time.Now()
+			if err := job(command.Context(), target, dataset, options.share, newProgressPrinter(env, verb)); err != nil {
+				return err
+			}
+			seconds := time.Since(startedAt).Seconds()
+			return printResult(env, map[string]float64{"seconds": seconds}, printLine(fmt.Sprintf("Finished in %.1f s", seconds)))
+		},
+	}
+	options.addFlags(command.Flags())
+	return command
+}
+
+func newProgressPrinter(env *environment, verb string) bench.ProgressFunc {
+	startedAt := time.Now()
+	return func(doneCount, totalCount uint64) {
+		rate := float64(doneCount) / time.Since(startedAt).Seconds()
+		fmt.Fprintf(env.stderr, "%s %s of %s objects (%s/s)\n",
+			verb, humanize.Comma(int64(doneCount)), humanize.Comma(int64(totalCount)), humanize.Comma(int64(rate)))
+	}
+}
