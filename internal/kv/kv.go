@@ -2,10 +2,12 @@
 // machines from storage and replication. It performs no I/O.
 package kv
 
-// Range is the half-open key interval [Start, End).
-type Range struct {
-	Start, End []byte
-}
+import "errors"
+
+// ErrCorruption is the class of errors that report damaged durable data. The
+// Raft log and the store wrap it; detect it with errors.Is. A replica that
+// gets it must be rebuilt from its peers.
+var ErrCorruption = errors.New("corrupt data")
 
 // Reader reads keys in unsigned byte order. A Reader is not safe for
 // concurrent use.
