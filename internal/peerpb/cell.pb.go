@@ -127,6 +127,7 @@ type Ownership struct {
 	Records       []*SpanRecord          `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	Outgoing      []*OutgoingMove        `protobuf:"bytes,3,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
 	Incoming      []*Move                `protobuf:"bytes,4,rep,name=incoming,proto3" json:"incoming,omitempty"`
+	Canceled      []*CanceledMove        `protobuf:"bytes,5,rep,name=canceled,proto3" json:"canceled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *Ownership) GetOutgoing() []*OutgoingMove {
 func (x *Ownership) GetIncoming() []*Move {
 	if x != nil {
 		return x.Incoming
+	}
+	return nil
+}
+
+func (x *Ownership) GetCanceled() []*CanceledMove {
+	if x != nil {
+		return x.Canceled
 	}
 	return nil
 }
@@ -427,22 +435,73 @@ func (x *OutgoingMove) GetProof() []byte {
 	return nil
 }
 
+type CanceledMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CanceledMove) Reset() {
+	*x = CanceledMove{}
+	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CanceledMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CanceledMove) ProtoMessage() {}
+
+func (x *CanceledMove) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CanceledMove.ProtoReflect.Descriptor instead.
+func (*CanceledMove) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CanceledMove) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CanceledMove) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Handoff is the content of a handoff proof.
 type Handoff struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	MoveId        string                 `protobuf:"bytes,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
-	FenceSequence uint64                 `protobuf:"varint,2,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
+	FenceSequence uint64                 `protobuf:"varint,1,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
 	// The source's cell time at the handoff.
-	SourceTime int64 `protobuf:"varint,3,opt,name=source_time,json=sourceTime,proto3" json:"source_time,omitempty"`
+	SourceTime int64 `protobuf:"varint,2,opt,name=source_time,json=sourceTime,proto3" json:"source_time,omitempty"`
 	// The source's records of the span before the handoff.
-	Records       []*SpanRecord `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	Records       []*SpanRecord `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +513,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,14 +526,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Handoff) GetMoveId() string {
-	if x != nil {
-		return x.MoveId
-	}
-	return ""
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Handoff) GetFenceSequence() uint64 {
@@ -510,15 +562,16 @@ type CellReport struct {
 	IncomingMoves []*Move         `protobuf:"bytes,4,rep,name=incoming_moves,json=incomingMoves,proto3" json:"incoming_moves,omitempty"`
 	Counters      *CellCounters   `protobuf:"bytes,5,opt,name=counters,proto3" json:"counters,omitempty"`
 	// Only a leader sets load and contents, and contents only after its first scan.
-	Load          *CellLoad     `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
-	Contents      *CellContents `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
+	Load          *CellLoad       `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
+	Contents      *CellContents   `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
+	CanceledMoves []*CanceledMove `protobuf:"bytes,8,rep,name=canceled_moves,json=canceledMoves,proto3" json:"canceled_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +583,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +596,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellReport) GetRoutes() []*v1.Route {
@@ -595,6 +648,13 @@ func (x *CellReport) GetContents() *CellContents {
 	return nil
 }
 
+func (x *CellReport) GetCanceledMoves() []*CanceledMove {
+	if x != nil {
+		return x.CanceledMoves
+	}
+	return nil
+}
+
 // CellCounters count from the start of the replica.
 type CellCounters struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -610,7 +670,7 @@ type CellCounters struct {
 
 func (x *CellCounters) Reset() {
 	*x = CellCounters{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +682,7 @@ func (x *CellCounters) String() string {
 func (*CellCounters) ProtoMessage() {}
 
 func (x *CellCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +695,7 @@ func (x *CellCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCounters.ProtoReflect.Descriptor instead.
 func (*CellCounters) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CellCounters) GetReads() uint64 {
@@ -688,7 +748,7 @@ type CellLoad struct {
 
 func (x *CellLoad) Reset() {
 	*x = CellLoad{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +760,7 @@ func (x *CellLoad) String() string {
 func (*CellLoad) ProtoMessage() {}
 
 func (x *CellLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +773,7 @@ func (x *CellLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLoad.ProtoReflect.Descriptor instead.
 func (*CellLoad) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellLoad) GetReadsPerSecond() float64 {
@@ -755,7 +815,7 @@ type BucketLoad struct {
 
 func (x *BucketLoad) Reset() {
 	*x = BucketLoad{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +827,7 @@ func (x *BucketLoad) String() string {
 func (*BucketLoad) ProtoMessage() {}
 
 func (x *BucketLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +840,7 @@ func (x *BucketLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketLoad.ProtoReflect.Descriptor instead.
 func (*BucketLoad) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BucketLoad) GetBucket() *BucketSize {
@@ -822,7 +882,7 @@ type CellContents struct {
 
 func (x *CellContents) Reset() {
 	*x = CellContents{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +894,7 @@ func (x *CellContents) String() string {
 func (*CellContents) ProtoMessage() {}
 
 func (x *CellContents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +907,7 @@ func (x *CellContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellContents.ProtoReflect.Descriptor instead.
 func (*CellContents) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{10}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CellContents) GetBucketCount() int64 {
@@ -912,7 +972,7 @@ type BucketSize struct {
 
 func (x *BucketSize) Reset() {
 	*x = BucketSize{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +984,7 @@ func (x *BucketSize) String() string {
 func (*BucketSize) ProtoMessage() {}
 
 func (x *BucketSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +997,7 @@ func (x *BucketSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSize.ProtoReflect.Descriptor instead.
 func (*BucketSize) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{11}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketSize) GetRoutingKey() []byte {
@@ -981,12 +1041,13 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\"@\n" +
 	"\fCellSettings\x120\n" +
-	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\"\xca\x01\n" +
+	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\"\x87\x02\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\x12;\n" +
 	"\boutgoing\x18\x03 \x03(\v2\x1f.cellindex.peer.v1.OutgoingMoveR\boutgoing\x123\n" +
-	"\bincoming\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\bincoming\"\xa2\x01\n" +
+	"\bincoming\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\bincoming\x12;\n" +
+	"\bcanceled\x18\x05 \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\bcanceled\"\xa2\x01\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1013,13 +1074,15 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x06FENCED\x10\x01\x12\x0e\n" +
 	"\n" +
-	"HANDED_OFF\x10\x02\"\xa3\x01\n" +
-	"\aHandoff\x12\x17\n" +
-	"\amove_id\x18\x01 \x01(\tR\x06moveId\x12%\n" +
-	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x12\x1f\n" +
-	"\vsource_time\x18\x03 \x01(\x03R\n" +
+	"HANDED_OFF\x10\x02\"6\n" +
+	"\fCanceledMove\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8a\x01\n" +
+	"\aHandoff\x12%\n" +
+	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
+	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x04 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x9f\x03\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xe7\x03\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1028,7 +1091,8 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\x0eincoming_moves\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\rincomingMoves\x12;\n" +
 	"\bcounters\x18\x05 \x01(\v2\x1f.cellindex.peer.v1.CellCountersR\bcounters\x12/\n" +
 	"\x04load\x18\x06 \x01(\v2\x1b.cellindex.peer.v1.CellLoadR\x04load\x12;\n" +
-	"\bcontents\x18\a \x01(\v2\x1f.cellindex.peer.v1.CellContentsR\bcontents\"\xa8\x01\n" +
+	"\bcontents\x18\a \x01(\v2\x1f.cellindex.peer.v1.CellContentsR\bcontents\x12F\n" +
+	"\x0ecanceled_moves\x18\b \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\rcanceledMoves\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +
@@ -1077,7 +1141,7 @@ func file_internal_peerpb_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_peerpb_cell_proto_goTypes = []any{
 	(OutgoingMove_Phase)(0), // 0: cellindex.peer.v1.OutgoingMove.Phase
 	(*CellSettings)(nil),    // 1: cellindex.peer.v1.CellSettings
@@ -1085,40 +1149,43 @@ var file_internal_peerpb_cell_proto_goTypes = []any{
 	(*SpanRecord)(nil),      // 3: cellindex.peer.v1.SpanRecord
 	(*Move)(nil),            // 4: cellindex.peer.v1.Move
 	(*OutgoingMove)(nil),    // 5: cellindex.peer.v1.OutgoingMove
-	(*Handoff)(nil),         // 6: cellindex.peer.v1.Handoff
-	(*CellReport)(nil),      // 7: cellindex.peer.v1.CellReport
-	(*CellCounters)(nil),    // 8: cellindex.peer.v1.CellCounters
-	(*CellLoad)(nil),        // 9: cellindex.peer.v1.CellLoad
-	(*BucketLoad)(nil),      // 10: cellindex.peer.v1.BucketLoad
-	(*CellContents)(nil),    // 11: cellindex.peer.v1.CellContents
-	(*BucketSize)(nil),      // 12: cellindex.peer.v1.BucketSize
-	(*v1.Span)(nil),         // 13: cellindex.v1.Span
-	(*v1.Route)(nil),        // 14: cellindex.v1.Route
+	(*CanceledMove)(nil),    // 6: cellindex.peer.v1.CanceledMove
+	(*Handoff)(nil),         // 7: cellindex.peer.v1.Handoff
+	(*CellReport)(nil),      // 8: cellindex.peer.v1.CellReport
+	(*CellCounters)(nil),    // 9: cellindex.peer.v1.CellCounters
+	(*CellLoad)(nil),        // 10: cellindex.peer.v1.CellLoad
+	(*BucketLoad)(nil),      // 11: cellindex.peer.v1.BucketLoad
+	(*CellContents)(nil),    // 12: cellindex.peer.v1.CellContents
+	(*BucketSize)(nil),      // 13: cellindex.peer.v1.BucketSize
+	(*v1.Span)(nil),         // 14: cellindex.v1.Span
+	(*v1.Route)(nil),        // 15: cellindex.v1.Route
 }
 var file_internal_peerpb_cell_proto_depIdxs = []int32{
 	3,  // 0: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
 	5,  // 1: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
 	4,  // 2: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
-	13, // 3: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
-	13, // 4: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
-	4,  // 5: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
-	0,  // 6: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	3,  // 7: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	14, // 8: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	14, // 9: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
-	5,  // 10: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
-	4,  // 11: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	8,  // 12: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	9,  // 13: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	11, // 14: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	10, // 15: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	12, // 16: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	12, // 17: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 3: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
+	14, // 4: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
+	14, // 5: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
+	4,  // 6: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
+	0,  // 7: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	3,  // 8: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
+	15, // 9: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	15, // 10: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	5,  // 11: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
+	4,  // 12: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
+	9,  // 13: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	10, // 14: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	12, // 15: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	6,  // 16: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
+	11, // 17: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	13, // 18: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	13, // 19: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_cell_proto_init() }
@@ -1132,7 +1199,7 @@ func file_internal_peerpb_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_cell_proto_rawDesc), len(file_internal_peerpb_cell_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,104 @@
+package dedup
+
+import "iter"
+
+const (
+	// shardCount bounds the pause of a rebuild: a full table has 32,768 results per shard.
+	shardCount = 256
+	// minShardCapacity is 0.25 KiB of entries.
+	minShardCapacity = 16
+)
+
+// table maps request hashes to pages. It holds no pointers per entry, so the
+// garbage collector does not scan it, and expiry costs nothing per entry: an
+// expired entry stays until its shard is rebuilt.
+type table struct {
+	shards [shardCount]shard
+	// firstSlot is the lowest slot that has not expired.
+	firstSlot slot
+}
+
+// shard is a hash table with linear probing.
+//
+// Invariant: usedCount < len(entries) unless both are 0, so every probe ends.
+type shard struct {
+	entries   []tableEntry
+	usedCount int
+}
+
+type tableEntry struct {
+	// tag is 0 in an unused entry.
+	tag  uint64
+	page pageID
+}
+
+func (t *table) locate(requestHash [2]uint64) (_ *shard, tag uint64) {
+	return &t.shards[requestHash[0]%shardCount], requestHash[1] | 1
+}
+
+func (t *table) insert(requestHash [2]uint64, page pageID) {
+	s, tag := t.locate(requestHash)
+	if s.usedCount*4 >= len(s.entries)*3 {
+		s.rebuild(t.firstSlot)
+	}
+	s.insert(tableEntry{tag, page})
+}
+
+// findPages yields each unexpired page that may hold requestHash.
+func (t *table) findPages(requestHash [2]uint64) iter.Seq[pageID] {
+	return func(yield func(pageID) bool) {
+		s, tag := t.locate(requestHash)
+		if s.usedCount == 0 {
+			return
+		}
+		for i := s.getFirstIndex(tag); s.entries[i].tag != 0; i = s.getNextIndex(i) {
+			if entry := s.entries[i]; entry.tag == tag && entry.page.slot >= t.firstSlot && !yield(entry.page) {
+				return
+			}
+		}
+	}
+}
+
+// shrink releases the memory of shards that are far larger than liveCount requires.
+func (t *table) shrink(liveCount int) {
+	const maxRebuildCount = shardCount / 8
+	rebuildCount := 0
+	for i := 0; i < shardCount && rebuildCount < maxRebuildCount; i++ {
+		if s := &t.shards[i]; len(s.entries) > 8*(liveCount/shardCount+minShardCapacity) {
+			s.rebuild(t.firstSlot)
+			rebuildCount++
+		}
+	}
+}
+
+func (s *shard) getFirstIndex(tag uint64) int { return int((tag >> 32) * uint64(len(s.entries)) >> 32) }
+
+func (s *shard) getNextIndex(i int) int {
+	if i+1 == len(s.entries) {
+		return 0
+	}
+	return i + 1
+}
+
+func (s *shard) insert(entry tableEntry) {
+	i := s.getFirstIndex(entry.tag)
+	for s.entries[i].tag != 0 {
+		i = s.getNextIndex(i)
+	}
+	s.entries[i] = entry
+	s.usedCount++
+}
+
+// rebuild drops expired entries, and sizes the shard so that the others fill half of it.
+func (s *shard) rebuild(firstSlot slot) {
+	live := s.entries[:0]
+	for _, entry := range s.entries {
+		if entry.tag != 0 && entry.page.slot >= firstSlot {
+			live = append(live, entry)
+		}
+	}
+	*s = shard{entries: make([]tableEntry, max(2*len(live), minShardCapacity))}
+	for _, entry := range live {
+		s.insert(entry)
+	}
+}

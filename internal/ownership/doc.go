@@ -1,0 +1,21 @@
+// Package ownership decides which cell owns a span, and how that changes.
+//
+// A State is the part of one cell's replicated state that lists its spans and
+// moves. It is immutable: each transition returns a new State, which the caller
+// commits through the cell's log. The package performs no I/O and reads no clock.
+//
+// A move passes through these transitions:
+//
+//	source                            destination
+//	StartMove   copying     ───────►  Accept
+//	Fence       fenced      ───────►  Receipt.Advance, through the fence
+//	HandOff     handed off  ◄───────  (the committed Progress)
+//	            (the proof) ───────►  Activate
+//	Finish                  ◄───────
+//
+// HandOff is the only commit point. Before it, the source can Unfence or Cancel
+// without hearing from anyone. The destination decides nothing: it activates
+// with the source's proof, and discards its copy only when the source's Decide
+// says so. A transition takes only committed results of the other cell as
+// input, and is safe with input that is lost, repeated or arbitrarily late.
+package ownership

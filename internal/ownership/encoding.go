@@ -1,0 +1,109 @@
+package ownership
+
+import (
+	"errors"
+	"time"
+
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// Proto returns the stored form of s.
+func (s *State) Proto() *peerpb.Ownership {
+	message := &peerpb.Ownership{Cell: uint32(s.Cell), Records: encodeRecords(s.Records)}
+	for _, outgoing := range s.Outgoing {
+		message.Outgoing = append(message.Outgoing, &peerpb.OutgoingMove{
+			Move: outgoing.Proto(), Phase: outgoing.Phase, FenceSequence: uint64(outgoing.FenceSequence), Proof: outgoing.Proof,
+		})
+	}
+	for _, incoming := range s.Incoming {
+		message.Incoming = append(message.Incoming, incoming.Proto())
+	}
+	for _, canceled := range s.Canceled {
+		message.Canceled = append(message.Canceled, &peerpb.CanceledMove{Id: canceled.ID, Reason: canceled.Reason})
+	}
+	return message
+}
+
+// ParseState converts the stored form of a State.
+func ParseState(message *peerpb.Ownership) (*State, error) {
+	state := &State{Cell: routing.CellID(message.Cell)}
+	var recordsErr, outgoingErr, incomingErr error
+	state.Records, recordsErr = parseAll(message.Records, parseRecord)
+	state.Outgoing, outgoingErr = parseAll(message.Outgoing, parseOutgoing)
+	state.Incoming, incomingErr = parseAll(message.Incoming, ParseMove)
+	for _, canceled := range message.Canceled {
+		state.Canceled = append(state.Canceled, Cancellation{canceled.Id, canceled.Reason})
+	}
+	return state, errors.Join(recordsErr, outgoingErr, incomingErr)
+}
+
+// Proto returns the wire form of m, including its secret.
+func (m Move) Proto() *peerpb.Move {
+	return &peerpb.Move{
+		Id:             m.ID,
+		Span:           m.Span.Proto(),
+		Source:         uint32(m.Source),
+		Destination:    uint32(m.Destination),
+		Epoch:          uint64(m.Epoch),
+		BytesPerSecond: m.BytesPerSecond,
+		Secret:         m.Secret[:],
+	}
+}
+
+// ParseMove converts the wire form of a Move.
+func ParseMove(message *peerpb.Move) (Move, error) {
+	span, err := routing.ParseSpan(message.GetSpan())
+	move := Move{
+		ID:             message.GetId(),
+		Span:           span,
+		Source:         routing.CellID(message.GetSource()),
+		Destination:    routing.CellID(message.GetDestination()),
+		Epoch:          routing.Epoch(message.GetEpoch()),
+		BytesPerSecond: message.GetBytesPerSecond(),
+	}
+	copy(move.Secret[:], message.GetSecret())
+	return move, err
+}
+
+func parseOutgoing(message *peerpb.OutgoingMove) (Outgoing, error) {
+	move, err := ParseMove(message.Move)
+	return Outgoing{move, message.Phase, Sequence(message.FenceSequence), message.Proof}, err
+}
+
+func encodeRecords(records []Record) []*peerpb.SpanRecord {
+	messages := make([]*peerpb.SpanRecord, len(records))
+	for i, record := range records {
+		messages[i] = &peerpb.SpanRecord{
+			Span:        record.Span.Proto(),
+			Cell:        uint32(record.Cell),
+			Epoch:       uint64(record.Epoch),
+			TimeOffset:  int64(record.TimeOffset),
+			SkippedTime: int64(record.SkippedTime),
+		}
+	}
+	return messages
+}
+
+func parseRecord(message *peerpb.SpanRecord) (Record, error) {
+	span, err := routing.ParseSpan(message.Span)
+	return Record{
+		Span:        span,
+		Cell:        routing.CellID(message.Cell),
+		Epoch:       routing.Epoch(message.Epoch),
+		TimeOffset:  time.Duration(message.TimeOffset),
+		SkippedTime: time.Duration(message.SkippedTime),
+	}, err
+}
+
+func parseAll[Message, Value any](messages []Message, parse func(Message) (Value, error)) ([]Value, error) {
+	var values []Value
+	for _, message := range messages {
+		value, err := parse(message)
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}

@@ -1,0 +1,65 @@
+package ownership
+
+import (
+	"fmt"
+
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// Sequence numbers the log entries in which a cell has evaluated commands.
+type Sequence uint64
+
+// Move describes one transfer of a span. Transitions compare whole Moves, so an
+// order that is repeated with the same ID never continues an earlier copy.
+type Move struct {
+	ID                  string
+	Span                routing.Span
+	Source, Destination routing.CellID
+	// Epoch is the epoch of the span after the move.
+	Epoch routing.Epoch
+	// BytesPerSecond limits the copy. 0 means no limit.
+	BytesPerSecond int64
+	// Secret is random and known only to the two cells. It authenticates the
+	// handoff proof, which clients carry.
+	Secret [16]byte
+}
+
+func (m Move) String() string {
+	return fmt.Sprintf("move %s of %v from %v to %v", m.ID, m.Span, m.Source, m.Destination)
+}
+
+// EndCursor is the cursor of a complete copy. It sorts after every storage key.
+const EndCursor = "\xff"
+
+// Progress says how much of a span the destination has.
+//
+// Invariant: below Cursor, the destination's copy equals the source's data as
+// of Sequence. At and above Cursor, it is empty.
+type Progress struct {
+	Cursor   string
+	Sequence Sequence
+}
+
+// Includes reports whether the copy is complete and reflects the entry at sequence.
+func (p Progress) Includes(sequence Sequence) bool {
+	return p.Cursor == EndCursor && p.Sequence >= sequence
+}
+
+// checkNewMove refuses a move that is outdated or overlaps another.
+func (s *State) checkNewMove(move Move) error {
+	for _, record := range s.clipRecords(move.Span) {
+		if record.Epoch >= move.Epoch {
+			return newRefusal("%v has epoch %d, but %v knows epoch %d", move, move.Epoch, s.Cell, record.Epoch)
+		}
+	}
+	others := s.Incoming[:len(s.Incoming):len(s.Incoming)]
+	for _, outgoing := range s.Outgoing {
+		others = append(others, outgoing.Move)
+	}
+	for _, other := range others {
+		if other.Span.Overlaps(move.Span) {
+			return newRefusal("%v overlaps %v", move, other)
+		}
+	}
+	return nil
+}
