@@ -1,7 +1,10 @@
 package cellindexv1
 
+import "google.golang.org/protobuf/proto"
+
 // RequestBody is the request message of any IndexService method.
 type RequestBody interface {
+	proto.Message
 	// Envelope returns a Request that refers to the message without copying it.
 	Envelope() *Request
 }

@@ -1,0 +1,328 @@
+package index
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// TestIndexMatchesModel compares random operation sequences with the model. A
+// failure prints the -rapid.seed that reproduces it.
+func TestIndexMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := &comparison{fixture: newFixture(t), model: newModel()}
+		c.keys = rapid.SliceOfN(generateText(1, 4), 1, 6).Draw(t, "keys")
+		t.Repeat(map[string]func(*rapid.T){
+			"mutate": func(t *rapid.T) {
+				mutations := []func(*rapid.T){
+					c.comparePut, c.compareDelete, c.comparePut, c.changeVersioning, c.comparePut, c.compareDelete,
+					c.compareTagging, c.compareUploadPart, c.compareUploadPart, c.compareCompletion, c.compareAbort,
+				}
+				for range rapid.IntRange(1, 8).Draw(t, "batch size") {
+					mutations[rapid.IntRange(0, len(mutations)-1).Draw(t, "mutation")](t)
+				}
+			},
+			"get":           c.compareGet,
+			"list objects":  c.compareListObjects,
+			"list versions": c.compareListVersions,
+			"list uploads":  c.compareListUploads,
+			"collect":       c.compareGarbage,
+			"":              func(t *rapid.T) { requireEqualMessages(t, c.computeUsage(), c.getUsage()) },
+		})
+		c.requireNoLeak(t)
+	})
+}
+
+type comparison struct {
+	*fixture
+	*model
+	keys          []string
+	locationCount int
+}
+
+// generateText uses few characters, so that keys, prefixes and delimiters overlap.
+func generateText(minLength, maxLength int) *rapid.Generator[string] {
+	return rapid.StringOfN(rapid.RuneFrom([]rune("a/b\x00\U0010ffff")), minLength, maxLength, -1)
+}
+
+func (c *comparison) drawKey(t *rapid.T) string { return rapid.SampledFrom(c.keys).Draw(t, "key") }
+
+// drawID returns no ID, an ID of key, or an ID that is gone or belongs elsewhere.
+func (c *comparison) drawID(t *rapid.T, key string) string {
+	ids := []string{"", "", "null", rapid.SampledFrom(append(slices.Sorted(maps.Keys(c.ordinals)), "")).Draw(t, "any ID")}
+	for _, existing := range c.histories[key] {
+		ids = append(ids, existing.id)
+	}
+	return rapid.SampledFrom(ids).Draw(t, "ID")
+}
+
+var modelETags = []string{computeETag("x"), "y"}
+
+func drawCondition(t *rapid.T) string {
+	return rapid.SampledFrom(append([]string{"", "", "", "", "*"}, modelETags...)).Draw(t, "condition")
+}
+
+func (c *comparison) allocateExtent() extent {
+	c.locationCount++
+	return extent{fmt.Sprint("location-", c.locationCount), minPartSize + int64(c.locationCount)}
+}
+
+// requireOutcome returns nil if the request was rejected, as expected.
+func (c *comparison) requireOutcome(expected pb.Error_Reason, request pb.RequestBody) *pb.Response {
+	response, err := c.try(request)
+	require.Equal(c.t, expected, pb.AsError(err).GetReason(), "%v: %v", request, err)
+	return response
+}
+
+// recordEntry adds an entry to the model and checks the ID that the index gave it.
+func (c *comparison) recordEntry(added *modelEntry) {
+	require.Equal(c.t, c.versioning != pb.Bucket_ENABLED, added.id == "null")
+	require.True(c.t, added.id == "null" || c.ordinals[added.id] == 0, "ID %q is reused", added.id)
+	c.addEntry(added)
+}
+
+func (c *comparison) changeVersioning(t *rapid.T) {
+	c.versioning = rapid.SampledFrom([]pb.Bucket_Versioning{pb.Bucket_ENABLED, pb.Bucket_SUSPENDED}).Draw(t, "versioning")
+	c.execute(&pb.PutBucketVersioningRequest{Enabled: c.versioning == pb.Bucket_ENABLED})
+}
+
+func (c *comparison) comparePut(t *rapid.T) {
+	offered := c.allocateExtent()
+	request := &pb.PutObjectRequest{
+		Key: c.drawKey(t), Etag: rapid.SampledFrom(modelETags).Draw(t, "ETag"),
+		Size: offered.size, Location: []byte(offered.location), IfMatch: drawCondition(t),
+	}
+	if rapid.Bool().Draw(t, "negated") {
+		request.IfMatch, request.IfNoneMatch = "", request.IfMatch
+	}
+	extents := map[int32]extent{0: offered}
+	if response := c.requireOutcome(c.checkConditions(request.Key, "", request.IfMatch, request.IfNoneMatch), request); response != nil {
+		c.recordEntry(&modelEntry{key: request.Key, id: response.GetPutObject().VersionId, etag: request.Etag, extents: extents})
+	} else {
+		c.discardExtents(extents)
+	}
+}
+
+func (c *comparison) compareDelete(t *rapid.T) {
+	key := c.drawKey(t)
+	id, ifMatch, isVersioned := c.drawID(t, key), drawCondition(t), c.versioning != pb.Bucket_UNVERSIONED
+	expected := c.checkConditions(key, id, ifMatch, "")
+	if !isVersioned && id != "" && id != "null" {
+		expected = pb.Error_INVALID_ARGUMENT
+	}
+	switch actual := c.requireOutcome(expected, &pb.DeleteObjectRequest{Key: key, VersionId: id, IfMatch: ifMatch}).GetDeleteObject(); {
+	case actual == nil:
+	case isVersioned && id == "":
+		require.True(t, actual.DeleteMarker)
+		c.recordEntry(&modelEntry{key: key, id: actual.VersionId, isDeleteMarker: true})
+	default:
+		removed := c.findEntry(key, id)
+		requireEqualMessages(t, &pb.DeleteObjectResponse{VersionId: id, DeleteMarker: removed != nil && removed.isDeleteMarker}, actual)
+		c.removeEntry(key, id)
+	}
+}
+
+func (c *comparison) compareTagging(t *rapid.T) {
+	key := c.drawKey(t)
+	id, tags := c.drawID(t, key), buildTags(rapid.IntRange(0, 2).Draw(t, "tag count"))
+	target, expected := c.findEntry(key, id), c.checkConditions(key, id, "*", "")
+	if target != nil && target.isDeleteMarker {
+		expected = pb.Error_METHOD_NOT_ALLOWED
+	}
+	if c.requireOutcome(expected, &pb.PutObjectTaggingRequest{Key: key, VersionId: id, Tags: tags}) != nil {
+		target.tags = tags
+	}
+}
+
+// drawUpload returns an open upload, which may be new.
+func (c *comparison) drawUpload(t *rapid.T) *modelEntry {
+	if i := rapid.IntRange(0, len(c.uploads)).Draw(t, "upload"); i < len(c.uploads) {
+		return c.uploads[i]
+	}
+	upload := &modelEntry{key: c.drawKey(t), extents: map[int32]extent{}}
+	upload.id = c.createUpload(upload.key)
+	upload.ordinal = c.allocateOrdinal()
+	c.uploads = append(c.uploads, upload)
+	return upload
+}
+
+func (c *comparison) compareUploadPart(t *rapid.T) {
+	upload, number, offered := c.drawUpload(t), rapid.Int32Range(1, 3).Draw(t, "part number"), c.allocateExtent()
+	request := newPart(upload.id, number, offered.location)
+	request.Key, request.Size = upload.key, offered.size
+	c.execute(request)
+	if replaced, found := upload.extents[number]; found {
+		c.garbage[replaced.location] = replaced.size
+	}
+	upload.extents[number] = offered
+}
+
+func (c *comparison) compareAbort(t *rapid.T) {
+	upload := c.drawUpload(t)
+	c.execute(&pb.AbortMultipartUploadRequest{Key: upload.key, UploadId: upload.id})
+	c.closeUpload(upload)
+	c.discardExtents(upload.extents)
+}
+
+func (c *comparison) compareCompletion(t *rapid.T) {
+	upload, ifNoneMatch := c.drawUpload(t), drawCondition(t)
+	expected := c.checkConditions(upload.key, "", "", ifNoneMatch)
+	listed, locations, unlisted := map[int32]extent{}, map[int32]string{}, maps.Clone(upload.extents)
+	for _, number := range rapid.SliceOfN(rapid.Int32Range(1, 3), 1, 2).Draw(t, "part numbers") {
+		listed[number], locations[number] = upload.extents[number], upload.extents[number].location
+		if delete(unlisted, number); locations[number] == "" {
+			expected = pb.Error_INVALID_PART
+		}
+	}
+	request := newCompletion(upload.id, locations)
+	request.Key, request.IfNoneMatch = upload.key, ifNoneMatch
+	if actual := c.requireOutcome(expected, request).GetCompleteMultipartUpload(); actual != nil {
+		c.closeUpload(upload)
+		c.discardExtents(unlisted)
+		c.recordEntry(&modelEntry{key: upload.key, id: actual.VersionId, etag: actual.Etag, extents: listed})
+	}
+}
+
+func (c *comparison) compareGet(t *rapid.T) {
+	key := c.drawKey(t)
+	id := c.drawID(t, key)
+	target, expected := c.findEntry(key, id), c.checkConditions(key, id, "*", "")
+	if target != nil && target.isDeleteMarker && id != "" {
+		expected = pb.Error_METHOD_NOT_ALLOWED
+	}
+	actual := c.requireOutcome(expected, &pb.GetObjectRequest{Key: key, VersionId: id, Range: &pb.ByteRange{}}).GetGetObject()
+	if actual == nil {
+		return
+	}
+	requireEqualMessages(t, &pb.Object{
+		Key: key, VersionId: target.id, Etag: target.etag, Size: target.sumSizes(), Tags: target.tags,
+		Location: []byte(target.extents[0].location), PartCount: int32(len(actual.Parts)), LastModifiedMs: c.scope.WallTime.UnixMilli(),
+	}, actual.Object)
+	if _, isSingle := target.extents[0]; !isSingle {
+		actualExtents := map[int32]extent{}
+		for _, part := range actual.Parts {
+			actualExtents[part.PartNumber] = extent{string(part.Location), part.Size}
+		}
+		require.Equal(t, target.extents, actualExtents)
+	}
+}
+
+func (c *comparison) drawListing(t *rapid.T) listing {
+	return listing{
+		prefix:    rapid.OneOf(rapid.Just(""), generateText(0, 2)).Draw(t, "prefix"),
+		delimiter: generateText(0, 2).Draw(t, "delimiter"),
+		marker:    rapid.OneOf(rapid.SampledFrom(c.keys), generateText(0, 3)).Draw(t, "marker"),
+		limit:     rapid.SampledFrom([]int{2, 1, 1000, 3, 0}).Draw(t, "limit"),
+	}
+}
+
+func describePage(entries []*pb.ObjectSummary, commonPrefixes []string, isTruncated bool, last [2]string) modelPage {
+	actual := modelPage{isTruncated: isTruncated, last: last}
+	for _, listed := range entries {
+		actual.entries = append(actual.entries, listed.Key+":"+listed.VersionId)
+	}
+	for _, commonPrefix := range commonPrefixes {
+		actual.entries = append(actual.entries, "<"+commonPrefix+">")
+	}
+	return actual
+}
+
+func (c *comparison) compareListObjects(t *rapid.T) {
+	query := c.drawListing(t)
+	objects := slices.DeleteFunc(c.listVersions(), func(e *modelEntry) bool { return e.isDeleteMarker || !c.isLatest(e) })
+	expected := paginate(objects, query, func(*modelEntry) bool { return false })
+	expected.last[1] = ""
+	actual := c.execute(&pb.ListObjectsRequest{
+		Prefix: query.prefix, Delimiter: query.delimiter, StartAfter: query.marker, MaxKeys: new(int32(query.limit)),
+	}).GetListObjects()
+	require.Equal(t, expected, describePage(actual.Objects, actual.CommonPrefixes, actual.IsTruncated, [2]string{actual.NextMarker}))
+}
+
+func (c *comparison) compareListVersions(t *rapid.T) {
+	query, id, markerOrdinal := c.drawListing(t), "", 0
+	if query.marker != "" {
+		id = c.drawID(t, query.marker)
+	}
+	switch marker := c.findEntry(query.marker, id); {
+	case id == "":
+	case marker != nil:
+		markerOrdinal = marker.ordinal
+	case id == "null":
+		markerOrdinal = c.lastOrdinal + 1
+	default:
+		markerOrdinal = c.ordinals[id]
+	}
+	expected := paginate(c.listVersions(), query, func(e *modelEntry) bool { return e.ordinal < markerOrdinal })
+	actual := c.execute(&pb.ListObjectVersionsRequest{
+		Prefix: query.prefix, Delimiter: query.delimiter, KeyMarker: query.marker, VersionIdMarker: id, MaxKeys: new(int32(query.limit)),
+	}).GetListObjectVersions()
+	last := [2]string{actual.NextKeyMarker, actual.NextVersionIdMarker}
+	require.Equal(t, expected, describePage(actual.Versions, actual.CommonPrefixes, actual.IsTruncated, last))
+	for _, listed := range actual.Versions {
+		source := c.findEntry(listed.Key, listed.VersionId)
+		requireEqualMessages(t, &pb.ObjectSummary{
+			Key: source.key, VersionId: source.id, Etag: source.etag, Size: source.sumSizes(),
+			IsLatest: c.isLatest(source), DeleteMarker: source.isDeleteMarker, LastModifiedMs: c.scope.WallTime.UnixMilli(),
+		}, listed)
+	}
+}
+
+func (c *comparison) compareListUploads(t *rapid.T) {
+	query, marker := c.drawListing(t), &modelEntry{}
+	if rapid.Bool().Draw(t, "resume at upload") {
+		marker = c.drawUpload(t)
+		query.marker = marker.key
+	}
+	sorted := slices.SortedFunc(slices.Values(c.uploads), func(a, b *modelEntry) int {
+		return cmp.Or(strings.Compare(a.key, b.key), a.ordinal-b.ordinal)
+	})
+	expected := paginate(sorted, query, func(e *modelEntry) bool { return marker.id != "" && e.ordinal > marker.ordinal })
+	actual := c.execute(&pb.ListMultipartUploadsRequest{
+		Prefix: query.prefix, Delimiter: query.delimiter, KeyMarker: query.marker, UploadIdMarker: marker.id, MaxUploads: new(int32(query.limit)),
+	}).GetListMultipartUploads()
+	var entries []*pb.ObjectSummary
+	for _, upload := range actual.Uploads {
+		entries = append(entries, &pb.ObjectSummary{Key: upload.Key, VersionId: upload.UploadId})
+	}
+	last := [2]string{actual.NextKeyMarker, actual.NextUploadIdMarker}
+	require.Equal(t, expected, describePage(entries, actual.CommonPrefixes, actual.IsTruncated, last))
+}
+
+func (c *comparison) compareGarbage(t *rapid.T) {
+	records := c.fetchGarbage(rapid.Int32Range(0, 3).Draw(t, "page size"))
+	require.Len(t, records, len(c.garbage))
+	actual := map[string]int64{}
+	for _, record := range records {
+		actual[string(record.Location)] = record.Size
+	}
+	require.Equal(t, c.garbage, actual)
+	records = slices.DeleteFunc(records, func(*pb.GarbageRecord) bool { return rapid.Bool().Draw(t, "retain") })
+	c.acknowledgeGarbage(records...)
+	for _, record := range records {
+		delete(c.garbage, string(record.Location))
+	}
+}
+
+// requireNoLeak empties and deletes the bucket. Every location must then be
+// garbage, and after its acknowledgement only the bucket record may remain.
+func (c *comparison) requireNoLeak(t *rapid.T) {
+	for _, remaining := range c.listVersions() {
+		c.deleteObject(remaining.key, remaining.id)
+		c.discardExtents(remaining.extents)
+	}
+	for _, upload := range c.uploads {
+		c.discardExtents(upload.extents)
+	}
+	c.execute(&pb.DeleteBucketRequest{})
+	c.compareGarbage(t)
+	c.acknowledgeGarbage(c.fetchGarbage(0)...)
+	require.Equal(t, 1, c.moveToNewStore())
+}
