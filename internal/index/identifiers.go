@@ -61,7 +61,7 @@ func (id bucketID) String() string {
 func parseBucketID(encoded string) (id bucketID, err error) {
 	routingKey, generation, _ := strings.Cut(encoded, "-")
 	id.generation, err = strconv.ParseUint(generation, 10, 64)
-	if err != nil || id.generation == 0 || !decodeLowercaseHex(id.routingKey[:], routingKey) {
+	if err != nil || generation[0] == '0' || !decodeLowercaseHex(id.routingKey[:], routingKey) {
 		return bucketID{}, newInvalidArgument("bucket_id is %s, expected an ID returned by CreateBucket or GetBucket", quoteValue(encoded))
 	}
 	return id, nil
