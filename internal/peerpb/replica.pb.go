@@ -206,7 +206,7 @@ func (x ReplicaStatus_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaStatus_Role.Descriptor instead.
 func (ReplicaStatus_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // CellDescriptor is the replicated membership state of one cell.
@@ -514,7 +514,8 @@ type RaftMessage struct {
 	Type RaftMessage_Type `protobuf:"varint,5,opt,name=type,proto3,enum=cellindex.peer.v1.RaftMessage_Type" json:"type,omitempty"`
 	Term uint64           `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// In VOTE and PRE_VOTE, the candidate's last entry. In APPEND, the entry
-	// that precedes entries.
+	// that precedes entries. In HEARTBEAT, index is the last entry that no
+	// member needs any more.
 	LogTerm    uint64       `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	Index      uint64       `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	Commit     uint64       `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
@@ -524,7 +525,11 @@ type RaftMessage struct {
 	Context    []byte       `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// From a leader, its latest read confirmation round. To a leader, the
 	// highest round that the sender has received in term.
-	ReadRound     uint64 `protobuf:"varint,14,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	ReadRound uint64 `protobuf:"varint,14,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	// In HEARTBEAT_RESPONSE: the sender's log or state machine makes no progress.
+	Stalled bool `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Identifies the region. The node sets and checks it.
+	RegionHash    uint64 `protobuf:"fixed64,16,opt,name=region_hash,json=regionHash,proto3" json:"region_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,14 +662,29 @@ func (x *RaftMessage) GetReadRound() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *RaftMessage) GetRegionHash() uint64 {
+	if x != nil {
+		return x.RegionHash
+	}
+	return 0
+}
+
 // RaftEntry is a log entry whose index follows from its position in a message.
 type RaftEntry struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Term              uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	ChangesMembership bool                   `protobuf:"varint,2,opt,name=changes_membership,json=changesMembership,proto3" json:"changes_membership,omitempty"`
-	Data              []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Whether data wraps a SystemEntry. Otherwise it is a batch of effects.
+	System        bool   `protobuf:"varint,2,opt,name=system,proto3" json:"system,omitempty"`
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftEntry) Reset() {
@@ -704,9 +724,9 @@ func (x *RaftEntry) GetTerm() uint64 {
 	return 0
 }
 
-func (x *RaftEntry) GetChangesMembership() bool {
+func (x *RaftEntry) GetSystem() bool {
 	if x != nil {
-		return x.ChangesMembership
+		return x.System
 	}
 	return false
 }
@@ -717,6 +737,91 @@ func (x *RaftEntry) GetData() []byte {
 	}
 	return nil
 }
+
+// SystemEntry is a log entry that the replica interprets itself.
+type SystemEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Action:
+	//
+	//	*SystemEntry_Cell
+	//	*SystemEntry_ComputeDigest
+	Action        isSystemEntry_Action `protobuf_oneof:"action"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SystemEntry) Reset() {
+	*x = SystemEntry{}
+	mi := &file_internal_peerpb_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SystemEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SystemEntry) ProtoMessage() {}
+
+func (x *SystemEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SystemEntry.ProtoReflect.Descriptor instead.
+func (*SystemEntry) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SystemEntry) GetAction() isSystemEntry_Action {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *SystemEntry) GetCell() *CellDescriptor {
+	if x != nil {
+		if x, ok := x.Action.(*SystemEntry_Cell); ok {
+			return x.Cell
+		}
+	}
+	return nil
+}
+
+func (x *SystemEntry) GetComputeDigest() bool {
+	if x != nil {
+		if x, ok := x.Action.(*SystemEntry_ComputeDigest); ok {
+			return x.ComputeDigest
+		}
+	}
+	return false
+}
+
+type isSystemEntry_Action interface {
+	isSystemEntry_Action()
+}
+
+type SystemEntry_Cell struct {
+	// Replaces the descriptor, and with it the Raft configuration.
+	Cell *CellDescriptor `protobuf:"bytes,1,opt,name=cell,proto3,oneof"`
+}
+
+type SystemEntry_ComputeDigest struct {
+	// Makes every replica compute a digest of its store at this entry.
+	ComputeDigest bool `protobuf:"varint,2,opt,name=compute_digest,json=computeDigest,proto3,oneof"`
+}
+
+func (*SystemEntry_Cell) isSystemEntry_Action() {}
+
+func (*SystemEntry_ComputeDigest) isSystemEntry_Action() {}
 
 // SnapshotHeader precedes the copy of a store that a leader sends to a replica.
 type SnapshotHeader struct {
@@ -737,7 +842,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_peerpb_replica_proto_msgTypes[6]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +854,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replica_proto_msgTypes[6]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +867,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotHeader) GetCell() *CellDescriptor {
@@ -836,7 +941,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_peerpb_replica_proto_msgTypes[7]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +953,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replica_proto_msgTypes[7]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +966,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetCell() *CellDescriptor {
@@ -974,7 +1079,7 @@ type MemberProgress struct {
 
 func (x *MemberProgress) Reset() {
 	*x = MemberProgress{}
-	mi := &file_internal_peerpb_replica_proto_msgTypes[8]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1091,7 @@ func (x *MemberProgress) String() string {
 func (*MemberProgress) ProtoMessage() {}
 
 func (x *MemberProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replica_proto_msgTypes[8]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1104,7 @@ func (x *MemberProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProgress.ProtoReflect.Descriptor instead.
 func (*MemberProgress) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberProgress) GetReplicaId() uint64 {
@@ -1063,7 +1168,7 @@ type ReplicaCounters struct {
 
 func (x *ReplicaCounters) Reset() {
 	*x = ReplicaCounters{}
-	mi := &file_internal_peerpb_replica_proto_msgTypes[9]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1180,7 @@ func (x *ReplicaCounters) String() string {
 func (*ReplicaCounters) ProtoMessage() {}
 
 func (x *ReplicaCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replica_proto_msgTypes[9]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1193,7 @@ func (x *ReplicaCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCounters.ProtoReflect.Descriptor instead.
 func (*ReplicaCounters) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaCounters) GetCommandsProposed() uint64 {
@@ -1172,7 +1277,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_peerpb_replica_proto_msgTypes[10]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1289,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replica_proto_msgTypes[10]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1302,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DigestReport) GetIndex() uint64 {
@@ -1226,7 +1331,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_internal_peerpb_replica_proto_msgTypes[11]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1343,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_replica_proto_msgTypes[11]
+	mi := &file_internal_peerpb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1356,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_peerpb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaDigest) GetReplicaId() uint64 {
@@ -1306,7 +1411,7 @@ const file_internal_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xb3\x05\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xee\x05\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1324,7 +1429,10 @@ const file_internal_peerpb_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\r \x01(\fR\acontext\x12\x1d\n" +
 	"\n" +
-	"read_round\x18\x0e \x01(\x04R\treadRound\"\x84\x02\n" +
+	"read_round\x18\x0e \x01(\x04R\treadRound\x12\x18\n" +
+	"\astalled\x18\x0f \x01(\bR\astalled\x12\x1f\n" +
+	"\vregion_hash\x18\x10 \x01(\x06R\n" +
+	"regionHash\"\x84\x02\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1341,11 +1449,15 @@ const file_internal_peerpb_replica_proto_rawDesc = "" +
 	"TERM_CHECK\x10@\x12\x17\n" +
 	"\x13TERM_CHECK_RESPONSE\x10A\x12\x12\n" +
 	"\x0eDIGEST_REQUEST\x10B\x12\x13\n" +
-	"\x0fDIGEST_RESPONSE\x10C\"b\n" +
+	"\x0fDIGEST_RESPONSE\x10C\"K\n" +
 	"\tRaftEntry\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +
-	"\x12changes_membership\x18\x02 \x01(\bR\x11changesMembership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb0\x01\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06system\x18\x02 \x01(\bR\x06system\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"y\n" +
+	"\vSystemEntry\x127\n" +
+	"\x04cell\x18\x01 \x01(\v2!.cellindex.peer.v1.CellDescriptorH\x00R\x04cell\x12'\n" +
+	"\x0ecompute_digest\x18\x02 \x01(\bH\x00R\rcomputeDigestB\b\n" +
+	"\x06action\"\xb0\x01\n" +
 	"\x0eSnapshotHeader\x125\n" +
 	"\x04cell\x18\x01 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1419,7 +1531,7 @@ func file_internal_peerpb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_peerpb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_peerpb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_peerpb_replica_proto_goTypes = []any{
 	(Member_Role)(0),        // 0: cellindex.peer.v1.Member.Role
 	(RaftMessage_Type)(0),   // 1: cellindex.peer.v1.RaftMessage.Type
@@ -1430,12 +1542,13 @@ var file_internal_peerpb_replica_proto_goTypes = []any{
 	(*Permit)(nil),          // 6: cellindex.peer.v1.Permit
 	(*RaftMessage)(nil),     // 7: cellindex.peer.v1.RaftMessage
 	(*RaftEntry)(nil),       // 8: cellindex.peer.v1.RaftEntry
-	(*SnapshotHeader)(nil),  // 9: cellindex.peer.v1.SnapshotHeader
-	(*ReplicaStatus)(nil),   // 10: cellindex.peer.v1.ReplicaStatus
-	(*MemberProgress)(nil),  // 11: cellindex.peer.v1.MemberProgress
-	(*ReplicaCounters)(nil), // 12: cellindex.peer.v1.ReplicaCounters
-	(*DigestReport)(nil),    // 13: cellindex.peer.v1.DigestReport
-	(*ReplicaDigest)(nil),   // 14: cellindex.peer.v1.ReplicaDigest
+	(*SystemEntry)(nil),     // 9: cellindex.peer.v1.SystemEntry
+	(*SnapshotHeader)(nil),  // 10: cellindex.peer.v1.SnapshotHeader
+	(*ReplicaStatus)(nil),   // 11: cellindex.peer.v1.ReplicaStatus
+	(*MemberProgress)(nil),  // 12: cellindex.peer.v1.MemberProgress
+	(*ReplicaCounters)(nil), // 13: cellindex.peer.v1.ReplicaCounters
+	(*DigestReport)(nil),    // 14: cellindex.peer.v1.DigestReport
+	(*ReplicaDigest)(nil),   // 15: cellindex.peer.v1.ReplicaDigest
 }
 var file_internal_peerpb_replica_proto_depIdxs = []int32{
 	4,  // 0: cellindex.peer.v1.CellDescriptor.members:type_name -> cellindex.peer.v1.Member
@@ -1444,17 +1557,18 @@ var file_internal_peerpb_replica_proto_depIdxs = []int32{
 	0,  // 3: cellindex.peer.v1.Member.role:type_name -> cellindex.peer.v1.Member.Role
 	1,  // 4: cellindex.peer.v1.RaftMessage.type:type_name -> cellindex.peer.v1.RaftMessage.Type
 	8,  // 5: cellindex.peer.v1.RaftMessage.entries:type_name -> cellindex.peer.v1.RaftEntry
-	3,  // 6: cellindex.peer.v1.SnapshotHeader.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	3,  // 7: cellindex.peer.v1.ReplicaStatus.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	2,  // 8: cellindex.peer.v1.ReplicaStatus.role:type_name -> cellindex.peer.v1.ReplicaStatus.Role
-	11, // 9: cellindex.peer.v1.ReplicaStatus.members:type_name -> cellindex.peer.v1.MemberProgress
-	12, // 10: cellindex.peer.v1.ReplicaStatus.counters:type_name -> cellindex.peer.v1.ReplicaCounters
-	14, // 11: cellindex.peer.v1.DigestReport.digests:type_name -> cellindex.peer.v1.ReplicaDigest
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 6: cellindex.peer.v1.SystemEntry.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	3,  // 7: cellindex.peer.v1.SnapshotHeader.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	3,  // 8: cellindex.peer.v1.ReplicaStatus.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	2,  // 9: cellindex.peer.v1.ReplicaStatus.role:type_name -> cellindex.peer.v1.ReplicaStatus.Role
+	12, // 10: cellindex.peer.v1.ReplicaStatus.members:type_name -> cellindex.peer.v1.MemberProgress
+	13, // 11: cellindex.peer.v1.ReplicaStatus.counters:type_name -> cellindex.peer.v1.ReplicaCounters
+	15, // 12: cellindex.peer.v1.DigestReport.digests:type_name -> cellindex.peer.v1.ReplicaDigest
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_replica_proto_init() }
@@ -1462,13 +1576,17 @@ func file_internal_peerpb_replica_proto_init() {
 	if File_internal_peerpb_replica_proto != nil {
 		return
 	}
+	file_internal_peerpb_replica_proto_msgTypes[6].OneofWrappers = []any{
+		(*SystemEntry_Cell)(nil),
+		(*SystemEntry_ComputeDigest)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_replica_proto_rawDesc), len(file_internal_peerpb_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,16 @@
+package peerpb
+
+// FindMember returns the member with replicaID, or nil.
+func (d *CellDescriptor) FindMember(replicaID uint64) *Member {
+	for _, member := range d.GetMembers() {
+		if member.ReplicaId == replicaID {
+			return member
+		}
+	}
+	return nil
+}
+
+// IsVoter reports whether m exists and votes in either half of the configuration.
+func (m *Member) IsVoter() bool {
+	return m != nil && m.Role != Member_LEARNER
+}
