@@ -23,7 +23,7 @@ key_popularity_skew: 0.99
 # {directory} changes every objects_per_directory objects and {group} every
 # directories_per_group directories. {index} is the object's sequence number,
 # {hex:N} is N random hexadecimal digits, and {choice:A|B} is a random choice.
-key_template: "events/shard={group}/part={directory}/{choice:batch|snapshot|daily-export}-{hex:16}{choice:.json.gz|.zstd.parquet|.c000.snappy.parquet}"
+key_template: "events/shard={group}/part={directory}/{choice:batch|snapshot|daily-export}-{hex:16}{choice:.jsonl.gz|.zstd.parquet|.c000.snappy.parquet}"
 objects_per_directory: 200
 directories_per_group: 100
 

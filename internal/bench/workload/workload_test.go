@@ -1,0 +1,78 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStandardDatasetShape(t *testing.T) {
+	spec, err := LoadSpec(StandardName)
+	require.NoError(t, err)
+	dataset, err := NewDataset(spec, 200_000_000)
+	require.NoError(t, err)
+	require.Len(t, dataset.Buckets, 300_000)
+	require.Equal(t, 10_000, dataset.AccountCount)
+
+	var objectCount, versionedCount uint64
+	for _, bucket := range dataset.Buckets {
+		objectCount += bucket.ObjectCount
+		if bucket.IsVersioned {
+			versionedCount++
+		}
+	}
+	require.EqualValues(t, 200_000_000, objectCount)
+	require.EqualValues(t, 60_000, versionedCount)
+
+	keys := map[string]bool{}
+	for index := range uint64(1000) {
+		request := dataset.NewPreloadRequest(0, index).GetPutObject()
+		require.InDelta(t, 70, len(request.Key), 10)
+		require.Len(t, request.Location, 32)
+		keys[request.Key] = true
+	}
+	require.Len(t, keys, 1000)
+}
+
+func TestSampleZipfFollowsItsDistribution(t *testing.T) {
+	const rankCount, sampleCount = 10, 50_000
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, skew := range []float64{0, 0.9, 0.99, 1, 2} {
+		var expected, actual [rankCount]float64
+		var totalWeight float64
+		for rank := range expected {
+			totalWeight += math.Pow(float64(rank+1), -skew)
+		}
+		for rank := range expected {
+			expected[rank] = math.Pow(float64(rank+1), -skew) / totalWeight
+		}
+		for range sampleCount {
+			actual[sampleZipf(random, rankCount, skew)] += 1.0 / sampleCount
+		}
+		require.InDeltaSlice(t, expected[:], actual[:], 0.01, "skew %v", skew)
+	}
+}
+
+func TestInvalidWorkloadFileNamesItsCause(t *testing.T) {
+	for content, expected := range map[string]string{
+		"mixx: {get: 1}":             "field mixx not found",
+		"absent_get_fraction: 10":    "absent_get_fraction is 10, expected 0 to 1",
+		"key_template: a/{hex:4}":    "expected it to contain {index}",
+		"key_template: a/{date}":     "key_template has {date}",
+		"key_template: a/{index":     "key_template has {index,",
+		"burst: {duration: 1h}":      "burst.duration is 1h0m0s",
+		"mix: {get: 2, delete: -1} ": "lowest weight of mix is -1",
+	} {
+		path := filepath.Join(t.TempDir(), "workload.yaml")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		spec, err := LoadSpec(path)
+		if err == nil {
+			_, err = NewDataset(spec, 1)
+		}
+		require.ErrorContains(t, err, expected)
+	}
+}
