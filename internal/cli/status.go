@@ -11,7 +11,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -35,10 +34,7 @@ obtains a status; scripts should read "health" from the JSON output.`,
   cellindex status --output json | jq '.cells[] | select(.serving | not)'`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			ctx := command.Context()
-			region, err := callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.RegionStatus, error) {
-				return cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})
-			})
+			region, err := env.fetchStatus(command.Context())
 			if err != nil {
 				return err
 			}

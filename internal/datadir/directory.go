@@ -138,6 +138,9 @@ func (d *Directory) RegionID() string { return d.identity.Load().RegionID }
 // BindRegion durably binds an unbound directory to regionID. It is idempotent,
 // and fails if the directory is bound to another region.
 func (d *Directory) BindRegion(regionID string) error {
+	if regionID == "" {
+		return errors.New("region ID is empty")
+	}
 	d.bindMutex.Lock()
 	defer d.bindMutex.Unlock()
 	next := *d.identity.Load()

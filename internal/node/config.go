@@ -1,12 +1,18 @@
 package node
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"net"
+	"regexp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vokara/cellindex/internal/machine"
 	"github.com/vokara/cellindex/internal/security"
 	"github.com/vokara/cellindex/internal/transport"
 )
@@ -32,6 +38,9 @@ type Config struct {
 	// DiskReserveBytes is the free space below which writes that add data are
 	// refused. Zero selects a share of the disk's size.
 	DiskReserveBytes int64
+	// SnapshotBytesPerSecond limits snapshot transfers in each direction. Zero
+	// selects the default.
+	SnapshotBytesPerSecond int64
 	// ScrubInterval is the time between two comparisons of a cell's replicas.
 	// Zero selects the default.
 	ScrubInterval time.Duration
@@ -49,4 +58,57 @@ type Config struct {
 	FS        vfs.FS
 	Network   transport.Network
 	WallClock func() time.Time
+}
+
+// cacheDivisor leaves most of the memory to the page cache, which holds the same
+// blocks compressed.
+const cacheDivisor = 4
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Validate reports every invalid setting.
+func (c Config) Validate() error {
+	errs := []error{validateName("node name", c.Name), validateName("rack", c.Rack), validateDialAddress("advertised address", cmp.Or(c.AdvertiseAddress, c.ListenAddress))}
+	for _, address := range c.JoinAddresses {
+		errs = append(errs, validateDialAddress("join address", address))
+	}
+	if c.DataDirectory == "" {
+		errs = append(errs, errors.New("data directory is empty, expected a path"))
+	}
+	if c.ScrubInterval < 0 {
+		errs = append(errs, fmt.Errorf("scrub interval is %s, expected a positive duration", c.ScrubInterval))
+	}
+	return errors.Join(errs...)
+}
+
+func validateName(setting, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s is %q, expected 1 to 63 letters, digits, dots, underscores or hyphens, starting with a letter or digit", setting, name)
+	}
+	return nil
+}
+
+func validateDialAddress(setting, address string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s is %q, expected a HOST:PORT that other nodes can dial", setting, address)
+	}
+	return nil
+}
+
+func (c Config) withDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.Default()).With("node", c.Name)
+	if c.CacheSizeBytes == 0 {
+		c.CacheSizeBytes = machine.GetMemoryBytes() / cacheDivisor
+	}
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Network == nil {
+		c.Network = transport.TCP{}
+	}
+	if c.WallClock == nil {
+		c.WallClock = time.Now
+	}
+	return c
 }

@@ -44,6 +44,8 @@ type Target struct {
 	Nodes []routing.Node
 	// AttemptTimeout limits the wait for one node, and defaults to 2 s.
 	AttemptTimeout time.Duration
+	// MaxAttemptCount is 0 for no limit.
+	MaxAttemptCount int
 }
 
 // TargetIn returns the Target of a cell according to routingMap.
@@ -72,6 +74,9 @@ func CallLeader[Response any](ctx context.Context, caller *Caller, target Target
 		failure := cellindexv1.AsError(err)
 		if reason := failure.GetReason(); reason != cellindexv1.Error_NOT_LEADER && reason != cellindexv1.Error_UNAVAILABLE {
 			return response, err
+		}
+		if attemptCount == target.MaxAttemptCount {
+			return response, fmt.Errorf("found no leader of %s in %d attempts: %w", target.Cell, attemptCount, err)
 		}
 		nodeIndex = target.chooseNextNode(nodeIndex, failure.Leader)
 		if attemptCount%len(target.Nodes) == 0 {

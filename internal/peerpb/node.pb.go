@@ -375,7 +375,9 @@ type ReplicaReport struct {
 	Status    *ReplicaStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	DiskBytes uint64         `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Failures since the replica last ran without one for a minute.
-	FailureCount  uint32       `protobuf:"varint,7,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	FailureCount uint32 `protobuf:"varint,7,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// Present for a running replica of a data cell.
+	Cell          *CellReport  `protobuf:"bytes,8,opt,name=cell,proto3" json:"cell,omitempty"`
 	Incarnation   uint64       `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Scrub         *ScrubReport `protobuf:"bytes,10,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -459,6 +461,13 @@ func (x *ReplicaReport) GetFailureCount() uint32 {
 		return x.FailureCount
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetCell() *CellReport {
+	if x != nil {
+		return x.Cell
+	}
+	return nil
 }
 
 func (x *ReplicaReport) GetIncarnation() uint64 {
@@ -1113,7 +1122,7 @@ var File_internal_peerpb_node_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1dinternal/peerpb/replica.proto\"\x16\n" +
+	"\x1ainternal/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1ainternal/peerpb/cell.proto\x1a\x1dinternal/peerpb/replica.proto\"\x16\n" +
 	"\x14GetNodeReportRequest\"\x8c\x03\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
@@ -1138,7 +1147,7 @@ const file_internal_peerpb_node_proto_rawDesc = "" +
 	"\x0euptime_seconds\x18\x02 \x01(\x04R\ruptimeSeconds\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
-	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\"\xb5\x03\n" +
+	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\"\xe8\x03\n" +
 	"\rReplicaReport\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12\x1d\n" +
 	"\n" +
@@ -1148,7 +1157,8 @@ const file_internal_peerpb_node_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2 .cellindex.peer.v1.ReplicaStatusR\x06status\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x06 \x01(\x04R\tdiskBytes\x12#\n" +
-	"\rfailure_count\x18\a \x01(\rR\ffailureCount\x12 \n" +
+	"\rfailure_count\x18\a \x01(\rR\ffailureCount\x121\n" +
+	"\x04cell\x18\b \x01(\v2\x1d.cellindex.peer.v1.CellReportR\x04cell\x12 \n" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x124\n" +
 	"\x05scrub\x18\n" +
 	" \x01(\v2\x1e.cellindex.peer.v1.ScrubReportR\x05scrub\"@\n" +
@@ -1235,11 +1245,12 @@ var file_internal_peerpb_node_proto_goTypes = []any{
 	(*ChangeCellRequest_TransferLeadership)(nil), // 16: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
 	(*v1.RoutingMapVersion)(nil),                 // 17: cellindex.v1.RoutingMapVersion
 	(*ReplicaStatus)(nil),                        // 18: cellindex.peer.v1.ReplicaStatus
-	(*CellDescriptor)(nil),                       // 19: cellindex.peer.v1.CellDescriptor
-	(*Permit)(nil),                               // 20: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 21: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 22: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 23: cellindex.peer.v1.DigestReport
+	(*CellReport)(nil),                           // 19: cellindex.peer.v1.CellReport
+	(*CellDescriptor)(nil),                       // 20: cellindex.peer.v1.CellDescriptor
+	(*Permit)(nil),                               // 21: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 22: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 23: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 24: cellindex.peer.v1.DigestReport
 }
 var file_internal_peerpb_node_proto_depIdxs = []int32{
 	17, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
@@ -1248,31 +1259,32 @@ var file_internal_peerpb_node_proto_depIdxs = []int32{
 	4,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	0,  // 4: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
 	18, // 5: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	6,  // 6: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	17, // 7: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	19, // 8: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	12, // 9: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	13, // 10: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	20, // 11: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	14, // 12: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	15, // 13: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	16, // 14: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	21, // 15: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 16: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	22, // 17: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	8,  // 18: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	10, // 19: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	11, // 20: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	2,  // 21: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	7,  // 22: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	9,  // 23: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	19, // 24: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	23, // 25: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 6: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	6,  // 7: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
+	17, // 8: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	20, // 9: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	12, // 10: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	13, // 11: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	21, // 12: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	14, // 13: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	15, // 14: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	16, // 15: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	22, // 16: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 17: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	23, // 18: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	8,  // 19: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	10, // 20: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	11, // 21: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	2,  // 22: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	7,  // 23: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	9,  // 24: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	20, // 25: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	24, // 26: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_node_proto_init() }
@@ -1280,6 +1292,7 @@ func file_internal_peerpb_node_proto_init() {
 	if File_internal_peerpb_node_proto != nil {
 		return
 	}
+	file_internal_peerpb_cell_proto_init()
 	file_internal_peerpb_replica_proto_init()
 	file_internal_peerpb_node_proto_msgTypes[9].OneofWrappers = []any{
 		(*ChangeCellRequest_ReplaceMember_)(nil),

@@ -127,6 +127,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Status = m.Status.CloneVT()
 	r.DiskBytes = m.DiskBytes
 	r.FailureCount = m.FailureCount
+	r.Cell = m.Cell.CloneVT()
 	r.Incarnation = m.Incarnation
 	r.Scrub = m.Scrub.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -560,6 +561,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.FailureCount != that.FailureCount {
+		return false
+	}
+	if !this.Cell.EqualVT(that.Cell) {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
@@ -1283,6 +1287,16 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x48
+	}
+	if m.Cell != nil {
+		size, err := m.Cell.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.FailureCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureCount))
@@ -2066,6 +2080,10 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.FailureCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureCount))
+	}
+	if m.Cell != nil {
+		l = m.Cell.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
@@ -3173,6 +3191,42 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Cell == nil {
+				m.Cell = &CellReport{}
+			}
+			if err := m.Cell.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)

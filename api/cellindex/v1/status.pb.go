@@ -390,8 +390,11 @@ type CellStatus struct {
 	// The size of the largest replica.
 	DiskBytes      uint64  `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	CallsPerSecond float64 `protobuf:"fixed64,12,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As of the leader's latest periodic scan.
+	BucketCount   int64 `protobuf:"varint,13,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
+	ObjectCount   int64 `protobuf:"varint,14,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -504,6 +507,20 @@ func (x *CellStatus) GetDiskBytes() uint64 {
 func (x *CellStatus) GetCallsPerSecond() float64 {
 	if x != nil {
 		return x.CallsPerSecond
+	}
+	return 0
+}
+
+func (x *CellStatus) GetBucketCount() int64 {
+	if x != nil {
+		return x.BucketCount
+	}
+	return 0
+}
+
+func (x *CellStatus) GetObjectCount() int64 {
+	if x != nil {
+		return x.ObjectCount
 	}
 	return 0
 }
@@ -789,7 +806,7 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\rFailureImpact\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\tR\x05cells\x12)\n" +
-	"\x10account_fraction\x18\x03 \x01(\x01R\x0faccountFraction\"\x9c\x03\n" +
+	"\x10account_fraction\x18\x03 \x01(\x01R\x0faccountFraction\"\xe2\x03\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -805,7 +822,9 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	" \x03(\v2\x1f.cellindex.v1.CellReplicaStatusR\breplicas\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12(\n" +
-	"\x10calls_per_second\x18\f \x01(\x01R\x0ecallsPerSecond\"\xd9\x01\n" +
+	"\x10calls_per_second\x18\f \x01(\x01R\x0ecallsPerSecond\x12!\n" +
+	"\fbucket_count\x18\r \x01(\x03R\vbucketCount\x12!\n" +
+	"\fobject_count\x18\x0e \x01(\x03R\vobjectCount\"\xd9\x01\n" +
 	"\x11CellReplicaStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +

@@ -139,6 +139,8 @@ func (m *CellStatus) CloneVT() *CellStatus {
 	r.Term = m.Term
 	r.DiskBytes = m.DiskBytes
 	r.CallsPerSecond = m.CallsPerSecond
+	r.BucketCount = m.BucketCount
+	r.ObjectCount = m.ObjectCount
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -453,6 +455,12 @@ func (this *CellStatus) EqualVT(that *CellStatus) bool {
 		return false
 	}
 	if this.CallsPerSecond != that.CallsPerSecond {
+		return false
+	}
+	if this.BucketCount != that.BucketCount {
+		return false
+	}
+	if this.ObjectCount != that.ObjectCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -870,6 +878,16 @@ func (m *CellStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ObjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectCount))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.BucketCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketCount))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.CallsPerSecond != 0 {
 		i -= 8
@@ -1340,6 +1358,12 @@ func (m *CellStatus) SizeVT() (n int) {
 	}
 	if m.CallsPerSecond != 0 {
 		n += 9
+	}
+	if m.BucketCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BucketCount))
+	}
+	if m.ObjectCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObjectCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2486,6 +2510,44 @@ func (m *CellStatus) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.CallsPerSecond = float64(math.Float64frombits(v))
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketCount", wireType)
+			}
+			m.BucketCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectCount", wireType)
+			}
+			m.ObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObjectCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
