@@ -93,11 +93,14 @@ func (f *fixture) execute(body pb.RequestBody) *pb.Response {
 	return response
 }
 
-func (f *fixture) requireRejection(expected pb.Error_Reason, body pb.RequestBody) *pb.Error {
+func (f *fixture) getRejection(body pb.RequestBody) *pb.Error {
 	_, err := f.try(body)
-	require.ErrorIs(f.t, err, expected)
-	require.Equal(f.t, pb.Error_REJECTED, pb.AsError(err).Outcome)
+	require.Equal(f.t, pb.Error_REJECTED, pb.AsError(err).GetOutcome(), "%v: %v", body, err)
 	return pb.AsError(err)
+}
+
+func (f *fixture) requireRejection(expected pb.Error_Reason, body pb.RequestBody) {
+	require.ErrorIs(f.t, f.getRejection(body), expected)
 }
 
 func computeETag(content string) string { return fmt.Sprintf("%x", md5.Sum([]byte(content))) }

@@ -118,7 +118,8 @@ func TestDeleteObjectReportsMarkers(t *testing.T) {
 func TestGetObjectOnDeleteMarker(t *testing.T) {
 	h := buildHistory(t, "enable put:A put:B delete delete:v1")
 	for range 2 { // Without and with cached names.
-		rejection := h.requireRejection(pb.Error_NO_SUCH_KEY, &pb.GetObjectRequest{Key: "k"})
+		rejection := h.getRejection(&pb.GetObjectRequest{Key: "k"})
+		require.ErrorIs(t, rejection, pb.Error_NO_SUCH_KEY)
 		require.True(t, rejection.DeleteMarker)
 		require.Equal(t, h.ids["d1"], rejection.VersionId)
 	}

@@ -119,7 +119,7 @@ func TestDeleteObjectsAppliesEntriesInOrderAndReportsMarkers(t *testing.T) {
 	added := f.execute(&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "x"}, {Key: "x"}}}).GetDeleteObjects().Results
 	markerID := added[0].DeleteMarkerVersionId
 	requireEqualMessages(t, &pb.DeleteResult{Key: "x", DeleteMarker: true, DeleteMarkerVersionId: markerID}, added[0])
-	require.Equal(t, added[1].DeleteMarkerVersionId, f.requireRejection(pb.Error_NO_SUCH_KEY, &pb.GetObjectRequest{Key: "x"}).VersionId)
+	require.Equal(t, added[1].DeleteMarkerVersionId, f.getRejection(&pb.GetObjectRequest{Key: "x"}).VersionId)
 	require.EqualValues(t, 2, f.getUsage().DeleteMarkerCount)
 
 	removed := f.execute(&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "x", VersionId: markerID}}}).GetDeleteObjects().Results

@@ -19,7 +19,9 @@ func TestBucketNames(t *testing.T) {
 		"ab", "Logs", "a_b", "-ab", "ab.", "a..b", "192.0.2.7", strings.Repeat("a", 64), "bücket",
 		"xn--logs", "sthree-logs", "amzn-s3-demo-logs", "logs-s3alias", "logs--ol-s3", "logs.mrap", "logs--x-s3", "logs--table-s3",
 	} {
-		require.Contains(t, f.requireRejection(pb.Error_INVALID_BUCKET_NAME, &pb.CreateBucketRequest{Bucket: name}).Message, name)
+		rejection := f.getRejection(&pb.CreateBucketRequest{Bucket: name})
+		require.ErrorIs(t, rejection, pb.Error_INVALID_BUCKET_NAME)
+		require.ErrorContains(t, rejection, name)
 	}
 }
 
