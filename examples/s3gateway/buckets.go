@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func (g *gateway) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) error {
+	if aws.ToBool(input.ObjectLockEnabledForBucket) {
+		return s3err.GetAPIError(s3err.ErrNotImplemented)
+	}
+	_, err := g.index.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: g.getAccount(ctx), Bucket: *input.Bucket})
+	return convertError(err)
+}
+
+func (g *gateway) DeleteBucket(ctx context.Context, bucket string) error {
+	_, err := g.index.DeleteBucket(ctx, &cellindexv1.DeleteBucketRequest{Account: g.getAccount(ctx), Bucket: bucket})
+	return convertError(err)
+}
+
+func (g *gateway) getBucket(ctx context.Context, bucket string) (*cellindexv1.Bucket, error) {
+	response, err := g.index.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: g.getAccount(ctx), Bucket: bucket})
+	return response.GetBucket(), convertError(err)
+}
+
+func (g *gateway) HeadBucket(ctx context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
+	_, err := g.getBucket(ctx, *input.Bucket)
+	return &s3.HeadBucketOutput{}, err
+}
+
+func (g *gateway) PutBucketVersioning(ctx context.Context, bucket string, status types.BucketVersioningStatus) error {
+	_, err := g.index.PutBucketVersioning(ctx, &cellindexv1.PutBucketVersioningRequest{
+		Account: g.getAccount(ctx), Bucket: bucket, Enabled: status == types.BucketVersioningStatusEnabled,
+	})
+	return convertError(err)
+}
+
+func (g *gateway) GetBucketVersioning(ctx context.Context, name string) (output s3response.GetBucketVersioningOutput, err error) {
+	bucket, err := g.getBucket(ctx, name)
+	switch bucket.GetVersioning() {
+	case cellindexv1.Bucket_ENABLED:
+		output.Status = new(types.BucketVersioningStatusEnabled)
+	case cellindexv1.Bucket_SUSPENDED:
+		output.Status = new(types.BucketVersioningStatusSuspended)
+	}
+	return output, err
+}
+
+func (g *gateway) ListBuckets(ctx context.Context, input s3response.ListBucketsInput) (s3response.ListAllMyBucketsResult, error) {
+	account := g.getAccount(ctx)
+	page, err := g.index.ListBuckets(ctx, &cellindexv1.ListBucketsRequest{
+		Account: account, Prefix: input.Prefix, ContinuationToken: input.ContinuationToken, MaxBuckets: input.MaxBuckets,
+	})
+	result := s3response.ListAllMyBucketsResult{
+		Owner: s3response.CanonicalUser{ID: account}, Prefix: input.Prefix, ContinuationToken: page.GetNextContinuationToken(),
+	}
+	for _, bucket := range page.GetBuckets() {
+		result.Buckets.Bucket = append(result.Buckets.Bucket,
+			s3response.ListAllMyBucketsEntry{Name: bucket.Name, CreationDate: *convertTime(bucket.CreationTimeMs)})
+	}
+	return result, convertError(err)
+}

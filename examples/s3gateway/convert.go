@@ -1,0 +1,60 @@
+package main
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func convertTime(unixMilliseconds int64) *time.Time {
+	return new(time.UnixMilli(unixMilliseconds).UTC())
+}
+
+func omitZero[T comparable](value T) *T {
+	var zero T
+	if value == zero {
+		return nil
+	}
+	return &value
+}
+
+// contentHeaders are the fields that versitygw's inputs for PUT, copy and
+// multipart creation have in common.
+type contentHeaders struct {
+	cacheControl, disposition, encoding, language, expires *string
+	storageClass                                           types.StorageClass
+}
+
+func (h contentHeaders) convert() *cellindexv1.SystemMetadata {
+	return &cellindexv1.SystemMetadata{
+		CacheControl:       aws.ToString(h.cacheControl),
+		ContentDisposition: aws.ToString(h.disposition),
+		ContentEncoding:    aws.ToString(h.encoding),
+		ContentLanguage:    aws.ToString(h.language),
+		Expires:            aws.ToString(h.expires),
+		StorageClass:       string(h.storageClass),
+	}
+}
+
+func convertStorageClass[T ~string](stored string) T { return T(cmp.Or(stored, "STANDARD")) }
+
+func convertTags(tags map[string]string) (converted []*cellindexv1.Tag) {
+	for _, key := range slices.Sorted(maps.Keys(tags)) {
+		converted = append(converted, &cellindexv1.Tag{Key: key, Value: tags[key]})
+	}
+	return converted
+}
+
+func parseTaggingHeader(header *string) ([]*cellindexv1.Tag, error) {
+	tags, err := backend.ParseObjectTags(aws.ToString(header))
+	return convertTags(tags), err
+}
+
+func quoteETag(etag string) *string { return new(`"` + etag + `"`) }

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+type objectVersion struct {
+	bucket string
+	*cellindexv1.Object
+}
+
+// getHTTPTime returns the modification time at the resolution of HTTP dates.
+func (v objectVersion) getHTTPTime() time.Time {
+	return convertTime(v.LastModifiedMs).Truncate(time.Second)
+}
+
+// selection is the bytes of a version that a GET or HEAD addresses.
+type selection struct {
+	objectVersion
+	offset, length int64
+	isPartial      bool
+}
+
+func (g *gateway) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	selected, output, err := g.selectContent(ctx, input)
+	if err == nil {
+		output.Body, err = g.openContent(ctx, selected.objectVersion, selected.offset, selected.length)
+	}
+	return output, err
+}
+
+func (g *gateway) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
+	_, output, err := g.selectContent(ctx, &s3.GetObjectInput{
+		Bucket: input.Bucket, Key: input.Key, VersionId: input.VersionId, PartNumber: input.PartNumber, Range: input.Range,
+		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch, IfModifiedSince: input.IfModifiedSince, IfUnmodifiedSince: input.IfUnmodifiedSince,
+	})
+	return &s3.HeadObjectOutput{
+		VersionId: output.VersionId, DeleteMarker: output.DeleteMarker, ETag: output.ETag, LastModified: output.LastModified,
+		AcceptRanges: output.AcceptRanges, ContentLength: output.ContentLength, ContentRange: output.ContentRange, PartsCount: output.PartsCount,
+		ContentType: output.ContentType, ContentDisposition: output.ContentDisposition, ContentEncoding: output.ContentEncoding,
+		ContentLanguage: output.ContentLanguage, CacheControl: output.CacheControl, ExpiresString: output.ExpiresString,
+		StorageClass: output.StorageClass, Metadata: output.Metadata, TagCount: output.TagCount,
+	}, err
+}
+
+// selectContent returns headers with an error too: those of a delete marker or of a 304.
+func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (selection, *s3.GetObjectOutput, error) {
+	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key,
+		VersionId: aws.ToString(input.VersionId), PartNumber: aws.ToInt32(input.PartNumber),
+	})
+	if failure := cellindexv1.AsError(err); failure != nil {
+		return selection{}, &s3.GetObjectOutput{DeleteMarker: omitZero(failure.DeleteMarker), VersionId: omitZero(failure.VersionId)}, convertError(err)
+	}
+	selected := selection{objectVersion: objectVersion{*input.Bucket, response.Object}}
+	conditionErr := backend.EvaluatePreconditions(selected.Etag, selected.getHTTPTime(), backend.PreConditions{
+		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch, IfModSince: input.IfModifiedSince, IfUnmodeSince: input.IfUnmodifiedSince,
+	})
+	if len(response.Parts) > 0 {
+		selected.offset, selected.length, selected.isPartial = response.Parts[0].Offset, response.Parts[0].Size, true
+	} else {
+		selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(selected.Size, aws.ToString(input.Range))
+	}
+	return selected, selected.buildHeaders(), cmp.Or(conditionErr, err)
+}
+
+func (s selection) buildHeaders() *s3.GetObjectOutput {
+	system := s.SystemMetadata
+	output := &s3.GetObjectOutput{
+		VersionId:          &s.VersionId,
+		ETag:               quoteETag(s.Etag),
+		LastModified:       convertTime(s.LastModifiedMs),
+		AcceptRanges:       new("bytes"),
+		ContentLength:      &s.length,
+		PartsCount:         omitZero(s.PartCount),
+		ContentType:        new(cmp.Or(s.ContentType, "binary/octet-stream")),
+		ContentDisposition: omitZero(system.GetContentDisposition()),
+		ContentEncoding:    omitZero(system.GetContentEncoding()),
+		ContentLanguage:    omitZero(system.GetContentLanguage()),
+		CacheControl:       omitZero(system.GetCacheControl()),
+		ExpiresString:      omitZero(system.GetExpires()),
+		StorageClass:       types.StorageClass(system.GetStorageClass()),
+		Metadata:           s.UserMetadata,
+		TagCount:           omitZero(int32(len(s.Tags))),
+	}
+	if s.isPartial {
+		output.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", s.offset, s.offset+s.length-1, s.Size))
+	}
+	return output
+}
+
+func (g *gateway) openContent(ctx context.Context, version objectVersion, offset, length int64) (io.ReadCloser, error) {
+	reader := &contentReader{blobs: g.blobs, offset: offset, end: offset + length}
+	if version.PartCount == 0 {
+		reader.parts = []*cellindexv1.Part{{Location: version.Location, Size: version.Size}}
+		return reader, nil
+	}
+	for offset < reader.end {
+		response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+			Account: g.getAccount(ctx), Bucket: version.bucket, Key: version.Key, VersionId: version.VersionId,
+			IfMatch: version.Etag, Range: &cellindexv1.ByteRange{Offset: offset, Length: reader.end - offset},
+		})
+		if len(response.GetParts()) == 0 {
+			// The version may have been replaced since it was read, which a retry resolves.
+			return nil, convertError(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "read parts at offset %d: %v", offset, err))
+		}
+		reader.parts = append(reader.parts, response.Parts...)
+		last := reader.parts[len(reader.parts)-1]
+		offset = last.Offset + last.Size
+	}
+	return reader, nil
+}
+
+// contentReader reads the bytes [offset, end) of an object, with one file open
+// at a time. Locations are never reused, so a download that outlasts the garbage
+// grace period can fail but cannot return another object's bytes.
+type contentReader struct {
+	blobs       blobStore
+	parts       []*cellindexv1.Part
+	offset, end int64
+	// file belongs to parts[0], or is nil.
+	file *os.File
+}
+
+func (r *contentReader) Read(buffer []byte) (count int, err error) {
+	if r.offset == r.end {
+		return 0, io.EOF
+	}
+	part := r.parts[0]
+	if r.file == nil {
+		if r.file, err = r.blobs.open(string(part.Location)); err != nil {
+			return 0, err
+		}
+	}
+	partEnd := min(part.Offset+part.Size, r.end)
+	count, err = r.file.ReadAt(buffer[:min(int64(len(buffer)), partEnd-r.offset)], r.offset-part.Offset)
+	if r.offset += int64(count); r.offset == partEnd {
+		r.parts = r.parts[1:]
+		return count, r.Close()
+	}
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("blob %s has fewer than %d bytes", part.Location, part.Size)
+	}
+	return count, err
+}
+
+func (r *contentReader) Close() (err error) {
+	if r.file != nil {
+		r.file, err = nil, r.file.Close()
+	}
+	return err
+}

@@ -1,0 +1,100 @@
+// Command s3gateway is a reference S3 front end. It keeps metadata in a cellindex
+// region, through the public Go client alone, and object bytes in a local
+// directory. The S3 wire protocol and signatures come from versitygw.
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vokara/cellindex/client"
+)
+
+type options struct {
+	listenAddress, endpoints                       string
+	dataDirectory, credentialsFile, certsDirectory string
+	collectInterval                                time.Duration
+}
+
+func main() {
+	var selected options
+	flag.StringVar(&selected.listenAddress, "listen", "127.0.0.1:9000", "`HOST:PORT` to serve S3 on, without TLS")
+	flag.StringVar(&selected.endpoints, "endpoints", "127.0.0.1:7001", "addresses of any nodes of the region, as `HOST:PORT,...`")
+	flag.StringVar(&selected.dataDirectory, "data-dir", "", "`DIR` for object bytes (required)")
+	flag.StringVar(&selected.credentialsFile, "credentials", "", "`FILE` with one \"ACCESS_KEY SECRET_KEY ACCOUNT\" per line (required)")
+	flag.StringVar(&selected.certsDirectory, "certs-dir", "", "`DIR` with ca.crt, tls.crt and tls.key, if the region uses TLS")
+	flag.DurationVar(&selected.collectInterval, "collect-interval", time.Minute, "time between garbage collections")
+	flag.Parse()
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runGateway(ctx, selected, func(address net.Addr) { slog.Info("gateway is serving", "address", address) })
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "Error:", err)
+		os.Exit(1)
+	}
+}
+
+// runGateway serves S3 and collects garbage until ctx is done.
+func runGateway(ctx context.Context, selected options, reportAddress func(net.Addr)) error {
+	if selected.dataDirectory == "" || selected.credentialsFile == "" {
+		return errors.New("--data-dir and --credentials are required")
+	}
+	if selected.collectInterval <= 0 {
+		return fmt.Errorf("--collect-interval is %v, expected a positive duration", selected.collectInterval)
+	}
+	keys, err := loadAccessKeys(selected.credentialsFile)
+	if err != nil {
+		return err
+	}
+	blobs, err := openBlobStore(selected.dataDirectory)
+	if err != nil {
+		return err
+	}
+	tlsConfig, err := loadTLSConfig(selected.certsDirectory)
+	if err != nil {
+		return err
+	}
+	index, err := client.New(ctx, client.Config{Endpoints: strings.Split(selected.endpoints, ","), TLS: tlsConfig, CallTimeout: callTimeout})
+	if err != nil {
+		return err
+	}
+	defer index.Close()
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return serveS3(ctx, selected.listenAddress, &gateway{index: index, blobs: blobs, keys: keys}, reportAddress)
+	})
+	collector{index, blobs}.run(ctx, selected.collectInterval)
+	return group.Wait()
+}
+
+func loadTLSConfig(directory string) (*tls.Config, error) {
+	if directory == "" {
+		return nil, nil
+	}
+	certificate, certificateErr := tls.LoadX509KeyPair(filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key"))
+	authority, authorityErr := os.ReadFile(filepath.Join(directory, "ca.crt"))
+	if err := errors.Join(certificateErr, authorityErr); err != nil {
+		return nil, err
+	}
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool()}
+	if !config.RootCAs.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("ca.crt in %s has no PEM certificate", directory)
+	}
+	return config, nil
+}

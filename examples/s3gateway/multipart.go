@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func (g *gateway) CreateMultipartUpload(ctx context.Context, input s3response.CreateMultipartUploadInput) (s3response.InitiateMultipartUploadResult, error) {
+	tags, err := parseTaggingHeader(input.Tagging)
+	if err != nil {
+		return s3response.InitiateMultipartUploadResult{}, err
+	}
+	headers := contentHeaders{input.CacheControl, input.ContentDisposition, input.ContentEncoding, input.ContentLanguage, input.Expires, input.StorageClass}
+	response, err := g.index.CreateMultipartUpload(ctx, &cellindexv1.CreateMultipartUploadRequest{
+		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key,
+		ContentType: aws.ToString(input.ContentType), SystemMetadata: headers.convert(), UserMetadata: input.Metadata, Tags: tags,
+	})
+	return s3response.InitiateMultipartUploadResult{Bucket: *input.Bucket, Key: *input.Key, UploadId: response.GetUploadId()}, convertError(err)
+}
+
+// writePart completes request with the description of content, and executes it.
+func (g *gateway) writePart(ctx context.Context, request *cellindexv1.UploadPartRequest, content io.Reader) error {
+	return g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, owner label) error {
+		request.Account, request.BucketId, request.CommitDeadline = owner.Account, owner.BucketID, owner.CommitDeadline
+		request.Location, request.Size, request.Etag = []byte(stored.location), stored.size, stored.etag
+		_, err := g.index.UploadPart(ctx, request)
+		return err
+	})
+}
+
+func (g *gateway) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
+	request := &cellindexv1.UploadPartRequest{Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId, PartNumber: *input.PartNumber}
+	err := g.writePart(ctx, request, input.Body)
+	return &s3.UploadPartOutput{ETag: quoteETag(request.Etag)}, err
+}
+
+func (g *gateway) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyInput) (output s3response.CopyPartResult, err error) {
+	source, err := g.findCopySource(ctx, *input.CopySource, backend.PreConditions{
+		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
+		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return output, err
+	}
+	offset, length, err := backend.ParseCopySourceRange(source.Size, aws.ToString(input.CopySourceRange))
+	if err != nil {
+		return output, err
+	}
+	content, err := g.openContent(ctx, source, offset, length)
+	if err != nil {
+		return output, err
+	}
+	defer content.Close()
+	request := &cellindexv1.UploadPartRequest{Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId, PartNumber: *input.PartNumber}
+	err = g.writePart(ctx, request, content)
+	return s3response.CopyPartResult{ETag: quoteETag(request.Etag), LastModified: time.Now(), CopySourceVersionId: source.VersionId}, err
+}
+
+func (g *gateway) CompleteMultipartUpload(ctx context.Context, input *s3.CompleteMultipartUploadInput) (_ s3response.CompleteMultipartUploadResult, versionID string, _ error) {
+	request := &cellindexv1.CompleteMultipartUploadRequest{
+		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
+		IfMatch: aws.ToString(input.IfMatch), IfNoneMatch: aws.ToString(input.IfNoneMatch),
+	}
+	for _, part := range input.MultipartUpload.Parts {
+		request.Parts = append(request.Parts, &cellindexv1.CompletedPart{PartNumber: aws.ToInt32(part.PartNumber), Etag: aws.ToString(part.ETag)})
+	}
+	response, err := g.index.CompleteMultipartUpload(ctx, request)
+	result := s3response.CompleteMultipartUploadResult{Bucket: input.Bucket, Key: input.Key, ETag: quoteETag(response.GetEtag())}
+	return result, response.GetVersionId(), convertError(err)
+}
+
+func (g *gateway) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {
+	if input.IfMatchInitiatedTime != nil {
+		return s3err.GetAPIError(s3err.ErrNotImplemented)
+	}
+	_, err := g.index.AbortMultipartUpload(ctx, &cellindexv1.AbortMultipartUploadRequest{
+		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
+	})
+	return convertError(err)
+}
+
+func (g *gateway) ListParts(ctx context.Context, input *s3.ListPartsInput) (s3response.ListPartsResult, error) {
+	// versitygw has validated the marker. An absent one parses as 0.
+	marker, _ := strconv.ParseInt(aws.ToString(input.PartNumberMarker), 10, 32)
+	page, err := g.index.ListParts(ctx, &cellindexv1.ListPartsRequest{
+		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
+		PartNumberMarker: int32(marker), MaxParts: input.MaxParts,
+	})
+	result := s3response.ListPartsResult{
+		Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId, PartNumberMarker: int(marker), MaxParts: int(aws.ToInt32(input.MaxParts)),
+		IsTruncated: page.GetIsTruncated(), NextPartNumberMarker: int(page.GetNextPartNumberMarker()),
+	}
+	for _, part := range page.GetParts() {
+		result.Parts = append(result.Parts, s3response.Part{
+			PartNumber: int(part.PartNumber), Size: part.Size, ETag: *quoteETag(part.Etag), LastModified: *convertTime(part.LastModifiedMs),
+		})
+	}
+	return result, convertError(err)
+}
+
+func (g *gateway) ListMultipartUploads(ctx context.Context, input *s3.ListMultipartUploadsInput) (s3response.ListMultipartUploadsResult, error) {
+	request := &cellindexv1.ListMultipartUploadsRequest{
+		Account: g.getAccount(ctx), Bucket: *input.Bucket, Prefix: aws.ToString(input.Prefix), Delimiter: aws.ToString(input.Delimiter),
+		MaxUploads: input.MaxUploads, KeyMarker: aws.ToString(input.KeyMarker), UploadIdMarker: aws.ToString(input.UploadIdMarker),
+	}
+	page, err := g.index.ListMultipartUploads(ctx, request)
+	result := s3response.ListMultipartUploadsResult{
+		Bucket: request.Bucket, Prefix: request.Prefix, Delimiter: request.Delimiter, MaxUploads: int(request.GetMaxUploads()),
+		KeyMarker: request.KeyMarker, UploadIDMarker: request.UploadIdMarker,
+		IsTruncated: page.GetIsTruncated(), NextKeyMarker: page.GetNextKeyMarker(), NextUploadIDMarker: page.GetNextUploadIdMarker(),
+	}
+	for _, upload := range page.GetUploads() {
+		result.Uploads = append(result.Uploads, s3response.Upload{
+			Key: upload.Key, UploadID: upload.UploadId, Initiated: *convertTime(upload.InitiatedMs),
+			StorageClass: convertStorageClass[types.StorageClass](upload.StorageClass),
+		})
+	}
+	for _, prefix := range page.GetCommonPrefixes() {
+		result.CommonPrefixes = append(result.CommonPrefixes, s3response.CommonPrefix{Prefix: prefix})
+	}
+	return result, convertError(err)
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"io"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3response"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// storeContent makes content durable under a label, then calls offer to put its
+// location into the index. After a failed offer the blob stays, because the write
+// may have committed; the collector finds out.
+func (g *gateway) storeContent(ctx context.Context, bucket, key string, content io.Reader, offer func(blob, label) error) error {
+	stored, err := g.blobs.receive(content)
+	if err != nil {
+		return err
+	}
+	defer g.blobs.discardIncoming(stored.location)
+	target, err := g.getBucket(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	owner := label{Account: g.getAccount(ctx), Bucket: bucket, BucketID: target.BucketId, Key: key}
+	if owner.CommitDeadline, err = g.index.CommitDeadline(ctx, owner.Account, bucket, callTimeout); err != nil {
+		return convertError(err)
+	}
+	if err := g.blobs.publish(stored.location, owner); err != nil {
+		return err
+	}
+	if err := offer(stored, owner); err != nil {
+		return convertError(err)
+	}
+	_ = g.blobs.remove(labelsDirectory, stored.location) // Otherwise the collector removes the label.
+	return nil
+}
+
+// writeObject completes request with the description of content, and executes it.
+func (g *gateway) writeObject(ctx context.Context, request *cellindexv1.PutObjectRequest, content io.Reader) (response *cellindexv1.PutObjectResponse, err error) {
+	err = g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, owner label) (err error) {
+		request.Account, request.BucketId, request.CommitDeadline = owner.Account, owner.BucketID, owner.CommitDeadline
+		request.Location, request.Size, request.Etag = []byte(stored.location), stored.size, stored.etag
+		response, err = g.index.PutObject(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (g *gateway) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
+	tags, err := parseTaggingHeader(input.Tagging)
+	if err != nil {
+		return s3response.PutObjectOutput{}, err
+	}
+	headers := contentHeaders{input.CacheControl, input.ContentDisposition, input.ContentEncoding, input.ContentLanguage, input.Expires, input.StorageClass}
+	request := &cellindexv1.PutObjectRequest{
+		Bucket: *input.Bucket, Key: *input.Key, IfMatch: aws.ToString(input.IfMatch), IfNoneMatch: aws.ToString(input.IfNoneMatch),
+		ContentType: aws.ToString(input.ContentType), SystemMetadata: headers.convert(), UserMetadata: input.Metadata, Tags: tags,
+	}
+	response, err := g.writeObject(ctx, request, input.Body)
+	return s3response.PutObjectOutput{ETag: *quoteETag(request.Etag), VersionID: response.GetVersionId(), Size: &request.Size}, err
+}
+
+// findCopySource returns the version that an x-amz-copy-source header names.
+func (g *gateway) findCopySource(ctx context.Context, header string, conditions backend.PreConditions) (objectVersion, error) {
+	bucket, key, versionID, err := backend.ParseCopySource(header)
+	if err != nil {
+		return objectVersion{}, err
+	}
+	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{Account: g.getAccount(ctx), Bucket: bucket, Key: key, VersionId: versionID})
+	if err != nil {
+		return objectVersion{}, convertError(err)
+	}
+	source := objectVersion{bucket, response.Object}
+	return source, backend.EvaluateCopySourcePreconditions(source.Etag, source.getHTTPTime(), conditions)
+}
+
+// CopyObject copies the bytes too, because a location belongs to one version.
+func (g *gateway) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (output s3response.CopyObjectOutput, err error) {
+	source, err := g.findCopySource(ctx, *input.CopySource, backend.PreConditions{
+		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
+		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return output, err
+	}
+	request, err := buildCopyRequest(source.Object, input)
+	if err != nil {
+		return output, err
+	}
+	content, err := g.openContent(ctx, source, 0, source.Size)
+	if err != nil {
+		return output, err
+	}
+	defer content.Close()
+	response, err := g.writeObject(ctx, request, content)
+	return s3response.CopyObjectOutput{
+		CopyObjectResult:    &s3response.CopyObjectResult{ETag: quoteETag(request.Etag), LastModified: convertTime(response.GetLastModifiedMs())},
+		CopySourceVersionId: &source.VersionId,
+		VersionId:           omitZero(response.GetVersionId()),
+	}, err
+}
+
+func buildCopyRequest(source *cellindexv1.Object, input s3response.CopyObjectInput) (request *cellindexv1.PutObjectRequest, err error) {
+	request = &cellindexv1.PutObjectRequest{
+		Bucket: *input.Bucket, Key: *input.Key, IfMatch: aws.ToString(input.IfMatch), IfNoneMatch: aws.ToString(input.IfNoneMatch),
+		ContentType: source.ContentType, SystemMetadata: cmp.Or(source.SystemMetadata, &cellindexv1.SystemMetadata{}),
+		UserMetadata: source.UserMetadata, Tags: source.Tags,
+	}
+	request.SystemMetadata.StorageClass = string(input.StorageClass)
+	if input.MetadataDirective == types.MetadataDirectiveReplace {
+		headers := contentHeaders{input.CacheControl, input.ContentDisposition, input.ContentEncoding, input.ContentLanguage, input.Expires, input.StorageClass}
+		request.ContentType, request.SystemMetadata, request.UserMetadata = aws.ToString(input.ContentType), headers.convert(), input.Metadata
+	}
+	if input.TaggingDirective == types.TaggingDirectiveReplace {
+		request.Tags, err = parseTaggingHeader(input.Tagging)
+	}
+	return request, err
+}

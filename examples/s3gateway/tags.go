@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func (g *gateway) GetObjectTagging(ctx context.Context, bucket, key, versionID string) (map[string]string, error) {
+	response, err := g.index.GetObjectTagging(ctx, &cellindexv1.GetObjectTaggingRequest{
+		Account: g.getAccount(ctx), Bucket: bucket, Key: key, VersionId: versionID,
+	})
+	tags := map[string]string{}
+	for _, tag := range response.GetTags() {
+		tags[tag.Key] = tag.Value
+	}
+	return tags, convertError(err)
+}
+
+func (g *gateway) PutObjectTagging(ctx context.Context, bucket, key, versionID string, tags map[string]string) error {
+	_, err := g.index.PutObjectTagging(ctx, &cellindexv1.PutObjectTaggingRequest{
+		Account: g.getAccount(ctx), Bucket: bucket, Key: key, VersionId: versionID, Tags: convertTags(tags),
+	})
+	return convertError(err)
+}
+
+func (g *gateway) DeleteObjectTagging(ctx context.Context, bucket, key, versionID string) error {
+	return g.PutObjectTagging(ctx, bucket, key, versionID, nil)
+}
