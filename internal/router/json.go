@@ -16,6 +16,9 @@ func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend
 
 // MarshalAppend lets Connect reuse its buffers.
 func (jsonCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	if encoded, isListing := appendListingJSON(buffer, message.(proto.Message)); isListing {
+		return encoded, nil
+	}
 	return protojson.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
 }
 

@@ -1,0 +1,203 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/indexservice"
+	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/transport"
+)
+
+// executeStub answers GetObject for the key "k", blocks on the key "slow" until
+// the call's deadline, and rejects everything else.
+func executeStub(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+	switch request.GetGetObject().GetKey() {
+	case "k":
+		return (&cellindexv1.GetObjectResponse{Object: &cellindexv1.Object{Key: "k", Size: 7, Location: []byte("A")}}).Envelope(), nil
+	case "slow":
+		<-ctx.Done()
+		return nil, ctx.Err()
+	default:
+		return nil, cellindexv1.NewError(cellindexv1.Error_NO_SUCH_KEY, request.Method())
+	}
+}
+
+// startRouter returns the address of a router, and a function that stops it.
+func startRouter(t testing.TB, execute indexservice.ExecuteFunc, identity *security.Credentials) (address string, stop func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() {
+		result <- Serve(ctx, listener, Config{Execute: execute, Credentials: identity, Logger: slog.New(slog.DiscardHandler)})
+	}()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		assert.NoError(t, <-result)
+	})
+	t.Cleanup(stop)
+	return listener.Addr().String(), stop
+}
+
+// caller reaches a router by both protocols.
+type caller struct {
+	t    testing.TB
+	conn *grpc.ClientConn
+	http *http.Client
+	url  string
+}
+
+func newCaller(t testing.TB, address string, identity *security.Credentials) *caller {
+	pool := transport.NewPool(transport.Dialer{TLS: identity.ClientConfig})
+	t.Cleanup(pool.Close)
+	conn, err := pool.Get(address)
+	require.NoError(t, err)
+	c := &caller{t, conn, &http.Client{Transport: &http.Transport{TLSClientConfig: identity.ClientConfig(), ForceAttemptHTTP2: true}}, "http://" + address}
+	t.Cleanup(c.http.CloseIdleConnections)
+	if identity != nil {
+		c.url = "https://" + address
+	}
+	return c
+}
+
+func (c *caller) postJSON(method, body string, header http.Header) (status int, response string) {
+	request, err := http.NewRequest(http.MethodPost, c.url+"/cellindex.v1.IndexService/"+method, strings.NewReader(body))
+	require.NoError(c.t, err)
+	request.Header.Set("Content-Type", "application/json")
+	maps.Copy(request.Header, header)
+	reply, err := c.http.Do(request)
+	require.NoError(c.t, err)
+	defer reply.Body.Close()
+	content, err := io.ReadAll(reply.Body)
+	require.NoError(c.t, err)
+	return reply.StatusCode, string(content)
+}
+
+func (c *caller) getObject(account, key string) error {
+	_, err := cellindexv1.NewIndexServiceClient(c.conn).GetObject(c.t.Context(), &cellindexv1.GetObjectRequest{Account: account, Key: key})
+	return err
+}
+
+func newPlaintextCaller(t *testing.T) *caller {
+	address, _ := startRouter(t, executeStub, nil)
+	return newCaller(t, address, nil)
+}
+
+func TestEveryMethodIsServedByBothProtocols(t *testing.T) {
+	c := newPlaintextCaller(t)
+	for _, method := range cellindexv1.IndexService_ServiceDesc.Methods {
+		err := c.conn.Invoke(t.Context(), "/cellindex.v1.IndexService/"+method.MethodName, &cellindexv1.Request{}, &cellindexv1.Response{})
+		require.True(t, cellindexv1.NewError(cellindexv1.Error_NO_SUCH_KEY, method.MethodName).EqualVT(cellindexv1.AsError(err)), err)
+
+		status, body := c.postJSON(method.MethodName, "{}", nil)
+		var actual struct{ Code, Message string }
+		require.NoError(t, json.Unmarshal([]byte(body), &actual))
+		require.Equal(t, http.StatusNotFound, status)
+		require.Equal(t, "not_found "+method.MethodName, actual.Code+" "+actual.Message)
+	}
+}
+
+func TestJSONCalls(t *testing.T) {
+	c := newPlaintextCaller(t)
+	status, body := c.postJSON("GetObject", `{"key": "k"}`, nil)
+	require.Equal(t, http.StatusOK, status)
+	require.JSONEq(t, `{"object": {"key": "k", "size": "7", "location": "QQ=="}}`, body)
+
+	status, _ = c.postJSON("GetObject", `{"key": "slow"}`, http.Header{"Connect-Timeout-Ms": {"50"}})
+	require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, status)
+
+	for _, contentType := range []string{"application/json", "application/json; charset=UTF-8"} {
+		for request, expected := range map[string]string{`{"ifMach": "e"}`: "ifMach", `{"size": "large"}`: "large", `{"key":`: "invalid_argument"} {
+			status, body = c.postJSON("PutObject", request, http.Header{"Content-Type": {contentType}})
+			require.Equal(t, http.StatusBadRequest, status)
+			require.Contains(t, body, expected)
+		}
+	}
+}
+
+func TestHealthAndReflection(t *testing.T) {
+	c := newPlaintextCaller(t)
+	health, err := healthpb.NewHealthClient(c.conn).Check(t.Context(), &healthpb.HealthCheckRequest{Service: "cellindex.v1.IndexService"})
+	require.NoError(t, err)
+	require.Equal(t, healthpb.HealthCheckResponse_SERVING, health.Status)
+
+	stream, err := reflectionpb.NewServerReflectionClient(c.conn).ServerReflectionInfo(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}}))
+	services, err := stream.Recv()
+	require.NoError(t, err)
+	require.Contains(t, services.String(), "cellindex.v1.IndexService")
+}
+
+func TestCertificateRoleAndAccountsAreEnforced(t *testing.T) {
+	authority, err := security.CreateAuthority(2 * time.Hour)
+	require.NoError(t, err)
+	issueCredentials := func(role security.Role, accounts, hosts []string) *security.Credentials {
+		directory := t.TempDir()
+		identity := security.Identity{Name: "test", Role: role, Accounts: accounts}
+		require.NoError(t, security.IssueToDirectory(directory, authority, security.CertificateRequest{Identity: identity, Hosts: hosts, Validity: time.Hour}))
+		issued, err := security.LoadCredentials(directory)
+		require.NoError(t, err)
+		return issued
+	}
+	address, _ := startRouter(t, executeStub, issueCredentials(security.RoleFrontend, nil, []string{"127.0.0.1"}))
+	limited := newCaller(t, address, issueCredentials(security.RoleFrontend, []string{"acme"}, nil))
+	viewer := newCaller(t, address, issueCredentials(security.RoleViewer, nil, nil))
+
+	require.NoError(t, limited.getObject("acme", "k"))
+	status, _ := limited.postJSON("GetObject", `{"account": "acme", "key": "k"}`, nil)
+	require.Equal(t, http.StatusOK, status)
+	status, _ = limited.postJSON("FetchGarbage", "{}", nil)
+	require.Equal(t, http.StatusForbidden, status)
+	for account, denied := range map[string]*caller{"other": limited, "acme": viewer} {
+		require.ErrorIs(t, cellindexv1.AsError(denied.getObject(account, "k")), cellindexv1.Error_PERMISSION_DENIED)
+		status, _ := denied.postJSON("GetObject", fmt.Sprintf(`{"account": %q, "key": "k"}`, account), nil)
+		require.Equal(t, http.StatusForbidden, status)
+	}
+	require.ErrorIs(t, cellindexv1.AsError(newCaller(t, address, nil).getObject("acme", "k")), cellindexv1.Error_UNAVAILABLE)
+}
+
+func TestShutdownCompletesCallsInProgress(t *testing.T) {
+	started, release := make(chan struct{}), make(chan struct{})
+	address, stop := startRouter(t, func(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+		started <- struct{}{}
+		<-release
+		response, err := executeStub(ctx, request)
+		return response, cmp.Or(err, ctx.Err())
+	}, nil)
+	c := newCaller(t, address, nil)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer close(release)
+	group.Go(func() { assert.NoError(t, c.getObject("acme", "k")) })
+	group.Go(func() {
+		status, _ := c.postJSON("GetObject", `{"key": "k"}`, nil)
+		assert.Equal(t, http.StatusOK, status)
+	})
+	<-started
+	<-started
+	group.Go(stop)
+	require.Eventually(t, func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err != nil || conn.Close() != nil
+	}, time.Minute, time.Millisecond, "the listener is still open")
+}
