@@ -27,7 +27,7 @@ type Identity struct {
 var encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Identify returns the identity of a mutation whose routing key is key.
-func Identify(key routing.Key, request *cellindexv1.Request) (Identity, error) {
+func Identify(key routing.Key, request *cellindexv1.Request) Identity {
 	buffer := encodingBuffers.Get().(*[]byte)
 	defer encodingBuffers.Put(buffer)
 
@@ -38,11 +38,10 @@ func Identify(key routing.Key, request *cellindexv1.Request) (Identity, error) {
 
 	size := request.SizeVT()
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	if _, err := request.MarshalToSizedBufferVT(*buffer); err != nil {
-		return Identity{}, err
-	}
+	// Only a missing required field makes this fail, and proto3 has none.
+	_, _ = request.MarshalToSizedBufferVT(*buffer)
 	identity.fingerprint = computeFingerprint(*buffer)
-	return identity, nil
+	return identity
 }
 
 // methodLayout names the fields of a request message that are not hashed in order.

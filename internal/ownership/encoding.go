@@ -66,6 +66,16 @@ func ParseMove(message *peerpb.Move) (Move, error) {
 	return move, err
 }
 
+// Proto returns the wire form of p.
+func (p Progress) Proto() *peerpb.MoveProgress {
+	return &peerpb.MoveProgress{Cursor: []byte(p.Cursor), Sequence: uint64(p.Sequence)}
+}
+
+// ParseProgress converts the wire form of a Progress. nil is the zero Progress.
+func ParseProgress(message *peerpb.MoveProgress) Progress {
+	return Progress{string(message.GetCursor()), Sequence(message.GetSequence())}
+}
+
 func parseOutgoing(message *peerpb.OutgoingMove) (Outgoing, error) {
 	move, err := ParseMove(message.Move)
 	return Outgoing{move, message.Phase, Sequence(message.FenceSequence), message.Proof}, err

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/vokara/cellindex/internal/routing"
 )
@@ -45,6 +46,15 @@ func (p Progress) Includes(sequence Sequence) bool {
 	return p.Cursor == EndCursor && p.Sequence >= sequence
 }
 
+// ListMoves returns the incoming and the outgoing moves.
+func (s *State) ListMoves() []Move {
+	moves := slices.Clone(s.Incoming)
+	for _, outgoing := range s.Outgoing {
+		moves = append(moves, outgoing.Move)
+	}
+	return moves
+}
+
 // checkNewMove refuses a move that is outdated or overlaps another.
 func (s *State) checkNewMove(move Move) error {
 	for _, record := range s.clipRecords(move.Span) {
@@ -52,11 +62,7 @@ func (s *State) checkNewMove(move Move) error {
 			return newRefusal("%v has epoch %d, but %v knows epoch %d", move, move.Epoch, s.Cell, record.Epoch)
 		}
 	}
-	others := s.Incoming[:len(s.Incoming):len(s.Incoming)]
-	for _, outgoing := range s.Outgoing {
-		others = append(others, outgoing.Move)
-	}
-	for _, other := range others {
+	for _, other := range s.ListMoves() {
 		if other.Span.Overlaps(move.Span) {
 			return newRefusal("%v overlaps %v", move, other)
 		}

@@ -487,6 +487,110 @@ func (x *CanceledMove) GetReason() string {
 	return ""
 }
 
+type MoveProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveProgress) Reset() {
+	*x = MoveProgress{}
+	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveProgress) ProtoMessage() {}
+
+func (x *MoveProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
+func (*MoveProgress) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MoveProgress) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *MoveProgress) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type MoveReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      *MoveProgress          `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	TimeOffset    int64                  `protobuf:"zigzag64,2,opt,name=time_offset,json=timeOffset,proto3" json:"time_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveReceipt) Reset() {
+	*x = MoveReceipt{}
+	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveReceipt) ProtoMessage() {}
+
+func (x *MoveReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveReceipt.ProtoReflect.Descriptor instead.
+func (*MoveReceipt) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MoveReceipt) GetProgress() *MoveProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *MoveReceipt) GetTimeOffset() int64 {
+	if x != nil {
+		return x.TimeOffset
+	}
+	return 0
+}
+
 // Handoff is the content of a handoff proof.
 type Handoff struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -501,7 +605,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +617,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +630,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Handoff) GetFenceSequence() uint64 {
@@ -561,17 +665,19 @@ type CellReport struct {
 	OutgoingMoves []*OutgoingMove `protobuf:"bytes,3,rep,name=outgoing_moves,json=outgoingMoves,proto3" json:"outgoing_moves,omitempty"`
 	IncomingMoves []*Move         `protobuf:"bytes,4,rep,name=incoming_moves,json=incomingMoves,proto3" json:"incoming_moves,omitempty"`
 	Counters      *CellCounters   `protobuf:"bytes,5,opt,name=counters,proto3" json:"counters,omitempty"`
-	// Only a leader sets load and contents, and contents only after its first scan.
+	// load and contents are absent for the first seconds of a term.
 	Load          *CellLoad       `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
 	Contents      *CellContents   `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
 	CanceledMoves []*CanceledMove `protobuf:"bytes,8,rep,name=canceled_moves,json=canceledMoves,proto3" json:"canceled_moves,omitempty"`
+	// If false, only counters is set.
+	IsLeader      bool `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +689,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +702,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellReport) GetRoutes() []*v1.Route {
@@ -655,6 +761,13 @@ func (x *CellReport) GetCanceledMoves() []*CanceledMove {
 	return nil
 }
 
+func (x *CellReport) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
 // CellCounters count from the start of the replica.
 type CellCounters struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +783,7 @@ type CellCounters struct {
 
 func (x *CellCounters) Reset() {
 	*x = CellCounters{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +795,7 @@ func (x *CellCounters) String() string {
 func (*CellCounters) ProtoMessage() {}
 
 func (x *CellCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +808,7 @@ func (x *CellCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCounters.ProtoReflect.Descriptor instead.
 func (*CellCounters) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CellCounters) GetReads() uint64 {
@@ -748,7 +861,7 @@ type CellLoad struct {
 
 func (x *CellLoad) Reset() {
 	*x = CellLoad{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +873,7 @@ func (x *CellLoad) String() string {
 func (*CellLoad) ProtoMessage() {}
 
 func (x *CellLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +886,7 @@ func (x *CellLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLoad.ProtoReflect.Descriptor instead.
 func (*CellLoad) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CellLoad) GetReadsPerSecond() float64 {
@@ -815,7 +928,7 @@ type BucketLoad struct {
 
 func (x *BucketLoad) Reset() {
 	*x = BucketLoad{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +940,7 @@ func (x *BucketLoad) String() string {
 func (*BucketLoad) ProtoMessage() {}
 
 func (x *BucketLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +953,7 @@ func (x *BucketLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketLoad.ProtoReflect.Descriptor instead.
 func (*BucketLoad) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{10}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketLoad) GetBucket() *BucketSize {
@@ -882,7 +995,7 @@ type CellContents struct {
 
 func (x *CellContents) Reset() {
 	*x = CellContents{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1007,7 @@ func (x *CellContents) String() string {
 func (*CellContents) ProtoMessage() {}
 
 func (x *CellContents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1020,7 @@ func (x *CellContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellContents.ProtoReflect.Descriptor instead.
 func (*CellContents) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{11}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CellContents) GetBucketCount() int64 {
@@ -972,7 +1085,7 @@ type BucketSize struct {
 
 func (x *BucketSize) Reset() {
 	*x = BucketSize{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1097,7 @@ func (x *BucketSize) String() string {
 func (*BucketSize) ProtoMessage() {}
 
 func (x *BucketSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1110,7 @@ func (x *BucketSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSize.ProtoReflect.Descriptor instead.
 func (*BucketSize) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{12}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BucketSize) GetRoutingKey() []byte {
@@ -1077,12 +1190,19 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"HANDED_OFF\x10\x02\"6\n" +
 	"\fCanceledMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8a\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"B\n" +
+	"\fMoveProgress\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"k\n" +
+	"\vMoveReceipt\x12;\n" +
+	"\bprogress\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12\x1f\n" +
+	"\vtime_offset\x18\x02 \x01(\x12R\n" +
+	"timeOffset\"\x8a\x01\n" +
 	"\aHandoff\x12%\n" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xe7\x03\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x84\x04\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1092,7 +1212,8 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\bcounters\x18\x05 \x01(\v2\x1f.cellindex.peer.v1.CellCountersR\bcounters\x12/\n" +
 	"\x04load\x18\x06 \x01(\v2\x1b.cellindex.peer.v1.CellLoadR\x04load\x12;\n" +
 	"\bcontents\x18\a \x01(\v2\x1f.cellindex.peer.v1.CellContentsR\bcontents\x12F\n" +
-	"\x0ecanceled_moves\x18\b \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\rcanceledMoves\"\xa8\x01\n" +
+	"\x0ecanceled_moves\x18\b \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\rcanceledMoves\x12\x1b\n" +
+	"\tis_leader\x18\t \x01(\bR\bisLeader\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +
@@ -1141,7 +1262,7 @@ func file_internal_peerpb_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_peerpb_cell_proto_goTypes = []any{
 	(OutgoingMove_Phase)(0), // 0: cellindex.peer.v1.OutgoingMove.Phase
 	(*CellSettings)(nil),    // 1: cellindex.peer.v1.CellSettings
@@ -1150,42 +1271,45 @@ var file_internal_peerpb_cell_proto_goTypes = []any{
 	(*Move)(nil),            // 4: cellindex.peer.v1.Move
 	(*OutgoingMove)(nil),    // 5: cellindex.peer.v1.OutgoingMove
 	(*CanceledMove)(nil),    // 6: cellindex.peer.v1.CanceledMove
-	(*Handoff)(nil),         // 7: cellindex.peer.v1.Handoff
-	(*CellReport)(nil),      // 8: cellindex.peer.v1.CellReport
-	(*CellCounters)(nil),    // 9: cellindex.peer.v1.CellCounters
-	(*CellLoad)(nil),        // 10: cellindex.peer.v1.CellLoad
-	(*BucketLoad)(nil),      // 11: cellindex.peer.v1.BucketLoad
-	(*CellContents)(nil),    // 12: cellindex.peer.v1.CellContents
-	(*BucketSize)(nil),      // 13: cellindex.peer.v1.BucketSize
-	(*v1.Span)(nil),         // 14: cellindex.v1.Span
-	(*v1.Route)(nil),        // 15: cellindex.v1.Route
+	(*MoveProgress)(nil),    // 7: cellindex.peer.v1.MoveProgress
+	(*MoveReceipt)(nil),     // 8: cellindex.peer.v1.MoveReceipt
+	(*Handoff)(nil),         // 9: cellindex.peer.v1.Handoff
+	(*CellReport)(nil),      // 10: cellindex.peer.v1.CellReport
+	(*CellCounters)(nil),    // 11: cellindex.peer.v1.CellCounters
+	(*CellLoad)(nil),        // 12: cellindex.peer.v1.CellLoad
+	(*BucketLoad)(nil),      // 13: cellindex.peer.v1.BucketLoad
+	(*CellContents)(nil),    // 14: cellindex.peer.v1.CellContents
+	(*BucketSize)(nil),      // 15: cellindex.peer.v1.BucketSize
+	(*v1.Span)(nil),         // 16: cellindex.v1.Span
+	(*v1.Route)(nil),        // 17: cellindex.v1.Route
 }
 var file_internal_peerpb_cell_proto_depIdxs = []int32{
 	3,  // 0: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
 	5,  // 1: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
 	4,  // 2: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
 	6,  // 3: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
-	14, // 4: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
-	14, // 5: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
+	16, // 4: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
+	16, // 5: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
 	4,  // 6: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
 	0,  // 7: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	3,  // 8: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	15, // 9: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	15, // 10: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
-	5,  // 11: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
-	4,  // 12: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	9,  // 13: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	10, // 14: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	12, // 15: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	6,  // 16: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
-	11, // 17: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	13, // 18: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	13, // 19: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 8: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
+	3,  // 9: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
+	17, // 10: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	17, // 11: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	5,  // 12: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
+	4,  // 13: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
+	11, // 14: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	12, // 15: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	14, // 16: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	6,  // 17: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
+	13, // 18: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	15, // 19: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	15, // 20: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_cell_proto_init() }
@@ -1199,7 +1323,7 @@ func file_internal_peerpb_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_cell_proto_rawDesc), len(file_internal_peerpb_cell_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
