@@ -127,3 +127,9 @@ func FilterPage(buffer, page []byte, span routing.Span) ([]byte, error) {
 	})
 	return buffer, err
 }
+
+// CheckPage returns an error unless Results.Import can decode key and page.
+func CheckPage(key, page []byte) error {
+	_, err := parsePageKey(key)
+	return errors.Join(err, scanPage(page, func(item) {}))
+}

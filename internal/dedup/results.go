@@ -39,13 +39,15 @@ func Load(reader kv.Reader, now time.Duration) (*Results, error) {
 	firstSlot := getSlot(now)
 	r := &Results{table: table{firstSlot: firstSlot}, slotCounts: map[slot]int{}, deletionSlot: firstSlot + deletionSlotCount}
 	unexpired := kv.Range{Start: pageID{slot: firstSlot}.appendKey(nil), End: []byte{Keyspace + 1}}
-	return r, kv.Scan(reader, unexpired, func(key, page []byte) error {
+	err := kv.Scan(reader, unexpired, func(key, page []byte) error {
 		id, err := parsePageKey(key)
 		if err != nil {
 			return err
 		}
-		return r.indexPage(id, page)
+		return r.indexPage(id, page, r.table.stage)
 	})
+	r.table.indexStaged()
+	return r, err
 }
 
 // Count returns the number of unexpired results.
@@ -103,7 +105,7 @@ func (r *Results) Import(key, items []byte, timeOffset time.Duration) error {
 	}
 	page := r.getPendingPage(localSlot)
 	page.items = append(page.items, items...)
-	return r.indexPage(pageID{localSlot, r.sequence}, items)
+	return r.indexPage(pageID{localSlot, r.sequence}, items, r.table.insert)
 }
 
 // Flush ends the entry by writing its pages.
@@ -119,10 +121,10 @@ func (r *Results) Flush(writer kv.Writer) {
 	}
 }
 
-func (r *Results) indexPage(id pageID, page []byte) error {
+func (r *Results) indexPage(id pageID, page []byte, add func([2]uint64, pageID)) error {
 	itemCount := 0
 	err := scanPage(page, func(result item) {
-		r.table.insert(result.requestHash(), id)
+		add(result.requestHash(), id)
 		itemCount++
 	})
 	r.slotCounts[id.slot] += itemCount

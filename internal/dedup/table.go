@@ -1,6 +1,9 @@
 package dedup
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 const (
 	// shardCount bounds the pause of a rebuild: a full table has 32,768 results per shard.
@@ -42,6 +45,22 @@ func (t *table) insert(requestHash [2]uint64, page pageID) {
 		s.rebuild(t.firstSlot)
 	}
 	s.insert(tableEntry{tag, page})
+}
+
+// stage adds an entry to a new table, which is unusable until indexStaged.
+// Indexing one shard at a time stays within the processor's cache.
+func (t *table) stage(requestHash [2]uint64, page pageID) {
+	s, tag := t.locate(requestHash)
+	if len(s.entries) == cap(s.entries) {
+		s.entries = slices.Grow(s.entries, 2*len(s.entries))
+	}
+	s.entries = append(s.entries, tableEntry{tag, page})
+}
+
+func (t *table) indexStaged() {
+	for i := range t.shards {
+		t.shards[i].rebuild(t.firstSlot)
+	}
 }
 
 // findPages yields each unexpired page that may hold requestHash.

@@ -24,8 +24,7 @@ type Receipt struct {
 // Comparing from makes batches of any number of senders safe in any order.
 func (r Receipt) Advance(from, to Progress, sourceTime, now time.Duration) (Receipt, error) {
 	if from != r.Progress {
-		return r, newRefusal("batch starts at sequence %d and key %q, expected sequence %d and key %q",
-			from.Sequence, from.Cursor, r.Sequence, r.Cursor)
+		return r, newRefusal("batch starts at %v, expected %v", from, r.Progress)
 	}
 	offset := sourceTime - now
 	if r != (Receipt{}) {
@@ -66,8 +65,7 @@ func (s *State) Activate(move Move, proof []byte, receipt Receipt, now time.Dura
 		return nil, err
 	}
 	if !receipt.Includes(verified.fenceSequence) {
-		return nil, newRefusal("the copy of %v ends at sequence %d and key %q, expected all keys and sequence %d",
-			move, receipt.Sequence, receipt.Cursor, verified.fenceSequence)
+		return nil, newRefusal("the copy of %v is at %v, expected all keys and sequence %d", move, receipt.Progress, verified.fenceSequence)
 	}
 
 	// Span time would continue from the handoff, but retry results may have

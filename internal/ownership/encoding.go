@@ -68,12 +68,12 @@ func ParseMove(message *peerpb.Move) (Move, error) {
 
 // Proto returns the wire form of p.
 func (p Progress) Proto() *peerpb.MoveProgress {
-	return &peerpb.MoveProgress{Cursor: []byte(p.Cursor), Sequence: uint64(p.Sequence)}
+	return &peerpb.MoveProgress{Cursor: []byte(p.Cursor), Sequence: uint64(p.Sequence), CopiedKeyCount: p.CopiedKeyCount}
 }
 
 // ParseProgress converts the wire form of a Progress. nil is the zero Progress.
 func ParseProgress(message *peerpb.MoveProgress) Progress {
-	return Progress{string(message.GetCursor()), Sequence(message.GetSequence())}
+	return Progress{string(message.GetCursor()), Sequence(message.GetSequence()), message.GetCopiedKeyCount()}
 }
 
 func parseOutgoing(message *peerpb.OutgoingMove) (Outgoing, error) {

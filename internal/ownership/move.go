@@ -39,6 +39,12 @@ const EndCursor = "\xff"
 type Progress struct {
 	Cursor   string
 	Sequence Sequence
+	// CopiedKeyCount counts the index keys that Cursor has passed, for display.
+	CopiedKeyCount int64
+}
+
+func (p Progress) String() string {
+	return fmt.Sprintf("sequence %d and cursor %q", p.Sequence, p.Cursor)
 }
 
 // Includes reports whether the copy is complete and reflects the entry at sequence.
@@ -53,6 +59,14 @@ func (s *State) ListMoves() []Move {
 		moves = append(moves, outgoing.Move)
 	}
 	return moves
+}
+
+// CheckRunning refuses a move that is neither incoming nor outgoing.
+func (s *State) CheckRunning(move Move) error {
+	if !slices.Contains(s.ListMoves(), move) {
+		return newRefusal("%v is not running in %v", move, s.Cell)
+	}
+	return nil
 }
 
 // checkNewMove refuses a move that is outdated or overlaps another.

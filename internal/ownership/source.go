@@ -76,8 +76,7 @@ func (s *State) HandOff(move Move, prepared Progress, now time.Duration) (*State
 	outgoing, _ := s.FindOutgoing(move)
 	fence := outgoing.FenceSequence
 	if !prepared.Includes(fence) {
-		return nil, newRefusal("%v is prepared through sequence %d and key %q, expected all keys and sequence %d",
-			move, prepared.Sequence, prepared.Cursor, fence)
+		return nil, newRefusal("%v is prepared at %v, expected all keys and sequence %d", move, prepared, fence)
 	}
 	proof, err := handoff{fence, now, s.clipRecords(move.Span)}.sign(move)
 	if err != nil {

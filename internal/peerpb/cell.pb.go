@@ -488,11 +488,12 @@ func (x *CanceledMove) GetReason() string {
 }
 
 type MoveProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Cursor         []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	CopiedKeyCount int64                  `protobuf:"varint,3,opt,name=copied_key_count,json=copiedKeyCount,proto3" json:"copied_key_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MoveProgress) Reset() {
@@ -535,6 +536,13 @@ func (x *MoveProgress) GetCursor() []byte {
 func (x *MoveProgress) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *MoveProgress) GetCopiedKeyCount() int64 {
+	if x != nil {
+		return x.CopiedKeyCount
 	}
 	return 0
 }
@@ -1190,10 +1198,11 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"HANDED_OFF\x10\x02\"6\n" +
 	"\fCanceledMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"B\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"l\n" +
 	"\fMoveProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"k\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12(\n" +
+	"\x10copied_key_count\x18\x03 \x01(\x03R\x0ecopiedKeyCount\"k\n" +
 	"\vMoveReceipt\x12;\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12\x1f\n" +
 	"\vtime_offset\x18\x02 \x01(\x12R\n" +

@@ -192,6 +192,7 @@ func (m *MoveProgress) CloneVT() *MoveProgress {
 	}
 	r := new(MoveProgress)
 	r.Sequence = m.Sequence
+	r.CopiedKeyCount = m.CopiedKeyCount
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -676,6 +677,9 @@ func (this *MoveProgress) EqualVT(that *MoveProgress) bool {
 		return false
 	}
 	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.CopiedKeyCount != that.CopiedKeyCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1475,6 +1479,11 @@ func (m *MoveProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiedKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedKeyCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -2240,6 +2249,9 @@ func (m *MoveProgress) SizeVT() (n int) {
 	}
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.CopiedKeyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedKeyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3521,6 +3533,25 @@ func (m *MoveProgress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedKeyCount", wireType)
+			}
+			m.CopiedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedKeyCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
