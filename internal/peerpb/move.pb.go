@@ -69,7 +69,68 @@ func (x TransferStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransferStatus_State.Descriptor instead.
 func (TransferStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{2, 0}
+}
+
+type SpanSize struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BucketCount int64                  `protobuf:"varint,1,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
+	RecordCount int64                  `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// An estimate for one replica.
+	DiskBytes     uint64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanSize) Reset() {
+	*x = SpanSize{}
+	mi := &file_internal_peerpb_move_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanSize) ProtoMessage() {}
+
+func (x *SpanSize) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_move_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanSize.ProtoReflect.Descriptor instead.
+func (*SpanSize) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SpanSize) GetBucketCount() int64 {
+	if x != nil {
+		return x.BucketCount
+	}
+	return 0
+}
+
+func (x *SpanSize) GetRecordCount() int64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *SpanSize) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
 }
 
 type ReconcileMoveRequest struct {
@@ -84,7 +145,7 @@ type ReconcileMoveRequest struct {
 
 func (x *ReconcileMoveRequest) Reset() {
 	*x = ReconcileMoveRequest{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[0]
+	mi := &file_internal_peerpb_move_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +157,7 @@ func (x *ReconcileMoveRequest) String() string {
 func (*ReconcileMoveRequest) ProtoMessage() {}
 
 func (x *ReconcileMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[0]
+	mi := &file_internal_peerpb_move_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +170,7 @@ func (x *ReconcileMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileMoveRequest.ProtoReflect.Descriptor instead.
 func (*ReconcileMoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{0}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ReconcileMoveRequest) GetMove() *Move {
@@ -140,7 +201,7 @@ type TransferStatus struct {
 
 func (x *TransferStatus) Reset() {
 	*x = TransferStatus{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[1]
+	mi := &file_internal_peerpb_move_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +213,7 @@ func (x *TransferStatus) String() string {
 func (*TransferStatus) ProtoMessage() {}
 
 func (x *TransferStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[1]
+	mi := &file_internal_peerpb_move_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +226,7 @@ func (x *TransferStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferStatus.ProtoReflect.Descriptor instead.
 func (*TransferStatus) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{1}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TransferStatus) GetState() TransferStatus_State {
@@ -210,7 +271,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[2]
+	mi := &file_internal_peerpb_move_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +283,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[2]
+	mi := &file_internal_peerpb_move_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +296,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{2}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransferRequest) GetMove() *Move {
@@ -299,7 +360,7 @@ type TransferBatch struct {
 
 func (x *TransferBatch) Reset() {
 	*x = TransferBatch{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[3]
+	mi := &file_internal_peerpb_move_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +372,7 @@ func (x *TransferBatch) String() string {
 func (*TransferBatch) ProtoMessage() {}
 
 func (x *TransferBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[3]
+	mi := &file_internal_peerpb_move_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +385,7 @@ func (x *TransferBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferBatch.ProtoReflect.Descriptor instead.
 func (*TransferBatch) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{3}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransferBatch) GetFrom() *MoveProgress {
@@ -367,7 +428,7 @@ type TransferDigestRequest struct {
 
 func (x *TransferDigestRequest) Reset() {
 	*x = TransferDigestRequest{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[4]
+	mi := &file_internal_peerpb_move_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +440,7 @@ func (x *TransferDigestRequest) String() string {
 func (*TransferDigestRequest) ProtoMessage() {}
 
 func (x *TransferDigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[4]
+	mi := &file_internal_peerpb_move_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +453,7 @@ func (x *TransferDigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferDigestRequest.ProtoReflect.Descriptor instead.
 func (*TransferDigestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{4}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransferDigestRequest) GetStartCursor() []byte {
@@ -422,7 +483,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[5]
+	mi := &file_internal_peerpb_move_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +495,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[5]
+	mi := &file_internal_peerpb_move_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +508,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferResponse) GetBody() isTransferResponse_Body {
@@ -501,7 +562,7 @@ type ActivateMoveRequest struct {
 
 func (x *ActivateMoveRequest) Reset() {
 	*x = ActivateMoveRequest{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[6]
+	mi := &file_internal_peerpb_move_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +574,7 @@ func (x *ActivateMoveRequest) String() string {
 func (*ActivateMoveRequest) ProtoMessage() {}
 
 func (x *ActivateMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[6]
+	mi := &file_internal_peerpb_move_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +587,7 @@ func (x *ActivateMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateMoveRequest.ProtoReflect.Descriptor instead.
 func (*ActivateMoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ActivateMoveRequest) GetMove() *Move {
@@ -551,7 +612,7 @@ type ActivateMoveResponse struct {
 
 func (x *ActivateMoveResponse) Reset() {
 	*x = ActivateMoveResponse{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[7]
+	mi := &file_internal_peerpb_move_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +624,7 @@ func (x *ActivateMoveResponse) String() string {
 func (*ActivateMoveResponse) ProtoMessage() {}
 
 func (x *ActivateMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[7]
+	mi := &file_internal_peerpb_move_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +637,7 @@ func (x *ActivateMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateMoveResponse.ProtoReflect.Descriptor instead.
 func (*ActivateMoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{8}
 }
 
 // MoveDecision is the wire form of ownership.Decision.
@@ -590,7 +651,7 @@ type MoveDecision struct {
 
 func (x *MoveDecision) Reset() {
 	*x = MoveDecision{}
-	mi := &file_internal_peerpb_move_proto_msgTypes[8]
+	mi := &file_internal_peerpb_move_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +663,7 @@ func (x *MoveDecision) String() string {
 func (*MoveDecision) ProtoMessage() {}
 
 func (x *MoveDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_move_proto_msgTypes[8]
+	mi := &file_internal_peerpb_move_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +676,7 @@ func (x *MoveDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDecision.ProtoReflect.Descriptor instead.
 func (*MoveDecision) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveDecision) GetProof() []byte {
@@ -636,7 +697,12 @@ var File_internal_peerpb_move_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1ainternal/peerpb/cell.proto\"h\n" +
+	"\x1ainternal/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1ainternal/peerpb/cell.proto\"o\n" +
+	"\bSpanSize\x12!\n" +
+	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
+	"\frecord_count\x18\x02 \x01(\x03R\vrecordCount\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\"h\n" +
 	"\x14ReconcileMoveRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x12#\n" +
 	"\rcancel_reason\x18\x02 \x01(\tR\fcancelReason\"\x8d\x02\n" +
@@ -673,8 +739,9 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\x14ActivateMoveResponse\"@\n" +
 	"\fMoveDecision\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1a\n" +
-	"\bcanceled\x18\x02 \x01(\bR\bcanceled2\xbd\x03\n" +
-	"\x0fTransferService\x12[\n" +
+	"\bcanceled\x18\x02 \x01(\bR\bcanceled2\x82\x04\n" +
+	"\x0fTransferService\x12C\n" +
+	"\vMeasureSpan\x12\x17.cellindex.peer.v1.Move\x1a\x1b.cellindex.peer.v1.SpanSize\x12[\n" +
 	"\rReconcileMove\x12'.cellindex.peer.v1.ReconcileMoveRequest\x1a!.cellindex.peer.v1.TransferStatus\x12F\n" +
 	"\n" +
 	"AcceptMove\x12\x17.cellindex.peer.v1.Move\x1a\x1f.cellindex.peer.v1.MoveProgress\x12W\n" +
@@ -695,46 +762,49 @@ func file_internal_peerpb_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_peerpb_move_proto_goTypes = []any{
 	(TransferStatus_State)(0),     // 0: cellindex.peer.v1.TransferStatus.State
-	(*ReconcileMoveRequest)(nil),  // 1: cellindex.peer.v1.ReconcileMoveRequest
-	(*TransferStatus)(nil),        // 2: cellindex.peer.v1.TransferStatus
-	(*TransferRequest)(nil),       // 3: cellindex.peer.v1.TransferRequest
-	(*TransferBatch)(nil),         // 4: cellindex.peer.v1.TransferBatch
-	(*TransferDigestRequest)(nil), // 5: cellindex.peer.v1.TransferDigestRequest
-	(*TransferResponse)(nil),      // 6: cellindex.peer.v1.TransferResponse
-	(*ActivateMoveRequest)(nil),   // 7: cellindex.peer.v1.ActivateMoveRequest
-	(*ActivateMoveResponse)(nil),  // 8: cellindex.peer.v1.ActivateMoveResponse
-	(*MoveDecision)(nil),          // 9: cellindex.peer.v1.MoveDecision
-	(*Move)(nil),                  // 10: cellindex.peer.v1.Move
-	(OutgoingMove_Phase)(0),       // 11: cellindex.peer.v1.OutgoingMove.Phase
-	(*MoveProgress)(nil),          // 12: cellindex.peer.v1.MoveProgress
+	(*SpanSize)(nil),              // 1: cellindex.peer.v1.SpanSize
+	(*ReconcileMoveRequest)(nil),  // 2: cellindex.peer.v1.ReconcileMoveRequest
+	(*TransferStatus)(nil),        // 3: cellindex.peer.v1.TransferStatus
+	(*TransferRequest)(nil),       // 4: cellindex.peer.v1.TransferRequest
+	(*TransferBatch)(nil),         // 5: cellindex.peer.v1.TransferBatch
+	(*TransferDigestRequest)(nil), // 6: cellindex.peer.v1.TransferDigestRequest
+	(*TransferResponse)(nil),      // 7: cellindex.peer.v1.TransferResponse
+	(*ActivateMoveRequest)(nil),   // 8: cellindex.peer.v1.ActivateMoveRequest
+	(*ActivateMoveResponse)(nil),  // 9: cellindex.peer.v1.ActivateMoveResponse
+	(*MoveDecision)(nil),          // 10: cellindex.peer.v1.MoveDecision
+	(*Move)(nil),                  // 11: cellindex.peer.v1.Move
+	(OutgoingMove_Phase)(0),       // 12: cellindex.peer.v1.OutgoingMove.Phase
+	(*MoveProgress)(nil),          // 13: cellindex.peer.v1.MoveProgress
 }
 var file_internal_peerpb_move_proto_depIdxs = []int32{
-	10, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	11, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
 	0,  // 1: cellindex.peer.v1.TransferStatus.state:type_name -> cellindex.peer.v1.TransferStatus.State
-	11, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	10, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
-	4,  // 4: cellindex.peer.v1.TransferRequest.batch:type_name -> cellindex.peer.v1.TransferBatch
-	5,  // 5: cellindex.peer.v1.TransferRequest.digest:type_name -> cellindex.peer.v1.TransferDigestRequest
-	12, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
-	12, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
-	12, // 8: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
-	12, // 9: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
-	10, // 10: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	1,  // 11: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
-	10, // 12: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
-	3,  // 13: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
-	7,  // 14: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
-	10, // 15: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
-	2,  // 16: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
-	12, // 17: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
-	6,  // 18: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
-	8,  // 19: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
-	9,  // 20: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
+	12, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	11, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
+	5,  // 4: cellindex.peer.v1.TransferRequest.batch:type_name -> cellindex.peer.v1.TransferBatch
+	6,  // 5: cellindex.peer.v1.TransferRequest.digest:type_name -> cellindex.peer.v1.TransferDigestRequest
+	13, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
+	13, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
+	13, // 8: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
+	13, // 9: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
+	11, // 10: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	11, // 11: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
+	2,  // 12: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
+	11, // 13: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
+	4,  // 14: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
+	8,  // 15: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
+	11, // 16: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
+	1,  // 17: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
+	3,  // 18: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
+	13, // 19: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
+	7,  // 20: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
+	9,  // 21: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
+	10, // 22: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -746,11 +816,11 @@ func file_internal_peerpb_move_proto_init() {
 		return
 	}
 	file_internal_peerpb_cell_proto_init()
-	file_internal_peerpb_move_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_peerpb_move_proto_msgTypes[3].OneofWrappers = []any{
 		(*TransferRequest_Batch)(nil),
 		(*TransferRequest_Digest)(nil),
 	}
-	file_internal_peerpb_move_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_peerpb_move_proto_msgTypes[6].OneofWrappers = []any{
 		(*TransferResponse_Committed)(nil),
 		(*TransferResponse_Digest)(nil),
 	}
@@ -760,7 +830,7 @@ func file_internal_peerpb_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_move_proto_rawDesc), len(file_internal_peerpb_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

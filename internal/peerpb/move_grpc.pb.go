@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	TransferService_MeasureSpan_FullMethodName     = "/cellindex.peer.v1.TransferService/MeasureSpan"
 	TransferService_ReconcileMove_FullMethodName   = "/cellindex.peer.v1.TransferService/ReconcileMove"
 	TransferService_AcceptMove_FullMethodName      = "/cellindex.peer.v1.TransferService/AcceptMove"
 	TransferService_Transfer_FullMethodName        = "/cellindex.peer.v1.TransferService/Transfer"
@@ -33,6 +34,8 @@ const (
 // TransferService moves spans between cells. Only a cell's leader answers, and
 // every method is idempotent.
 type TransferServiceClient interface {
+	// Control cell to source: sizes the span of a move that has not started.
+	MeasureSpan(ctx context.Context, in *Move, opts ...grpc.CallOption) (*SpanSize, error)
 	// Control cell to source: starts or cancels a move, and returns its status.
 	ReconcileMove(ctx context.Context, in *ReconcileMoveRequest, opts ...grpc.CallOption) (*TransferStatus, error)
 	// Source to destination: reserves the span, and returns where the copy resumes.
@@ -52,6 +55,16 @@ type transferServiceClient struct {
 
 func NewTransferServiceClient(cc grpc.ClientConnInterface) TransferServiceClient {
 	return &transferServiceClient{cc}
+}
+
+func (c *transferServiceClient) MeasureSpan(ctx context.Context, in *Move, opts ...grpc.CallOption) (*SpanSize, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SpanSize)
+	err := c.cc.Invoke(ctx, TransferService_MeasureSpan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *transferServiceClient) ReconcileMove(ctx context.Context, in *ReconcileMoveRequest, opts ...grpc.CallOption) (*TransferStatus, error) {
@@ -114,6 +127,8 @@ func (c *transferServiceClient) GetMoveDecision(ctx context.Context, in *Move, o
 // TransferService moves spans between cells. Only a cell's leader answers, and
 // every method is idempotent.
 type TransferServiceServer interface {
+	// Control cell to source: sizes the span of a move that has not started.
+	MeasureSpan(context.Context, *Move) (*SpanSize, error)
 	// Control cell to source: starts or cancels a move, and returns its status.
 	ReconcileMove(context.Context, *ReconcileMoveRequest) (*TransferStatus, error)
 	// Source to destination: reserves the span, and returns where the copy resumes.
@@ -135,6 +150,9 @@ type TransferServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedTransferServiceServer struct{}
 
+func (UnimplementedTransferServiceServer) MeasureSpan(context.Context, *Move) (*SpanSize, error) {
+	return nil, status.Error(codes.Unimplemented, "method MeasureSpan not implemented")
+}
 func (UnimplementedTransferServiceServer) ReconcileMove(context.Context, *ReconcileMoveRequest) (*TransferStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReconcileMove not implemented")
 }
@@ -169,6 +187,24 @@ func RegisterTransferServiceServer(s grpc.ServiceRegistrar, srv TransferServiceS
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&TransferService_ServiceDesc, srv)
+}
+
+func _TransferService_MeasureSpan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Move)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).MeasureSpan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_MeasureSpan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).MeasureSpan(ctx, req.(*Move))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _TransferService_ReconcileMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -257,6 +293,10 @@ var TransferService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "cellindex.peer.v1.TransferService",
 	HandlerType: (*TransferServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "MeasureSpan",
+			Handler:    _TransferService_MeasureSpan_Handler,
+		},
 		{
 			MethodName: "ReconcileMove",
 			Handler:    _TransferService_ReconcileMove_Handler,

@@ -22,13 +22,17 @@ var policy = map[string][]Permission{
 
 	"/cellindex.v1.AdminService": {Administer},
 
-	"/cellindex.v1.MoveService": {Administer},
+	"/cellindex.v1.MoveService":           {Administer},
+	"/cellindex.v1.MoveService/GetMove":   {Observe},
+	"/cellindex.v1.MoveService/ListMoves": {Observe},
 
 	"/cellindex.peer.v1.NodeService":   {Replicate},
 	"/cellindex.peer.v1.HostService":   {Replicate},
 	"/cellindex.peer.v1.GossipService": {Replicate},
 
 	"/cellindex.peer.v1.ControlService": {Replicate},
+
+	"/cellindex.peer.v1.TransferService": {Replicate},
 }
 
 // RequiredPermissions returns the permissions of which the caller of a gRPC
