@@ -6,6 +6,7 @@ import "github.com/spf13/cobra"
 func newCommands(env *environment) []*cobra.Command {
 	return []*cobra.Command{
 		// Running a region.
+		newDevCommand(env),
 
 		// Data.
 		newGroupCommand("router", "Run a router", newRouterStartCommand(env)),
