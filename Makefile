@@ -26,3 +26,20 @@ generate:
 	@$(call install-tool,protoc-gen-go-grpc,google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2)
 	@$(call install-tool,protoc-gen-go-vtproto,github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0)
 	buf lint && buf generate
+
+.PHONY: check-alerts dist
+
+check-alerts:
+	promtool check rules deploy/alerts.yaml
+	promtool test rules deploy/alerts_test.yaml
+
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unversioned)
+RELEASE = cellindex-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+
+dist:
+	rm -rf dist/$(RELEASE)
+	go build -trimpath -ldflags '-X github.com/vokara/cellindex/internal/cli.releaseVersion=$(VERSION)' \
+		-o dist/$(RELEASE)/cellindex ./cmd/cellindex
+	cp -r README.md CHANGELOG.md deploy docs dist/$(RELEASE)
+	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
+	cd dist && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
