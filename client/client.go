@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -154,6 +155,11 @@ func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) erro
 }
 
 func (r replyReceiver) Closed(stream *transport.Stream, err error) {
+	// No call was sent on such a stream, and the next search discards it. Visiting
+	// every session for each failed dial would be costly with a rack down.
+	if errors.Is(err, transport.ErrNotConnected) {
+		return
+	}
 	for _, s := range r.client.listSessions() {
 		s.handleClosedStream(stream, err)
 	}

@@ -115,6 +115,11 @@ func (s *session) searchLocked() {
 	interval := min(max(s.getWaitDurationLocked()/probeIntervalDivisor, tickInterval/2), maxProbeInterval)
 	s.nextProbeTime = s.now + interval
 
+	for _, m := range s.members {
+		if m.stream != nil && m.stream.Err() != nil {
+			s.disconnectLocked(m, m.stream.Err())
+		}
+	}
 	isFull := len(s.members) > maxMembers
 	s.members = slices.DeleteFunc(s.members, func(m *member) bool {
 		return m.stream == nil && (!m.hostsReplica || isFull)
@@ -152,8 +157,12 @@ func (s *session) probeLocked(m *member) {
 	}
 	s.message = callpb.Call{Kind: callpb.Call_PROBE, Cell: uint32(s.cell), RegionId: s.client.Map().RegionID()}
 	if err := m.stream.Send(&s.message); err != nil {
-		m.stream, m.state, s.searchFailure = nil, nil, err
+		s.disconnectLocked(m, err)
 	}
+}
+
+func (s *session) disconnectLocked(m *member, cause error) {
+	m.stream, m.state, s.searchFailure = nil, nil, cause
 }
 
 func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb.Reply) {
@@ -215,7 +224,7 @@ func (s *session) handleClosedStream(stream *transport.Stream, cause error) {
 	s.lock()
 	defer s.unlock()
 	if m := s.findMemberLocked(stream); m != nil {
-		m.stream, m.state, s.searchFailure = nil, nil, cause
+		s.disconnectLocked(m, cause)
 	}
 	if s.leader != nil && s.leader.stream == stream {
 		s.dropLeaderLocked(cause)

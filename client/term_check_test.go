@@ -44,9 +44,10 @@ func TestClient_DiscardsReadOfDeposedLeader(t *testing.T) {
 		region.update(func() { nodes[0].staleCounter = 1 })
 		region.elect(nodes[1], nodes[2])
 		requirePut(t, region.connect(Config{}), account, 2)
+		region.takeAttempts()
 
 		requireGet(t, c, account, 2)
-		require.Equal(t, uint64(1), c.Stats().FailedTermChecks)
+		require.Len(t, region.takeAttempts(), 2, "expected an answer from each leader")
 	})
 }
 
