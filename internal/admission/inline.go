@@ -1,13 +1,17 @@
 package admission
 
-import "time"
+import (
+	"time"
 
-// A cell may execute inline for 1/inlineShareDivisor of the time, measured with
+	"github.com/vokara/cellindex/internal/dutycycle"
+)
+
+// A cell may execute inline for inlineShare of the time, measured with
 // disk waits included, in bursts of maxInlineBurst. Beyond that its calls are
 // frequent or slow enough to amortize the wake-up of a worker.
 const (
-	inlineShareDivisor = 2
-	maxInlineBurst     = 2 * time.Millisecond
+	inlineShare    = 0.5
+	maxInlineBurst = time.Millisecond
 )
 
 // StallHandler is told when an inline execution has blocked its goroutine.
@@ -24,9 +28,8 @@ type inlineState[C any] struct {
 	// stallHandler is nil once it has been called.
 	stallHandler   StallHandler
 	seenByWatchdog bool
-	// budgetTime is when the cell will have earned the inline time that it has used.
-	budgetTime time.Time
-	batch      []C
+	limiter        *dutycycle.Limiter
+	batch          []C
 }
 
 // Run executes calls that arrived together on the calling goroutine if the cell
@@ -50,15 +53,12 @@ func (q *Queue[C]) Run(tickets []*Ticket[C], stallHandler StallHandler) {
 	endTime := q.executeLocked(state.batch, cost, now)
 
 	state.running, state.stallHandler = false, nil
-	if state.budgetTime.Before(now) {
-		state.budgetTime = now
-	}
-	state.budgetTime = state.budgetTime.Add(inlineShareDivisor * endTime.Sub(now))
+	state.limiter.Charge(now, endTime)
 }
 
 func (q *Queue[C]) canRunInlineLocked(tickets []*Ticket[C], now time.Time) bool {
 	return !q.inline.running && !q.waiting.Ready() && len(tickets) <= q.getBatchCostLocked() &&
-		q.inline.budgetTime.Before(now.Add(maxInlineBurst))
+		q.inline.limiter.Allows(now)
 }
 
 func (q *Queue[C]) checkInline() bool {

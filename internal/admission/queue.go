@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/dutycycle"
 	"github.com/vokara/cellindex/internal/fairqueue"
 )
 
@@ -106,6 +107,7 @@ func NewQueue[C any](controller *Controller, executor Executor[C]) *Queue[C] {
 		controller: controller,
 		executor:   executor,
 		waiting:    fairqueue.New[flowKey, *Ticket[C]](maxActiveCallsPerFlow),
+		inline:     inlineState[C]{limiter: dutycycle.NewLimiter(inlineShare, maxInlineBurst)},
 	}
 	controller.watch(q)
 	return q

@@ -30,15 +30,16 @@ type Dialer struct {
 // connection. If connecting fails, receiver.Closed gets an error that wraps
 // ErrNotConnected.
 func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver) *Stream {
-	return d.openStream(address, hello{protocol: protocol}, receiver)
+	stream := newStream(address, newDirectWriteLimiter())
+	d.startStream(stream, hello{protocol: protocol}, receiver)
+	return stream
 }
 
-func (d Dialer) openStream(address string, greeting hello, receiver Receiver) *Stream {
-	stream := newStream(address)
+func (d Dialer) startStream(stream *Stream, greeting hello, receiver Receiver) {
 	stream.queue = greeting.encode()
 	stream.frameLimit = maxFramesInFlight
 	go func() {
-		established, err := d.connect(stream.ctx, address)
+		established, err := d.connect(stream.ctx, stream.peerAddress)
 		if err != nil {
 			stream.fail(fmt.Errorf("%w: %w", ErrNotConnected, err))
 			stream.finish(receiver)
@@ -46,7 +47,6 @@ func (d Dialer) openStream(address string, greeting hello, receiver Receiver) *S
 		}
 		stream.run(established, receiver)
 	}()
-	return stream
 }
 
 func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
@@ -64,7 +64,7 @@ func (d Dialer) connect(ctx context.Context, address string) (link, error) {
 		return nil, err
 	}
 	defer limitHandshake(ctx, conn)()
-	output := &bufferedConn{Conn: conn}
+	output := &bufferedConn{Conn: wrapRaw(conn)}
 	var secure *tls.Conn
 	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.usesTLS() {
 		secure = tls.Client(output, d.configureTLS(address))

@@ -3,6 +3,8 @@ package transport
 import (
 	"sync"
 	"time"
+
+	"github.com/vokara/cellindex/internal/dutycycle"
 )
 
 // redialInterval is the minimum time between two connection attempts to one peer.
@@ -25,7 +27,8 @@ type MeshConfig struct {
 // acknowledgement of its request instead of following it in another packet.
 // If both have dialed, they use the connection dialed by the lower address.
 type Mesh struct {
-	config MeshConfig
+	config       MeshConfig
+	directWrites *dutycycle.Limiter
 
 	mutex  sync.Mutex
 	peers  map[string]*meshPeer
@@ -41,7 +44,7 @@ type meshPeer struct {
 
 // NewMesh returns a mesh without streams. Register Accept with a Server.
 func NewMesh(config MeshConfig) *Mesh {
-	return &Mesh{config: config, peers: make(map[string]*meshPeer)}
+	return &Mesh{config: config, directWrites: newDirectWriteLimiter(), peers: make(map[string]*meshPeer)}
 }
 
 // Accept is an Acceptor that adds a stream to the mesh. The mesh trusts the
@@ -73,12 +76,13 @@ func (m *Mesh) Stream(address string) *Stream {
 	case alternative != nil && alternative.Err() == nil:
 		return alternative
 	case m.closed:
-		closed := newStream(address)
+		closed := newStream(address, m.directWrites)
 		closed.Close()
 		return closed
 	case time.Since(peer.dialTime) >= redialInterval:
 		greeting := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
-		stream := m.config.Dialer.openStream(address, greeting, m.config.Receiver)
+		stream := newStream(address, m.directWrites)
+		m.config.Dialer.startStream(stream, greeting, m.config.Receiver)
 		m.dialedStreams.Go(func() { <-stream.Done() })
 		peer.dialed, peer.dialTime = stream, time.Now()
 	}

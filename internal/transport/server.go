@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/vokara/cellindex/internal/dutycycle"
 )
 
 // acceptRetryDelay follows a failed accept, whose usual cause is the limit on file descriptors.
@@ -41,6 +43,7 @@ type Server struct {
 	grpc         *grpc.Server
 	grpcListener *channelListener
 	acceptors    map[Protocol]Acceptor
+	directWrites *dutycycle.Limiter
 
 	// ctx is canceled by Stop. mutex orders that with additions to goroutines.
 	ctx        context.Context
@@ -61,6 +64,7 @@ func Listen(config ServerConfig) (*Server, error) {
 		grpc:         newGRPCServer(newServerCredentials(config.TLS), config.GRPCOptions),
 		grpcListener: newChannelListener(listener.Addr()),
 		acceptors:    make(map[Protocol]Acceptor),
+		directWrites: newDirectWriteLimiter(),
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.registerFrameService()
@@ -165,7 +169,7 @@ func (s *Server) serveConnection(conn net.Conn) {
 
 // secure performs the TLS handshake, if the server has a TLS configuration.
 func (s *Server) secure(conn net.Conn) (link, *tls.ConnectionState, error) {
-	output := &bufferedConn{Conn: conn}
+	output := &bufferedConn{Conn: wrapRaw(conn)}
 	if s.tls == nil {
 		return newSocket(output, nil), nil, nil
 	}
@@ -185,7 +189,7 @@ func (s *Server) acceptStream(established link, tlsState *tls.ConnectionState) (
 	if acceptor == nil {
 		return nil, nil, fmt.Errorf("protocol %q is not served at this address", greeting.protocol)
 	}
-	stream := newStream(greeting.address)
+	stream := newStream(greeting.address, s.directWrites)
 	stream.tlsState = tlsState
 	receiver, err := acceptor(stream)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"syscall"
 )
 
 // link is an established connection under a Stream. One goroutine at a time
@@ -27,14 +26,10 @@ type socket struct {
 	// plaintext is output, or a TLS connection over it.
 	plaintext io.ReadWriter
 	output    *bufferedConn
-	// raw is nil if the connection has no file descriptor.
-	raw syscall.RawConn
 
 	// sending[sentSize:] has left output and has not reached the network.
 	sending  []byte
 	sentSize int
-	// writeOnce is the method value of writeDescriptor, allocated once.
-	writeOnce func(descriptor uintptr) bool
 }
 
 // newSocket returns the link over output. secure is nil for plaintext, or a
@@ -45,11 +40,6 @@ func newSocket(output *bufferedConn, secure *tls.Conn) *socket {
 	if secure != nil {
 		s.plaintext = secure
 	}
-	if conn, ok := output.Conn.(*net.TCPConn); ok {
-		// This fails only for a closed connection, which the next read reports.
-		s.raw, _ = conn.SyscallConn()
-	}
-	s.writeOnce = s.writeDescriptor
 	return s
 }
 
@@ -59,20 +49,13 @@ func (s *socket) Read(buffer []byte) (int, error) { return s.plaintext.Read(buff
 func (s *socket) Close() error { return s.output.Close() }
 
 func (s *socket) tryWrite(frame []byte) (bool, error) {
-	if err := s.encode(frame); err != nil || s.raw == nil {
+	if err := s.encode(frame); err != nil {
 		return false, err
 	}
-	err := s.raw.Write(s.writeOnce)
-	return s.releaseIfSent(), err
-}
-
-// writeDescriptor makes one non-blocking system call. It ignores errors, since
-// they leave a remainder, and the blocking write of the remainder reports them.
-func (s *socket) writeDescriptor(descriptor uintptr) bool {
-	if count, err := syscall.Write(int(descriptor), s.sending[s.sentSize:]); err == nil {
-		s.sentSize += count
+	if raw, ok := s.output.Conn.(*rawConn); ok {
+		s.sentSize += raw.tryWrite(s.sending[s.sentSize:])
 	}
-	return true
+	return s.releaseIfSent(), nil
 }
 
 func (s *socket) write(frame []byte) error {

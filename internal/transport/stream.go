@@ -7,12 +7,20 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/vokara/cellindex/internal/dutycycle"
 )
 
 const (
 	// maxQueuedSize bounds the bytes that wait for a peer that does not read.
 	// One message may exceed it.
 	maxQueuedSize = 32 << 20
+
+	// After sparseFrameInterval without a frame, a message probably has nothing to
+	// be batched with, and a direct write is cheaper than waking a goroutine.
+	sparseFrameInterval = 250 * time.Microsecond
+	directWriteShare    = 1.0 / 3
+	directWriteBurst    = 250 * time.Microsecond
 
 	// A stream that has sent data and received nothing for livenessInterval
 	// pings its peer, and fails after maxSilentIntervals. An idle stream sends
@@ -41,6 +49,8 @@ var (
 type Stream struct {
 	peerAddress string
 	tlsState    *tls.ConnectionState
+	// directWrites is shared by the streams of a Server or Mesh.
+	directWrites *dutycycle.Limiter
 	// ctx is canceled when err is set.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -58,6 +68,8 @@ type Stream struct {
 	link  link
 	// queue holds the records of the next frame; spare is the other buffer.
 	queue, spare []byte
+	// frameTime is when Send last started a frame.
+	frameTime time.Time
 	// writing is true while a goroutine has the exclusive right to write to
 	// link. It gives the right up only when queue is empty or receiving is true.
 	writing bool
@@ -70,16 +82,17 @@ type Stream struct {
 }
 
 // newStream returns a stream that queues messages until run is called.
-func newStream(peerAddress string) *Stream {
+func newStream(peerAddress string, directWrites *dutycycle.Limiter) *Stream {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Stream{
-		peerAddress: peerAddress,
-		ctx:         ctx,
-		cancel:      cancel,
-		writeSignal: make(chan struct{}, 1),
-		done:        make(chan struct{}),
-		readerDone:  make(chan struct{}),
-		writing:     true,
+		peerAddress:  peerAddress,
+		directWrites: directWrites,
+		ctx:          ctx,
+		cancel:       cancel,
+		writeSignal:  make(chan struct{}, 1),
+		done:         make(chan struct{}),
+		readerDone:   make(chan struct{}),
+		writing:      true,
 	}
 }
 
@@ -124,15 +137,32 @@ func (s *Stream) failLocked(err error) {
 	}
 }
 
-// Send encodes message and has the writer goroutine send it, together with
-// whatever else is queued by the time that goroutine runs.
+// Send encodes message and sends it. On a stream with little traffic it writes
+// directly, like Flush. Otherwise it leaves the message to the writer goroutine,
+// which sends it with whatever else is queued by the time it runs.
 func (s *Stream) Send(message Message) error {
 	size := message.SizeVT()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	err := s.queueLocked(message, size)
-	s.wakeWriterLocked()
+	if !s.needsWriterLocked() {
+		return err
+	}
+	now, previousFrameTime := time.Now(), s.frameTime
+	s.frameTime = now
+	if now.Sub(previousFrameTime) >= sparseFrameInterval && s.directWrites.Allows(now) {
+		s.flushLocked()
+		s.directWrites.Charge(now, time.Now())
+	} else {
+		s.signalWriterLocked()
+	}
 	return err
+}
+
+// newDirectWriteLimiter keeps the system calls of Send from limiting the rate
+// of a goroutine that sends to many peers.
+func newDirectWriteLimiter() *dutycycle.Limiter {
+	return dutycycle.NewLimiter(directWriteShare, directWriteBurst)
 }
 
 // Queue encodes message. The caller must call Flush afterwards.
