@@ -1,0 +1,14 @@
+// Package placement decides which nodes host each cell, and which nodes may stop
+// together. It performs no I/O, and equal arguments give equal results.
+//
+// Placement obeys two rules: no rack holds a majority of a cell, and a node takes
+// no replica that exceeds its free space. Among the remaining choices it prefers,
+// in this order:
+//
+//  1. that two cells share at most a minority of their nodes, so that losing
+//     every node of one cell costs no other cell its majority;
+//  2. even replica counts.
+package placement
+
+// CountMajority returns the size of a majority of voterCount voters.
+func CountMajority(voterCount int) int { return voterCount/2 + 1 }
