@@ -1,0 +1,173 @@
+package storage
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/kv"
+)
+
+// Overlay lets a leader read the effects that it has evaluated and the store has
+// not applied. Its use must not overlap Store.Apply.
+type Overlay struct {
+	store *Store
+	seed  maphash.Seed
+	// layers holds the unapplied transactions, oldest first, and then the open one.
+	layers []*Transaction
+	free   []*Transaction
+}
+
+// NewOverlay returns an empty overlay.
+func (s *Store) NewOverlay() *Overlay { return &Overlay{store: s, seed: maphash.MakeSeed()} }
+
+// Begin opens a transaction. At most one is open at a time.
+func (o *Overlay) Begin() *Transaction {
+	var t *Transaction
+	if last := len(o.free) - 1; last >= 0 {
+		t, o.free = o.free[last], o.free[:last]
+	} else {
+		t = &Transaction{overlay: o, latest: map[uint64]int{}}
+	}
+	t.isOpen = true
+	o.layers = append(o.layers, t)
+	return t
+}
+
+// ReleaseOldest forgets the oldest non-empty transaction, which the store has applied.
+func (o *Overlay) ReleaseOldest() { o.release(0) }
+
+func (o *Overlay) release(layerIndex int) {
+	t := o.layers[layerIndex]
+	o.layers, o.free = slices.Delete(o.layers, layerIndex, layerIndex+1), append(o.free, t)
+	t.effects, t.rangeDeletions = t.effects[:0], t.rangeDeletions[:0]
+	clear(t.latest)
+}
+
+// Transaction is a kv.Transaction over the store and the overlay.
+type Transaction struct {
+	overlay *Overlay
+	isOpen  bool
+	// view is opened by the first read that reaches the store.
+	view    *View
+	effects kv.Batch
+	// latest maps a key's hash to the offset in effects of the last write with that
+	// hash. rangeDeletions holds offsets too.
+	latest         map[uint64]int
+	rangeDeletions []int
+}
+
+// Set implements kv.Writer.
+func (t *Transaction) Set(key, value []byte) {
+	t.latest[maphash.Bytes(t.overlay.seed, key)] = len(t.effects)
+	t.effects.Set(key, value)
+}
+
+// Delete implements kv.Writer.
+func (t *Transaction) Delete(key []byte) {
+	t.latest[maphash.Bytes(t.overlay.seed, key)] = len(t.effects)
+	t.effects.Delete(key)
+}
+
+// DeleteRange implements kv.Writer.
+func (t *Transaction) DeleteRange(bounds kv.Range) {
+	if !bounds.IsEmpty() {
+		t.rangeDeletions = append(t.rangeDeletions, len(t.effects))
+		t.effects.DeleteRange(bounds)
+	}
+}
+
+// Get implements kv.Reader.
+func (t *Transaction) Get(key []byte) ([]byte, bool, error) {
+	hash := maphash.Bytes(t.overlay.seed, key)
+	for _, layer := range slices.Backward(t.overlay.layers) {
+		if write := layer.findWrite(hash, key); write.Kind != 0 {
+			return bytes.Clone(write.Value), write.Kind == kv.OperationSet, nil
+		}
+	}
+	return t.getView().Get(key)
+}
+
+// NewIterator implements kv.Reader. The iterator does not see later writes.
+func (t *Transaction) NewIterator(bounds kv.Range) (kv.Iterator, error) {
+	stored, err := t.getView().NewIterator(bounds)
+	if err != nil {
+		return nil, err
+	}
+	merged := &mergedIterator{stored: stored}
+	for _, layer := range t.overlay.layers {
+		for write := range layer.effects.All() {
+			merged.addWrite(write, bounds)
+		}
+	}
+	return merged, nil
+}
+
+// Size returns the size of the effects in bytes.
+func (t *Transaction) Size() int { return len(t.effects) }
+
+// Commit returns the effects and, unless they are empty, keeps them in the overlay.
+func (t *Transaction) Commit() kv.Batch {
+	if len(t.effects) == 0 {
+		t.Discard()
+		return nil
+	}
+	t.close()
+	return bytes.Clone(t.effects)
+}
+
+// Discard drops the writes of a transaction that is still open.
+func (t *Transaction) Discard() {
+	if t.isOpen {
+		t.close()
+		t.overlay.release(len(t.overlay.layers) - 1)
+	}
+}
+
+func (t *Transaction) close() {
+	if t.view != nil {
+		t.view.Close()
+	}
+	t.isOpen, t.view = false, nil
+}
+
+func (t *Transaction) getView() *View {
+	if t.view == nil {
+		t.view = t.overlay.store.NewView()
+	}
+	return t.view
+}
+
+// findWrite returns the last write that covers key, or the zero Operation.
+func (t *Transaction) findWrite(hash uint64, key []byte) (last kv.Operation) {
+	offset, isWritten := t.latest[hash]
+	for _, deletionOffset := range t.rangeDeletions {
+		if deletion := t.decodeWrite(deletionOffset); deletionOffset >= offset && covers(deletion, key) {
+			return deletion
+		}
+	}
+	if !isWritten {
+		return last
+	}
+	if write := t.decodeWrite(offset); covers(write, key) {
+		return write
+	}
+	// Another key has the same hash.
+	for write := range t.effects.All() {
+		if covers(write, key) {
+			last = write
+		}
+	}
+	return last
+}
+
+func (t *Transaction) decodeWrite(offset int) (write kv.Operation) {
+	for write = range t.effects[offset:].All() {
+		break
+	}
+	return write
+}
+
+func covers(write kv.Operation, key []byte) bool {
+	return bytes.Equal(write.Key, key) || kv.Range{Start: write.Key, End: write.End}.Contains(key)
+}

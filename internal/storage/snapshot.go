@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/kv"
+)
+
+// An exported snapshot is a sequence of chunks: a 4-byte size, a 4-byte CRC and a
+// kv.Batch of sorted keys. An empty chunk ends it.
+const (
+	chunkHeaderSize = 8
+	targetChunkSize = 128 << 10
+	maxChunkSize    = 64 << 20
+	targetTableSize = 64 << 20
+)
+
+// Snapshot is a View that knows its position in the log.
+type Snapshot struct {
+	*View
+	applied position
+}
+
+// NewSnapshot returns a snapshot that the caller must close.
+func (s *Store) NewSnapshot() *Snapshot {
+	view := s.NewView()
+	applied, err := view.readApplied()
+	if err != nil {
+		view.Close()
+		view.err = err
+	}
+	return &Snapshot{view, applied}
+}
+
+// Applied returns the position of the last entry that the snapshot includes.
+func (s *Snapshot) Applied() (index, term uint64) { return s.applied.index, s.applied.term }
+
+// Export writes every key to output, for ReceiveSnapshot.
+func (s *Snapshot) Export(output io.Writer) error {
+	var chunk kv.Batch
+	err := kv.Scan(s, kv.AllKeys(), func(key, value []byte) (err error) {
+		if len(chunk) >= targetChunkSize {
+			err, chunk = writeChunk(output, chunk), chunk[:0]
+		}
+		chunk.Set(key, value)
+		return err
+	})
+	if err == nil && len(chunk) > 0 {
+		err = writeChunk(output, chunk)
+	}
+	if err != nil {
+		return err
+	}
+	return writeChunk(output, nil)
+}
+
+func writeChunk(output io.Writer, chunk kv.Batch) error {
+	header := binary.BigEndian.AppendUint32(nil, uint32(len(chunk)))
+	if _, err := output.Write(binary.BigEndian.AppendUint32(header, ^crc32.ChecksumIEEE(chunk))); err != nil {
+		return err
+	}
+	if len(chunk) == 0 {
+		return nil
+	}
+	_, err := output.Write(chunk)
+	return err
+}
+
+func readChunk(input io.Reader) (kv.Batch, error) {
+	var header [chunkHeaderSize]byte
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return nil, err
+	}
+	size, expected := binary.BigEndian.Uint32(header[:]), ^binary.BigEndian.Uint32(header[4:])
+	if size > maxChunkSize {
+		return nil, fmt.Errorf("chunk has %d bytes, expected at most %d", size, maxChunkSize)
+	}
+	chunk := make(kv.Batch, size)
+	if _, err := io.ReadFull(input, chunk); err != nil {
+		return nil, err
+	}
+	if actual := crc32.ChecksumIEEE(chunk); actual != expected {
+		return nil, fmt.Errorf("chunk checksum is %#x, expected %#x", actual, expected)
+	}
+	return chunk, nil
+}
+
+// ReceivedSnapshot is a snapshot in synced tables that are not yet part of the store.
+type ReceivedSnapshot struct {
+	store *Store
+	paths []string
+}
+
+func (s *Store) getIncomingDirectory() string { return s.options.FS.PathJoin(s.directory, "incoming") }
+
+// ReceiveSnapshot stores the output of Snapshot.Export. The caller must close the result.
+func (s *Store) ReceiveSnapshot(input io.Reader) (*ReceivedSnapshot, error) {
+	received := &ReceivedSnapshot{store: s}
+	err := s.options.FS.MkdirAll(s.getIncomingDirectory(), 0o700)
+	for isComplete := false; err == nil && !isComplete; {
+		isComplete, err = received.writeTable(input)
+	}
+	if err != nil {
+		received.Close()
+		return nil, err
+	}
+	return received, nil
+}
+
+func (r *ReceivedSnapshot) writeTable(input io.Reader) (isLast bool, err error) {
+	options := r.store.options
+	path := options.FS.PathJoin(r.store.getIncomingDirectory(), rand.Text())
+	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false, err
+	}
+	r.paths = append(r.paths, path)
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(len(options.Levels)-1, r.store.db.TableFormat()))
+	defer func() { err = errors.Join(err, table.Close()) }()
+	for size := 0; size < targetTableSize; {
+		chunk, err := readChunk(input)
+		if len(chunk) == 0 {
+			return true, err
+		}
+		for operation, err := range chunk.All() {
+			if err == nil {
+				err = table.Set(operation.Key, operation.Value)
+			}
+			if err != nil {
+				return false, err
+			}
+		}
+		size += len(chunk)
+	}
+	return false, nil
+}
+
+// Ingest durably replaces the contents of the store.
+func (r *ReceivedSnapshot) Ingest() error {
+	if err := r.store.Flush(); err != nil {
+		return err
+	}
+	all := kv.AllKeys()
+	if _, err := r.store.db.IngestAndExcise(context.Background(), r.paths, nil, nil, pebble.KeyRange{Start: all.Start, End: all.End}); err != nil {
+		return err
+	}
+	return r.store.loadApplied()
+}
+
+// Close deletes the tables unless they were ingested. The next Open deletes any that remain.
+func (r *ReceivedSnapshot) Close() {
+	for _, path := range r.paths {
+		_ = r.store.options.FS.Remove(path)
+	}
+}
