@@ -1,0 +1,122 @@
+// Package raftlog stores the Raft log and hard state of one replica.
+//
+// The log is a sequence of segment files that are filled with zeros in advance
+// or recycled, because a sync that allocates no blocks is several times faster.
+// Everything appended between two syncs forms one checksummed record, which a
+// crash keeps or loses as a whole.
+//
+// At most one record is unsynced, so an invalid record that is followed by a
+// valid one is corruption and not a torn write. Each sync is followed by an
+// empty record, the seal, which extends that test to the last record. The seal
+// is not synced, and the next record overwrites it.
+//
+// One goroutine at a time may call Append, Sync, Reset, Truncate and Close, and
+// only Close after an error. The other methods are safe for concurrent use and
+// see synced state. Of those, only Entries waits for I/O.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxIdleBufferSize bounds the memory that a log keeps after a large record.
+const maxIdleBufferSize = 256 << 10
+
+// Log is an open log.
+type Log struct {
+	fs        vfs.FS
+	directory string
+
+	// record is the next record: space for its header, then the unsynced operations.
+	record []byte
+	spares sparePool
+
+	// filesMu is read-locked during reads of segment files, and locked to close one.
+	filesMu sync.RWMutex
+	// mu guards index, segments and their sizes. It is never held during I/O. The
+	// writer reads those fields without it.
+	mu    sync.RWMutex
+	index logIndex
+	// segments have consecutive sequence numbers. Records go to the last.
+	segments []*segment
+}
+
+// Append buffers state, unless it is nil, and entries, which replace those with
+// the same or a later index.
+func (l *Log) Append(state *raftpb.HardState, entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		l.record = newEntryOperation(entry).appendTo(l.record)
+	}
+	if state != nil {
+		numbers := [3]uint64{state.GetTerm(), state.GetVote(), state.GetCommit()}
+		l.record = operation{kind: operationHardState, numbers: numbers}.appendTo(l.record)
+	}
+}
+
+// Reset durably discards all entries, so that the next one follows (index, term).
+func (l *Log) Reset(index, term uint64) error {
+	l.record = operation{kind: operationReset, numbers: [3]uint64{index, term}}.appendTo(l.record)
+	return l.Sync()
+}
+
+// Sync atomically makes all appended state durable.
+func (l *Log) Sync() error {
+	if len(l.record) == recordHeaderSize {
+		return nil
+	}
+	active, err := l.prepareActiveSegment()
+	if err != nil {
+		return err
+	}
+	endOffset, err := active.writeRecord(l.record)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", l.getSegmentPath(active.sequence), err)
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	active.size = endOffset
+	err = l.index.applyRecord(l.record[recordHeaderSize:], active.sequence, endOffset)
+	if l.record = l.record[:recordHeaderSize]; cap(l.record) > maxIdleBufferSize {
+		l.record = make([]byte, recordHeaderSize)
+	}
+	return err
+}
+
+// Truncate discards the entries up to index, and frees the segments that hold
+// no other. Some discarded entries can reappear when the log is opened again.
+func (l *Log) Truncate(index uint64) error {
+	l.mu.Lock()
+	l.index.truncate(min(max(index, l.index.baseIndex), l.index.lastIndex()))
+	l.mu.Unlock()
+
+	for len(l.segments) > 1 && l.segments[1].header.LastIndex <= l.index.baseIndex {
+		oldest := l.segments[0]
+		l.filesMu.Lock()
+		l.mu.Lock()
+		l.segments = l.segments[1:]
+		l.mu.Unlock()
+		l.filesMu.Unlock()
+		if err := errors.Join(oldest.file.Close(), l.recycleSegment(oldest)); err != nil {
+			return fmt.Errorf("free %s: %w", l.getSegmentPath(oldest.sequence), err)
+		}
+	}
+	return nil
+}
+
+// Close closes the files without syncing.
+func (l *Log) Close() error {
+	_ = l.spares.awaitPreparation() // A spare holds no data.
+	l.filesMu.Lock()
+	defer l.filesMu.Unlock()
+	var errs []error
+	for _, segment := range l.segments {
+		errs = append(errs, segment.file.Close())
+	}
+	return errors.Join(errs...)
+}
