@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/raftlog"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// Timeouts count ticks instead of reading a clock, so a process that resumes
+// after a pause does not mistake its own pause for the silence of its peers.
+const (
+	tickInterval = 100 * time.Millisecond
+	// heartbeatTicks determines the CPU cost of an idle cell.
+	heartbeatTicks = 2
+	// electionTicks is how long a follower tolerates a silent leader, and a
+	// leader a silent majority.
+	electionTicks   = 7
+	electionTimeout = electionTicks * tickInterval
+)
+
+// Config holds the dependencies of a replica. The caller closes Log and Store
+// after Stop.
+type Config struct {
+	ReplicaID uint64
+	// Descriptor identifies the cell while Store is empty, which is the state
+	// of a new learner. It is ignored otherwise.
+	Descriptor   *peerpb.CellDescriptor
+	Log          *raftlog.Log
+	Store        *storage.Store
+	StateMachine StateMachine
+	Network      Network
+	// ScrubLimiter limits the bytes per second read for digests. Nil means no limit.
+	ScrubLimiter *rate.Limiter
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Network carries messages to other replicas. It may lose, duplicate, delay
+// and reorder them.
+type Network interface {
+	// Queue buffers message for the node at address. It must not block, retain
+	// message or call the replica.
+	Queue(address string, message *peerpb.RaftMessage)
+	// Flush sends the messages buffered for address. It must not block.
+	Flush(address string)
+	// SendSnapshot copies snapshot to the node at address, and returns the
+	// result of InstallSnapshot there. It does not close snapshot.
+	SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Snapshot) error
+}
+
+// Command is a mutation. Many commands are evaluated into one log entry.
+type Command interface {
+	// Prefetch reads what Evaluate will need, so that Evaluate finds it cached.
+	// It runs concurrently with everything else.
+	Prefetch(kv.Reader)
+	// Evaluate runs on the leader, in log order. A command that is rejected
+	// records that as its result; an error means a fault and stops the replica.
+	Evaluate(kv.Transaction) error
+	// Complete is called exactly once and must not block. With nil, the effects
+	// are committed and applied. With an error that wraps ErrOutcomeUnknown,
+	// they may still commit. With any other error, they never will.
+	//
+	// Complete(nil) is serialized with Evaluate and the StateMachine methods.
+	// A call with an error is not, so that a stalled disk cannot delay it.
+	Complete(error)
+}
+
+// StateMachine keeps in-memory state that derives from the store. Its methods
+// and Command.Evaluate never run concurrently. An error stops the replica.
+type StateMachine interface {
+	// Restore loads the state at startup, unless the store is empty, and after
+	// a snapshot has replaced the store.
+	Restore(kv.Reader) error
+	// BeginTerm loads leader-only state, before the first Evaluate of a term.
+	BeginTerm(kv.Reader) error
+	// EndTerm discards leader-only state, which may reflect evaluated commands
+	// that never commit.
+	EndTerm()
+	// FinishBatch adds the writes that the commands of one entry share.
+	FinishBatch(kv.Transaction) error
+	// Applied is called on every replica once the store includes an entry that
+	// has effects. It may retain effects and must not modify them.
+	Applied(index uint64, effects kv.Batch) error
+}

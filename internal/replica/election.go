@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/vokara/cellindex/internal/peerpb"
+)
+
+const (
+	// campaignStagger separates the campaigns of consecutive voters. It exceeds
+	// the time for a pre-vote to reach the next voter, which then yields.
+	campaignStagger = 30 * time.Millisecond
+	// minCampaignDelay lets the other followers notice a closed connection too.
+	minCampaignDelay = 5 * time.Millisecond
+	// campaignRetryDelay doubles up to maxCampaignBackoff times while pre-votes fail.
+	campaignRetryDelay = 100 * time.Millisecond
+	maxCampaignBackoff = 2
+	// The wait for an election's result doubles up to maxVoteBackoff times, so
+	// that one succeeds even if syncing a vote takes several election timeouts.
+	maxVoteBackoff = 4
+)
+
+// election decides when a replica without a leader campaigns.
+//
+// The Raft library would wait a random time of one to two election timeouts.
+// Here only leaders tick it. A follower drops its leader after one timeout, or
+// as soon as the connection closes, and voters campaign in descriptor order.
+// A wrong guess is harmless: a pre-vote fails while a majority has a leader.
+type election struct {
+	// timer fires at deadline. It has no effect while a leader is known.
+	timer    *time.Timer
+	deadline time.Time
+	// silentTicks counts the ticks since the leader's last message.
+	silentTicks int
+	// lostLeader takes no turn in the order of campaigns.
+	lostLeader uint64
+	// campaignCount and voteCount count since a leader was last known.
+	campaignCount, voteCount int
+}
+
+// runTicker drives all timeouts.
+func (r *Replica) runTicker() error {
+	// The replicas of a process tick at the same instants, so that an idle
+	// process wakes once per interval however many it has.
+	phase := time.Duration(time.Now().UnixNano()) % tickInterval
+	ticker := time.NewTicker(tickInterval - phase)
+	defer ticker.Stop()
+	defer r.election.timer.Stop()
+	for aligned := false; ; {
+		select {
+		case <-ticker.C:
+			if !aligned {
+				ticker.Reset(tickInterval)
+				aligned = true
+			}
+			r.update(r.tickLocked)
+		case <-r.election.timer.C:
+			r.update(r.campaignLocked)
+		case <-r.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (r *Replica) tickLocked() {
+	r.tickCount++
+	r.machine.applyDue = len(r.machine.committed) > 0
+	r.scheduleTruncationLocked()
+	switch {
+	case r.leading != nil:
+		r.tickLeaderLocked()
+	case r.softState.Lead != raft.None:
+		r.election.silentTicks++
+		if r.election.silentTicks >= electionTicks {
+			r.forgetLeaderLocked()
+		}
+	}
+}
+
+// ReportDisconnected tells the replica that the connection to address has
+// closed. If the leader was there, an election starts without a timeout.
+func (r *Replica) ReportDisconnected(address string) {
+	r.update(func() {
+		for _, member := range r.Descriptor().Members {
+			id := member.ReplicaId
+			switch {
+			case id == r.id || r.getAddressLocked(id) != address:
+			case r.leading != nil:
+				r.leading.peers.byID[id].connected = false
+				r.raft.ReportUnreachable(id)
+			case id == r.softState.Lead:
+				r.forgetLeaderLocked()
+			}
+		}
+	})
+}
+
+func (r *Replica) forgetLeaderLocked() {
+	_ = r.raft.ForgetLeader() // It cannot fail on a follower.
+}
+
+func (r *Replica) observeLeaderLocked(previousLeader uint64) {
+	if r.softState.Lead == raft.None {
+		r.election.lostLeader = previousLeader
+		r.scheduleCampaignLocked(minCampaignDelay)
+		return
+	}
+	r.counters.LeaderChanges++
+	r.election.timer.Stop()
+	r.election.silentTicks, r.election.campaignCount, r.election.voteCount = 0, 0, 0
+}
+
+// scheduleCampaignLocked sets the next campaign to this replica's turn after delay.
+func (r *Replica) scheduleCampaignLocked(delay time.Duration) {
+	for _, member := range r.Descriptor().Members {
+		if !member.IsVoter() || member.ReplicaId == r.election.lostLeader {
+			continue
+		}
+		if member.ReplicaId == r.id {
+			break
+		}
+		delay += campaignStagger
+	}
+	r.election.deadline = time.Now().Add(delay)
+	r.election.timer.Reset(delay)
+}
+
+func (r *Replica) campaignLocked() {
+	if r.softState.Lead != raft.None {
+		return
+	}
+	r.scheduleCampaignLocked(campaignRetryDelay << min(r.election.campaignCount, maxCampaignBackoff))
+	// A log write in progress may be a vote, whose election a campaign would disturb.
+	if r.Descriptor().FindMember(r.id).IsVoter() && !r.writer.busy && !r.isStalledLocked() {
+		r.election.campaignCount++
+		_ = r.raft.Campaign() // It only ever returns nil.
+	}
+}
+
+// awaitElectionResultLocked gives the candidate that received this replica's
+// vote, possibly the replica itself, time to win.
+func (r *Replica) awaitElectionResultLocked() {
+	if r.softState.Lead == raft.None {
+		r.scheduleCampaignLocked(electionTimeout << min(r.election.voteCount, maxVoteBackoff))
+		r.election.voteCount++
+	}
+}
+
+// yieldToPreCandidateLocked gives a replica that was granted a pre-vote time
+// to ask for the vote.
+func (r *Replica) yieldToPreCandidateLocked() {
+	if time.Until(r.election.deadline) < campaignRetryDelay {
+		r.scheduleCampaignLocked(campaignRetryDelay)
+	}
+}
+
+// observeVoteRequestLocked shortens the wait after a split vote.
+func (r *Replica) observeVoteRequestLocked(request *peerpb.RaftMessage) {
+	if r.softState.RaftState == raft.StateCandidate && request.Term == r.hardState.GetTerm() {
+		r.scheduleCampaignLocked(campaignStagger << min(r.election.voteCount, maxVoteBackoff))
+	}
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vokara/cellindex/internal/peerpb"
+)
+
+// Errors of a single call.
+var (
+	// ErrOutcomeUnknown reports that a proposal may or may not commit.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+	// ErrOverloaded reports that a command was not queued.
+	ErrOverloaded = errors.New("proposal queue is full")
+	// ErrRefused reports that a request would endanger the cell's majority or
+	// break a placement rule. Nothing was changed.
+	ErrRefused = errors.New("refused")
+	// ErrChangeInProgress reports that another membership change must finish first.
+	ErrChangeInProgress = errors.New("membership change in progress")
+	// ErrStaleControlEpoch reports an order from a superseded control cell.
+	ErrStaleControlEpoch = errors.New("stale control epoch")
+)
+
+// Causes that Replica.Err reports, besides storage errors.
+var (
+	// ErrStopped reports a call to Stop.
+	ErrStopped = errors.New("replica is stopped")
+	// ErrRemoved reports that the cell has committed the replica's removal.
+	ErrRemoved = errors.New("replica was removed from its cell")
+	// ErrLogBehind reports that the replica lacks entries that it has
+	// acknowledged, so its disk was wiped or replaced by an old copy.
+	ErrLogBehind = errors.New("log lacks acknowledged entries")
+	// ErrPanic reports a panic in the replica, its state machine or a callback.
+	ErrPanic = errors.New("panic")
+)
+
+// NotLeaderError reports that a call had no effect because the replica does not lead.
+type NotLeaderError struct {
+	// Leader is nil if the replica knows no other leader.
+	Leader *peerpb.Member
+}
+
+func (e *NotLeaderError) Error() string {
+	if e.Leader == nil {
+		return "replica is not the leader, and knows no leader"
+	}
+	return fmt.Sprintf("replica is not the leader; the leader is replica %d on %s", e.Leader.ReplicaId, e.Leader.Node)
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/kv"
+)
+
+// evaluation is the task of turning commands into one log entry.
+type evaluation struct {
+	lead     *leadership
+	commands []Command
+}
+
+func (r *Replica) canEvaluateLocked() bool {
+	lead := r.leading
+	return lead != nil && lead.serving && !lead.transferring && len(lead.queued) > 0 &&
+		len(lead.evaluated)+len(lead.proposed) < maxEntriesInFlight
+}
+
+// beginEvaluationLocked takes the machine lock and the next commands. A function
+// of Execute is evaluated alone, so that its writes can be discarded.
+func (r *Replica) beginEvaluationLocked() *evaluation {
+	r.machine.busy, r.machine.startTick = true, r.tickCount
+	lead := r.leading
+	count := min(len(lead.queued), maxBatchCommandCount)
+	if position := slices.IndexFunc(lead.queued[:count], isFunctionCommand); position >= 0 {
+		count = max(position, 1)
+	}
+	batch := &evaluation{lead: lead, commands: lead.queued[:count:count]}
+	if lead.queued = lead.queued[count:]; len(lead.queued) == 0 {
+		lead.queued = nil
+	}
+	return batch
+}
+
+// evaluate proposes batch and releases the machine lock. Commands that do not
+// fit in the entry return to the front of the queue.
+func (r *Replica) evaluate(batch *evaluation) {
+	effects, count := r.evaluateCommands(batch.commands)
+	accepted := false
+	r.update(func() {
+		r.machine.busy = false
+		if lead := batch.lead; lead == r.leading {
+			lead.evaluated = append(lead.evaluated, &proposal{effects: effects, commands: batch.commands[:count]})
+			lead.queued = slices.Insert(lead.queued, 0, batch.commands[count:]...)
+			accepted = true
+		}
+	})
+	if !accepted {
+		completeCommands(batch.commands, r.newNotLeaderError())
+	}
+}
+
+// evaluateCommands returns the effects of the first count commands, or fails the replica.
+func (r *Replica) evaluateCommands(commands []Command) (effects kv.Batch, count int) {
+	defer r.ContainPanic()
+	transaction := r.machine.overlay.Begin()
+	defer transaction.Discard()
+	for ; count < len(commands) && transaction.Size() < maxBatchSize; count++ {
+		if err := commands[count].Evaluate(transaction); err != nil {
+			r.Fail(fmt.Errorf("evaluate command: %w", err))
+			return nil, 0
+		}
+	}
+	if function, ok := commands[0].(*functionCommand); ok && function.rejection != nil {
+		return nil, count
+	}
+	if err := r.config.StateMachine.FinishBatch(transaction); err != nil {
+		r.Fail(fmt.Errorf("finish batch of %d commands: %w", count, err))
+		return nil, 0
+	}
+	return transaction.Commit(), count
+}
+
+func isFunctionCommand(command Command) bool {
+	_, ok := command.(*functionCommand)
+	return ok
+}

@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/vokara/cellindex/internal/raftlog"
+)
+
+const (
+	// maxAppendSize limits the entry bytes in one message, except for its first entry.
+	maxAppendSize = 1 << 20
+	// Applied entries stay cached for retransmission within these limits.
+	maxCachedEntryCount = 128
+	maxCachedEntrySize  = 1 << 20
+)
+
+// logView is the durable part of the log as the Raft library sees it. It
+// implements raft.Storage without I/O, because the library calls it under
+// Replica.mu, often on a goroutine that serves other cells too.
+//
+// A request for entries that are not cached returns none, which the library
+// treats like a size limit. The leader then reads them in the background.
+type logView struct {
+	log *raftlog.Log
+	// The view holds the entries in [firstIndex, lastIndex]. firstIndex advances
+	// before the log is truncated, and lastIndex after the log is synced.
+	firstIndex, lastIndex uint64
+	lastTerm              uint64
+	// appliedIndex is the last entry that the store includes.
+	appliedIndex uint64
+	// cached is a suffix of those entries that includes all unapplied ones.
+	cached     []*raftpb.Entry
+	cachedSize int
+	// loaded holds older entries while they are sent to a follower.
+	loaded []*raftpb.Entry
+	// missed is set when Entries lacks the first requested entry.
+	missed bool
+
+	initialHardState *raftpb.HardState
+	initialConfState *raftpb.ConfState
+}
+
+func (v *logView) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return v.initialHardState, v.initialConfState, nil
+}
+
+func (v *logView) FirstIndex() (uint64, error) { return v.firstIndex, nil }
+
+func (v *logView) LastIndex() (uint64, error) { return v.lastIndex, nil }
+
+func (v *logView) Term(index uint64) (uint64, error) {
+	switch {
+	case index+1 < v.firstIndex:
+		return 0, raft.ErrCompacted
+	case index > v.lastIndex:
+		return 0, raft.ErrUnavailable
+	case index == v.lastIndex:
+		return v.lastTerm, nil
+	}
+	if entries := sliceEntries(v.cached, index, index+1); len(entries) > 0 {
+		return entries[0].GetTerm(), nil
+	}
+	return v.log.Term(index)
+}
+
+func (v *logView) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low < v.firstIndex {
+		return nil, raft.ErrCompacted
+	}
+	entries := sliceEntries(v.cached, low, high)
+	if len(entries) == 0 {
+		entries = sliceEntries(v.loaded, low, high)
+	}
+	v.missed = v.missed || len(entries) == 0
+	size := uint64(0)
+	for i, entry := range entries {
+		if size += uint64(len(entry.Data)); size > maxSize && i > 0 {
+			entries = entries[:i]
+			break
+		}
+	}
+	return slices.Clone(entries), nil
+}
+
+// Snapshot returns a placeholder. The actual snapshot is taken when it is sent,
+// at a later index, which the library allows.
+func (v *logView) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(v.appliedIndex)}}, nil
+}
+
+// appendEntries adds synced entries, which replace any at the same or a later index.
+func (v *logView) appendEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	keptCount := len(v.cached) - len(sliceEntries(v.cached, entries[0].GetIndex(), v.lastIndex+1))
+	v.cachedSize += getPayloadSize(entries) - getPayloadSize(v.cached[keptCount:])
+	v.cached = append(v.cached[:keptCount], entries...)
+	last := entries[len(entries)-1]
+	v.lastIndex, v.lastTerm = last.GetIndex(), last.GetTerm()
+}
+
+// reset empties the view, so that the next entry follows the given one.
+func (v *logView) reset(index, term uint64) {
+	v.firstIndex, v.lastIndex, v.lastTerm = index+1, index, term
+	v.cached, v.cachedSize = nil, 0
+}
+
+// markApplied advances appliedIndex and evicts entries from the cache.
+func (v *logView) markApplied(appliedIndex uint64) {
+	v.appliedIndex = appliedIndex
+	for (len(v.cached) > maxCachedEntryCount || v.cachedSize > maxCachedEntrySize) && v.cached[0].GetIndex() <= appliedIndex {
+		v.cachedSize -= len(v.cached[0].Data)
+		v.cached[0] = nil
+		v.cached = v.cached[1:]
+	}
+}
+
+// startCatchUpLocked reads the next entries that a lagging member needs, and has
+// raft send them. Their acknowledgement starts the next read.
+func (r *Replica) startCatchUpLocked(replicaID uint64, peer *peer) {
+	lead := r.leading
+	if lead == nil || peer.catchingUp {
+		return
+	}
+	var low uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == replicaID && progress.State != tracker.StateSnapshot {
+			low = progress.Next
+		}
+	})
+	if low < r.log.firstIndex || low > r.log.lastIndex-uint64(len(r.log.cached)) {
+		return
+	}
+	// Only applied entries are read, because others could be replaced meanwhile.
+	high := r.log.appliedIndex + 1
+	peer.catchingUp = true
+	r.startWorker(func() error {
+		entries, err := r.config.Log.Entries(low, high, maxAppendSize)
+		if err != nil && !errors.Is(err, raft.ErrCompacted) {
+			return fmt.Errorf("read log entries [%d, %d) for replica %d: %w", low, high, replicaID, err)
+		}
+		r.updateLeadership(lead, func() {
+			peer.catchingUp = false
+			// A heartbeat response is the one event that makes raft resume a paused member.
+			r.log.loaded = entries
+			r.stepRaftLocked(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &replicaID, Term: new(lead.term)})
+			r.log.loaded = nil
+		})
+		return nil
+	})
+}
+
+// sliceEntries returns those of the consecutive entries that are in [low, high),
+// or none if they do not include low.
+func sliceEntries(entries []*raftpb.Entry, low, high uint64) []*raftpb.Entry {
+	if len(entries) == 0 {
+		return nil
+	}
+	first, count := entries[0].GetIndex(), uint64(len(entries))
+	if low < first || low >= first+count {
+		return nil
+	}
+	return entries[low-first : min(high-first, count)]
+}
+
+func getPayloadSize(entries []*raftpb.Entry) int {
+	size := 0
+	for _, entry := range entries {
+		size += len(entry.Data)
+	}
+	return size
+}

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/quorum"
+
+	"github.com/vokara/cellindex/internal/peerpb"
+)
+
+// maxLagTicks is the age of the oldest commit that a healthy member may lack.
+const maxLagTicks = 20
+
+// peerSet is a leader's record of the other members.
+type peerSet struct {
+	// byID has an element for every member of the descriptor except the leader.
+	byID   map[uint64]*peer
+	voters quorum.JointConfig
+}
+
+// peer is what a leader has heard from one member in its term.
+type peer struct {
+	// connected is false until the first response and after a closed connection.
+	connected bool
+	// lastResponseTick is initially the tick at which tracking began.
+	lastResponseTick uint64
+	// stalled is the member's own report that its disk makes no progress.
+	stalled bool
+	// matchIndex is the last entry that the member has synced.
+	matchIndex uint64
+
+	sentReadRound, answeredReadRound uint64
+	// probeAllowed is true while raft handles a response that calls for a probe.
+	probeAllowed bool
+	// catchingUp is true while entries are read from disk for the member.
+	catchingUp bool
+	// snapshotIndex is a lower bound for the index of the latest snapshot sent
+	// to the member, or 0 if there was none or it failed.
+	snapshotIndex uint64
+	// cancelSnapshot is non-nil while a snapshot is being sent.
+	cancelSnapshot func()
+
+	// digest is the member's answer for the entry at digestIndex.
+	digestIndex uint64
+	digest      []byte
+}
+
+// trackMembersLocked makes the peer set match the descriptor.
+func (r *Replica) trackMembersLocked() {
+	descriptor := r.Descriptor()
+	previous := r.leading.peers.byID
+	peers := peerSet{byID: make(map[uint64]*peer), voters: newQuorum(descriptor)}
+	for _, member := range descriptor.Members {
+		switch id := member.ReplicaId; {
+		case previous[id] != nil:
+			peers.byID[id] = previous[id]
+		case id != r.id:
+			peers.byID[id] = &peer{lastResponseTick: r.tickCount}
+		}
+	}
+	for id, peer := range previous {
+		if peers.byID[id] == nil && peer.cancelSnapshot != nil {
+			peer.cancelSnapshot()
+		}
+	}
+	r.leading.peers = peers
+}
+
+// observeResponseLocked records a response. It returns the sender's record, or
+// nil unless this replica leads in the response's term and the sender is a member.
+func (r *Replica) observeResponseLocked(response *peerpb.RaftMessage) *peer {
+	if r.leading == nil || r.leading.term != response.Term {
+		return nil
+	}
+	peer := r.leading.peers.byID[response.From]
+	if peer != nil {
+		peer.connected = true
+		peer.lastResponseTick = r.tickCount
+		peer.answeredReadRound = max(peer.answeredReadRound, response.ReadRound)
+	}
+	return peer
+}
+
+func (r *Replica) isActiveLocked(peer *peer) bool {
+	return peer.connected && r.tickCount-peer.lastResponseTick <= electionTicks
+}
+
+func (r *Replica) isHealthyLocked(peer *peer) bool {
+	oldestRecentCommit := r.leading.recentCommits[(r.tickCount+1)%maxLagTicks]
+	return r.isActiveLocked(peer) && !peer.stalled && peer.matchIndex >= oldestRecentCommit
+}
+
+// getReplicatedIndexLocked returns the last entry that no member needs from the log.
+func (r *Replica) getReplicatedIndexLocked() uint64 {
+	if r.leading == nil {
+		return r.following.replicatedIndex
+	}
+	index := r.log.appliedIndex
+	for _, peer := range r.leading.peers.byID {
+		index = min(index, max(peer.matchIndex, peer.snapshotIndex))
+	}
+	return index
+}

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/peerpb"
+)
+
+// maxBacklogSize bounds the bytes that wait for a follower's log and store.
+// Beyond it the follower drops appends, and the leader sends them again.
+const maxBacklogSize = 32 << 20
+
+// Step processes messages from the node at senderAddress. It never waits for a
+// disk. It retains the messages, and ignores those for another cell,
+// incarnation or replica.
+func (r *Replica) Step(senderAddress string, messages ...*peerpb.RaftMessage) {
+	r.update(func() {
+		for _, message := range messages {
+			if r.ctx.Err() == nil && r.isRecipient(message.CellId, message.Incarnation, message.To) {
+				r.addresses[message.From] = senderAddress
+				r.receiveLocked(message)
+			}
+		}
+	})
+}
+
+func (r *Replica) isRecipient(cellID uint32, incarnation, replicaID uint64) bool {
+	descriptor := r.Descriptor()
+	return cellID == descriptor.CellId && incarnation == descriptor.Incarnation && replicaID == r.id
+}
+
+func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
+	switch message.Type {
+	case peerpb.RaftMessage_APPEND, peerpb.RaftMessage_HEARTBEAT:
+		r.receiveFromLeaderLocked(message)
+	case peerpb.RaftMessage_APPEND_RESPONSE, peerpb.RaftMessage_HEARTBEAT_RESPONSE:
+		r.receiveFromFollowerLocked(message)
+	case peerpb.RaftMessage_VOTE, peerpb.RaftMessage_PRE_VOTE:
+		r.receiveVoteRequestLocked(message)
+	case peerpb.RaftMessage_VOTE_RESPONSE, peerpb.RaftMessage_PRE_VOTE_RESPONSE, peerpb.RaftMessage_TIMEOUT_NOW:
+		r.stepPeerMessageLocked(message)
+	case peerpb.RaftMessage_TERM_CHECK:
+		r.answerTermCheckLocked(message)
+	case peerpb.RaftMessage_TERM_CHECK_RESPONSE:
+		r.observeResponseLocked(message)
+	case peerpb.RaftMessage_DIGEST_REQUEST:
+		r.answerDigestRequestLocked(message)
+	case peerpb.RaftMessage_DIGEST_RESPONSE:
+		if peer := r.observeResponseLocked(message); peer != nil {
+			peer.digestIndex, peer.digest = message.Index, message.Context
+		}
+	}
+}
+
+// stepPeerMessageLocked leaves the mirrored Raft state current for the next message.
+func (r *Replica) stepPeerMessageLocked(message *peerpb.RaftMessage) {
+	r.stepRaftLocked(decodeMessage(message))
+	r.drainReadyLocked()
+}
+
+func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
+	isHeartbeat := message.Type == peerpb.RaftMessage_HEARTBEAT
+	switch {
+	case isHeartbeat && message.Term >= r.hardState.GetTerm() && message.Commit > r.log.lastIndex:
+		// A heartbeat's commit index never exceeds what its recipient has acknowledged.
+		r.failLocked(fmt.Errorf("%w: last index is %d, but leader %d holds an acknowledgement of %d",
+			ErrLogBehind, r.log.lastIndex, message.From, message.Commit))
+		return
+	case !isHeartbeat && r.writer.queuedSize+r.machine.committedSize > maxBacklogSize:
+		return
+	}
+	r.following.observeReadRound(message.Term, message.ReadRound)
+	r.stepPeerMessageLocked(message)
+	if message.Term != r.hardState.GetTerm() {
+		return
+	}
+	r.election.silentTicks = 0
+	if isHeartbeat {
+		r.following.replicatedIndex = message.Index
+	}
+}
+
+func (r *Replica) receiveFromFollowerLocked(message *peerpb.RaftMessage) {
+	peer := r.observeResponseLocked(message)
+	if peer == nil {
+		r.stepPeerMessageLocked(message)
+		return
+	}
+	isHeartbeat := message.Type == peerpb.RaftMessage_HEARTBEAT_RESPONSE
+	if isHeartbeat {
+		peer.stalled = message.Stalled
+	} else if !message.Reject {
+		peer.matchIndex = max(peer.matchIndex, message.Index)
+	}
+	peer.probeAllowed = isHeartbeat || message.Reject
+	r.log.missed = false
+	r.stepPeerMessageLocked(message)
+	peer.probeAllowed = false
+	if r.log.missed {
+		r.startCatchUpLocked(message.From, peer)
+	}
+}
+
+func (r *Replica) receiveVoteRequestLocked(message *peerpb.RaftMessage) {
+	// A replica becomes a voter only after it has installed a snapshot. An empty
+	// one that is asked to vote has lost its disk, and with it its earlier votes.
+	if r.log.appliedIndex == 0 {
+		return
+	}
+	if message.Type == peerpb.RaftMessage_VOTE {
+		r.observeVoteRequestLocked(message)
+	}
+	r.stepPeerMessageLocked(message)
+}
+
+// decodeMessage returns a message whose fields point into message.
+func decodeMessage(message *peerpb.RaftMessage) *raftpb.Message {
+	decoded := &raftpb.Message{
+		Type:       raftpb.MessageType(message.Type).Enum(),
+		From:       &message.From,
+		To:         &message.To,
+		Term:       &message.Term,
+		LogTerm:    &message.LogTerm,
+		Index:      &message.Index,
+		Commit:     &message.Commit,
+		Reject:     &message.Reject,
+		RejectHint: &message.RejectHint,
+		Context:    message.Context,
+		Entries:    make([]*raftpb.Entry, len(message.Entries)),
+	}
+	for i, entry := range message.Entries {
+		decoded.Entries[i] = &raftpb.Entry{Term: &entry.Term, Index: new(message.Index + 1 + uint64(i)), Data: entry.Data}
+		if entry.System {
+			decoded.Entries[i].Type = systemEntryType.Enum()
+		}
+	}
+	return decoded
+}

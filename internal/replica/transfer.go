@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// logStallTicks is how long a log write may take before the disk counts as stalled.
+	logStallTicks = 6
+	// machineStallTicks is the same for the state machine. It is longer because
+	// a write burst can stall the stores of all replicas alike.
+	machineStallTicks = 20
+	// minHandoverTicks is the shortest leadership that a stall ends. It limits
+	// the rate of elections when every disk is slow.
+	minHandoverTicks = 10
+)
+
+// TransferLeadership makes the voter replicaID the leader, or the most suitable
+// voter if replicaID is 0. It returns nil once this replica no longer leads.
+// Commands wait during the attempt, which lasts an election timeout at most.
+func (r *Replica) TransferLeadership(ctx context.Context, replicaID uint64) error {
+	lead, err := r.waitForServing(ctx)
+	if err != nil || replicaID == r.id {
+		return err
+	}
+	// A new leader may not have heard from a healthy voter yet.
+	successor := raft.None
+	err = r.waitUntil(ctx, lead, func() bool {
+		if successor = r.chooseSuccessorLocked(replicaID); successor != raft.None {
+			r.startTransferLocked(successor)
+		}
+		return successor != raft.None || r.tickCount-lead.startTick > electionTicks
+	})
+	if err != nil {
+		return err
+	}
+	if successor == raft.None {
+		return newNoSuccessorError(replicaID)
+	}
+	err = r.waitUntil(ctx, lead, func() bool { return !lead.transferring })
+	switch {
+	case lead.ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	default:
+		return fmt.Errorf("transfer leadership: replica %d did not take over within %s", successor, electionTimeout)
+	}
+}
+
+func newNoSuccessorError(replicaID uint64) error {
+	if replicaID == raft.None {
+		return fmt.Errorf("%w: transfer leadership: no other voter is healthy", ErrRefused)
+	}
+	return fmt.Errorf("%w: transfer leadership: replica %d is not a healthy voter", ErrRefused, replicaID)
+}
+
+// chooseSuccessorLocked returns a healthy voter, or raft.None. Unless requestedID
+// names one, it prefers a voter that is not about to be stopped or removed.
+func (r *Replica) chooseSuccessorLocked(requestedID uint64) uint64 {
+	descriptor := r.Descriptor()
+	successor := raft.None
+	for _, member := range descriptor.Members {
+		id := member.ReplicaId
+		peer := r.leading.peers.byID[id]
+		if peer == nil || !member.IsVoter() || !r.isHealthyLocked(peer) || (requestedID != raft.None && id != requestedID) {
+			continue
+		}
+		if !hasPermit(descriptor, member.Node) && id != descriptor.Replacement.GetOldReplicaId() {
+			return id
+		}
+		successor = id
+	}
+	return successor
+}
+
+func (r *Replica) startTransferLocked(successor uint64) {
+	r.leading.transferring = true
+	r.raft.TransferLeader(successor)
+}
+
+func (r *Replica) tickLeaderLocked() {
+	lead := r.leading
+	lead.recentCommits[r.tickCount%maxLagTicks] = r.hardState.GetCommit()
+	r.startReconcilerLocked()
+	r.handOverIfStalledLocked()
+	r.raft.Tick()
+	if lead.transferring {
+		lead.transferring = r.raft.BasicStatus().LeadTransferee != raft.None
+	}
+}
+
+// handOverIfStalledLocked replaces a leader that sends heartbeats but cannot
+// complete writes. A transfer needs no disk write on the old leader.
+func (r *Replica) handOverIfStalledLocked() {
+	if !r.isStalledLocked() || r.leading.transferring || r.tickCount-r.leading.startTick < minHandoverTicks {
+		return
+	}
+	if successor := r.chooseSuccessorLocked(raft.None); successor != raft.None {
+		r.logger.Warn("transferring leadership because the disk is stalled", "successor", successor)
+		r.counters.StallHandovers++
+		r.startTransferLocked(successor)
+	}
+}
+
+func (r *Replica) isStalledLocked() bool {
+	return (r.writer.busy && r.tickCount-r.writer.startTick >= logStallTicks) ||
+		(r.machine.busy && r.tickCount-r.machine.startTick >= machineStallTicks)
+}
