@@ -33,6 +33,7 @@ func newCommands(env *environment) []*cobra.Command {
 		),
 
 		// Tools.
+		newVerifyCommand(env),
 		newBenchCommand(env),
 		newGroupCommand("cert", "Create a certificate authority and certificates",
 			newCertCreateAuthorityCommand(env),

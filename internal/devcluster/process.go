@@ -101,12 +101,13 @@ func (p *Process) Signal(signal os.Signal) error {
 }
 
 // Kill sends SIGKILL and waits for the exit. It does nothing if the process is not running.
-func (p *Process) Kill() { p.terminate(syscall.SIGKILL) }
+func (p *Process) Kill() { p.Terminate(syscall.SIGKILL) }
 
 // Stop is like Kill, but first lets the process shut down.
-func (p *Process) Stop() { p.terminate(syscall.SIGTERM) }
+func (p *Process) Stop() { p.Terminate(syscall.SIGTERM) }
 
-func (p *Process) terminate(signal os.Signal) {
+// Terminate sends signal and waits for the exit, which it forces after stopTimeout.
+func (p *Process) Terminate(signal os.Signal) {
 	latest := p.current.Load()
 	if latest == nil {
 		return

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/verify"
+	"github.com/vokara/cellindex/internal/verify/faults"
+)
+
+// maxPrintedViolationCount applies to table output.
+const maxPrintedViolationCount = 5
+
+func newVerifyCommand(env *environment) *cobra.Command {
+	config := verify.Config{Region: devcluster.Config{Layout: devcluster.Layout{RackCount: 3, GarbageGracePeriod: time.Millisecond}}}
+	var faultNames []string
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Inject faults into a local region and check every answer",
+		Long: `Start a new region on this machine and run clients against it while its nodes
+fail. Then check the recorded calls: linearizability per key, exactly-once
+writes, a final audit of every write and location, and equal replica digests.
+
+The command exits 1 on a violation, on a checker timeout, and if the region does
+not recover from a fault. It never touches the region at --endpoints; for that,
+see "verify record" and "verify check".`,
+		Example: "  cellindex verify --duration 5m --faults kill,pause,partition",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			config.Faults, err = faults.ParseKinds(faultNames)
+			if err := cmp.Or(err, config.Region.Validate()); err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			return runVerification(command.Context(), env, config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&faultNames, "faults", faults.ListKinds(), "`KIND,...` of faults to inject")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "Minimum `DURATION` of the load; every kind of fault occurs at least once")
+	flags.Float64Var(&config.CallsPerSecond, "rate", 2000, "`CALLS` per second")
+	flags.Uint64Var(&config.Seed, "seed", 0, "`SEED` of the calls and faults (default random)")
+	flags.IntVar(&config.Region.NodeCount, "nodes", 6, "`COUNT` of data nodes")
+	flags.IntVar(&config.Region.CellCount, "cells", 4, "`COUNT` of data cells")
+	flags.IntVar(&config.Region.BasePort, "base-port", 0, "First `PORT` of the region (default free ports)")
+	flags.BoolVar(&config.Region.TLS, "tls", false, "Use mutual TLS")
+	flags.StringVar(&config.Region.DataDirectory, "data-dir", "", "New `DIR` for data, logs and history (default temporary, kept on failure)")
+	command.AddCommand(newVerifyRecordCommand(env), newVerifyCheckCommand(env))
+	return command
+}
+
+func runVerification(ctx context.Context, env *environment, config verify.Config) (err error) {
+	directory := &config.Region.DataDirectory
+	if entries, _ := os.ReadDir(*directory); len(entries) > 0 {
+		return newUsageError("--data-dir", *directory, "a new or empty directory, because the faults destroy data")
+	}
+	if *directory == "" {
+		if *directory, err = os.MkdirTemp("", "cellindex-verify-"); err != nil {
+			return err
+		}
+		defer func() {
+			if err == nil {
+				err = os.RemoveAll(*directory)
+			}
+		}()
+	}
+	if config.Region.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	config.Seed, config.Region.Logger = cmp.Or(config.Seed, rand.Uint64()), env.logger
+	env.logger.Info("starting a region", "seed", config.Seed, "directory", *directory)
+	result, err := verify.Run(ctx, config)
+	if result != nil {
+		err = errors.Join(printVerification(env, result), err)
+	}
+	return err
+}
+
+// printVerification returns an error if result has a violation.
+func printVerification(env *environment, result *verify.Result) error {
+	total := result.Total
+	rows := table{
+		{"Calls:", fmt.Sprintf("%d, of which %d failed and %d have an unknown outcome", total.CallCount, total.FailedCallCount, total.UnknownOutcomeCount)},
+		{"Acknowledged writes:", fmt.Sprint(total.AcknowledgedWriteCount)},
+		{"Slowest call:", total.SlowestCall.Round(time.Millisecond).String()},
+	}
+	for _, kind := range slices.Sorted(maps.Keys(result.FaultCounts)) {
+		rows.addRow(fmt.Sprintf("Fault %s:", kind), fmt.Sprint(result.FaultCounts[kind]))
+	}
+	rows.addRow("Violations:", fmt.Sprint(len(result.Violations)))
+	err := printResult(env, result, func(output io.Writer) error {
+		for _, violation := range result.Violations[:min(len(result.Violations), maxPrintedViolationCount)] {
+			fmt.Fprintf(output, "%s in %s: %s\n\n", violation.Guarantee, violation.Subject, violation.Message)
+		}
+		return rows.print(output)
+	})
+	if err == nil && len(result.Violations) > 0 {
+		return fmt.Errorf("verification failed with %d violations", len(result.Violations))
+	}
+	return err
+}

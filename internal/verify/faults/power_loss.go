@@ -1,0 +1,150 @@
+package faults
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/signal"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// powerLossSignal makes a process that uses NewPowerLossFS lose power.
+const powerLossSignal = syscall.SIGUSR2
+
+// powerLossFS is the real file system, plus what is needed to undo each write
+// that has not been synced. SIGKILL alone loses nothing, because the page cache
+// survives it. Directory operations are not undone.
+type powerLossFS struct {
+	vfs.FS
+	// mutex is held during each write, and forever once the power is lost.
+	mutex sync.Mutex
+	// unsynced is in order of execution.
+	unsynced   []undoRecord
+	writeCount int
+}
+
+type undoRecord struct {
+	writeNumber int
+	target      *undoTarget
+	offset      int64
+	oldContent  []byte
+	oldSize     int64
+}
+
+// undoTarget is a second descriptor of a file, which outlives Close and Rename.
+// The garbage collector closes it.
+type undoTarget struct {
+	*os.File
+	identity fs.FileInfo
+}
+
+// NewPowerLossFS returns the file system of a node under test. On powerLossSignal
+// the process reverts its unsynced writes and exits.
+func NewPowerLossFS() vfs.FS {
+	f := &powerLossFS{FS: vfs.Default}
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, powerLossSignal)
+	go func() {
+		<-signals
+		slog.Warn("simulated power loss", "error", f.losePower())
+		os.Exit(1)
+	}()
+	return f
+}
+
+func (f *powerLossFS) losePower() (err error) {
+	f.mutex.Lock()
+	for _, record := range slices.Backward(f.unsynced) {
+		_, writeErr := record.target.WriteAt(record.oldContent, record.offset)
+		err = errors.Join(err, writeErr, record.target.Truncate(record.oldSize))
+	}
+	return err
+}
+
+func (f *powerLossFS) Unwrap() vfs.FS { return f.FS }
+
+func (f *powerLossFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	return f.wrapFile(name, file, err)
+}
+
+func (f *powerLossFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	return f.wrapFile(name, file, err)
+}
+
+func (f *powerLossFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.ReuseForWrite(oldName, newName, category)
+	return f.wrapFile(newName, file, err)
+}
+
+func (f *powerLossFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	target := &undoTarget{}
+	if target.File, err = os.OpenFile(name, os.O_RDWR, 0); err == nil {
+		target.identity, err = target.Stat()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &powerLossFile{File: file, fs: f, target: target}, nil
+}
+
+type powerLossFile struct {
+	vfs.File
+	fs     *powerLossFS
+	target *undoTarget
+	// offset is the position of the next Write. No caller mixes Read and Write.
+	offset int64
+}
+
+func (f *powerLossFile) Write(data []byte) (int, error) {
+	count, err := f.WriteAt(data, f.offset)
+	f.offset += int64(count)
+	return count, err
+}
+
+func (f *powerLossFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	info, err := f.target.Stat()
+	if err != nil {
+		return 0, err
+	}
+	oldContent := make([]byte, max(0, min(int64(len(data)), info.Size()-offset)))
+	if _, err := f.target.ReadAt(oldContent, offset); err != nil {
+		return 0, err
+	}
+	f.fs.writeCount++
+	f.fs.unsynced = append(f.fs.unsynced, undoRecord{f.fs.writeCount, f.target, offset, oldContent, info.Size()})
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *powerLossFile) Sync() error     { return f.syncWrites(f.File.Sync) }
+func (f *powerLossFile) SyncData() error { return f.syncWrites(f.File.SyncData) }
+
+// SyncTo never reports a full sync, so that the caller goes on to Sync or SyncData.
+func (f *powerLossFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+
+// syncWrites makes the file's earlier writes permanent, but not concurrent ones.
+func (f *powerLossFile) syncWrites(syncFile func() error) error {
+	f.fs.mutex.Lock()
+	lastWrite := f.fs.writeCount
+	f.fs.mutex.Unlock()
+	if err := syncFile(); err != nil {
+		return err
+	}
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.fs.unsynced = slices.DeleteFunc(f.fs.unsynced, func(record undoRecord) bool {
+		return record.writeNumber <= lastWrite && os.SameFile(record.target.identity, f.target.identity)
+	})
+	return nil
+}
