@@ -1,0 +1,122 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+)
+
+func TestVotersLeadInDescriptorOrderWithOneElectionEach(t *testing.T) {
+	runGroup(t, replicatest.Options{VoterCount: 5}, func(t *testing.T, g *group, _ *node) {
+		for i, expected := range g.Nodes()[:3] {
+			require.Equal(t, expected.Name, g.WaitForLeader().Name)
+			require.EqualValues(t, 2+i, expected.Replica().TermState().Term)
+			expected.Crash()
+		}
+	})
+}
+
+func TestPartialPartitionsKeepLeader(t *testing.T) {
+	partitions := map[string]func(from, to string) bool{
+		"isolated follower":         func(from, to string) bool { return from == "node-2" || to == "node-2" },
+		"follower cannot receive":   func(_, to string) bool { return to == "node-2" },
+		"follower cannot send":      func(from, _ string) bool { return from == "node-2" },
+		"one direction of one link": func(from, to string) bool { return from == "node-1" && to == "node-2" },
+	}
+	for name, isCut := range partitions {
+		t.Run(name, func(t *testing.T) {
+			runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+				expectedTerm := leader.Replica().TermState().Term
+				g.SetFilter(func(from, to *node, _ *peerpb.RaftMessage) fate { return fate{Drop: isCut(from.Name, to.Name)} })
+				time.Sleep(5 * time.Second)
+				putValues(t, leader, "key", 3)
+				g.SetFilter(nil)
+				requireEqualDigests(t, g)
+				require.Equal(t, expectedTerm, leader.Replica().TermState().Term)
+			})
+		})
+	}
+}
+
+func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) fate { return fate{Drop: to == leader} })
+		putValues(t, g.WaitForLeader(leader), "key", 1)
+	})
+}
+
+func TestVoterWithShorterLogDoesNotWin(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.Isolate(g.Nodes()[1])
+		putValues(t, leader, "key", 1)
+		leader.Crash()
+		g.SetFilter(nil)
+		successor := g.WaitForLeader()
+		require.Equal(t, "node-3", successor.Name)
+		require.Equal(t, "value", readLocalValue(t, successor, "key0"))
+	})
+}
+
+func TestElectionCompletesWhenVotesTakeLongerThanTimeout(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
+			if message.Type == peerpb.RaftMessage_VOTE_RESPONSE {
+				return fate{Delay: 3 * time.Second}
+			}
+			return fate{}
+		})
+		leader.Crash()
+		putValues(t, g.WaitForLeader(), "key", 1)
+	})
+}
+
+func TestFailedTransferResumesWrites(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
+			return fate{Drop: message.Type == peerpb.RaftMessage_TIMEOUT_NOW}
+		})
+		result := make(chan error)
+		go func() { result <- leader.Replica().TransferLeadership(t.Context(), 0) }()
+		time.Sleep(100 * time.Millisecond)
+		putValues(t, leader, "key", 1)
+		require.ErrorContains(t, <-result, "did not take over")
+	})
+}
+
+func TestTransferToDeadVoterIsRefused(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.Nodes()[1].Crash()
+		require.ErrorIs(t, leader.Replica().TransferLeadership(newContext(t), 2), replica.ErrRefused)
+		require.NoError(t, leader.Replica().TransferLeadership(newContext(t), 0))
+		require.Equal(t, "node-3", g.WaitForLeader().Name)
+	})
+}
+
+func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		resume := leader.Disk().Stall()
+		require.ErrorIs(t, <-proposeIncrement(leader.Replica(), "counter").result, replica.ErrOutcomeUnknown)
+		command := proposeIncrement(g.WaitForLeader(leader).Replica(), "counter")
+		require.NoError(t, <-command.result)
+		require.Equal(t, 2, command.value)
+		require.True(t, leader.Replica().Status().Stalled)
+		resume()
+		requireEqualDigests(t, g)
+	})
+}
+
+func TestFollowerWithStalledDiskIsUnhealthyAndDelaysNothing(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		resume := g.Nodes()[1].Disk().Stall()
+		putValues(t, leader, "key", 10)
+		g.WaitUntil("the follower is unhealthy", func() bool { return !leader.Replica().Status().Members[1].Healthy })
+		require.True(t, leader.Replica().Status().Members[1].Active)
+		resume()
+		requireEqualDigests(t, g)
+	})
+}

@@ -1,0 +1,140 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+)
+
+func TestCommandsSeeUnappliedPredecessorsAndShareEntries(t *testing.T) {
+	for _, voterCount := range []int{1, 3, 5} {
+		runGroup(t, replicatest.Options{VoterCount: voterCount}, func(t *testing.T, g *group, leader *node) {
+			var commands []*incrementCommand
+			for range 300 {
+				commands = append(commands, proposeIncrement(leader.Replica(), "counter"))
+			}
+			for i, command := range commands {
+				require.NoError(t, <-command.result)
+				require.Equal(t, i+1, command.value)
+			}
+			if voterCount > 1 {
+				require.Less(t, leader.Replica().Status().Counters.EntriesProposed, uint64(10))
+			}
+			requireEqualDigests(t, g)
+		})
+	}
+}
+
+// largeCommand is an increment that also writes a value of 400 KiB.
+type largeCommand struct{ incrementCommand }
+
+func (c *largeCommand) Evaluate(transaction kv.Transaction) error {
+	transaction.Set([]byte("large"), make([]byte, 400<<10))
+	return c.incrementCommand.Evaluate(transaction)
+}
+
+func TestLargeBatchIsSplitInOrder(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, _ *group, leader *node) {
+		var commands []replica.Command
+		for range 9 {
+			commands = append(commands, &largeCommand{incrementCommand{key: "counter", result: make(chan error, 1)}})
+		}
+		leader.Replica().Propose(slices.Clone(commands)...)
+		for i, command := range commands {
+			require.NoError(t, <-command.(*largeCommand).result)
+			require.Equal(t, i+1, command.(*largeCommand).value)
+		}
+		require.EqualValues(t, 3, leader.Replica().Status().Counters.EntriesProposed)
+	})
+}
+
+func TestWriteTakesFourMessagesAndOneSyncPerReplica(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(20 * time.Millisecond)
+		actual := map[peerpb.RaftMessage_Type]int{}
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
+			actual[message.Type]++
+			return fate{}
+		})
+		countSyncs := func() (count uint64) {
+			for _, n := range g.Nodes() {
+				count += n.Replica().Status().Counters.LogSyncs
+			}
+			return count
+		}
+		initialSyncCount := countSyncs()
+		putValues(t, leader, "key", 10)
+		time.Sleep(10 * time.Millisecond)
+		g.SetFilter(nil)
+
+		expected := map[peerpb.RaftMessage_Type]int{peerpb.RaftMessage_APPEND: 20, peerpb.RaftMessage_APPEND_RESPONSE: 20}
+		require.Equal(t, expected, actual)
+		for _, n := range g.Nodes() {
+			g.WaitUntil("a heartbeat has announced the last commit", func() bool { return readLocalValue(t, n, "key9") != "" })
+		}
+		require.EqualValues(t, 30, countSyncs()-initialSyncCount)
+	})
+}
+
+func TestExecuteDiscardsWritesOfFailedFunction(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, _ *group, leader *node) {
+		expected := errors.New("rejected")
+		require.ErrorIs(t, leader.Replica().Execute(newContext(t), func(transaction kv.Transaction) error {
+			transaction.Set([]byte("counter"), []byte("41"))
+			return expected
+		}), expected)
+		command := proposeIncrement(leader.Replica(), "counter")
+		require.NoError(t, <-command.result)
+		require.Equal(t, 1, command.value)
+	})
+}
+
+func TestFollowerNamesLeader(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		var actual *replica.NotLeaderError
+		require.ErrorAs(t, <-proposeIncrement(g.ListOthers(leader)[0].Replica(), "counter").result, &actual)
+		require.Equal(t, leader.Name, actual.Leader.Node)
+	})
+}
+
+func TestIsolatedLeaderDistinguishesProposedFromQueuedCommands(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.Isolate(leader)
+		var commands []*incrementCommand
+		for range 20 {
+			commands = append(commands, proposeIncrement(leader.Replica(), "counter"))
+		}
+		require.ErrorIs(t, <-commands[0].result, replica.ErrOutcomeUnknown)
+		require.True(t, isNotLeader(<-commands[19].result))
+
+		putValues(t, g.WaitForLeader(leader), "key", 1)
+		g.SetFilter(nil)
+		requireEqualDigests(t, g)
+
+		// The effects that it evaluated in its earlier term are gone.
+		require.NoError(t, g.WaitForLeader().Replica().TransferLeadership(newContext(t), leader.ReplicaID()))
+		require.Equal(t, leader, g.WaitForLeader())
+		command := proposeIncrement(leader.Replica(), "counter")
+		require.NoError(t, <-command.result)
+		require.Equal(t, 1, command.value)
+	})
+}
+
+func TestPanicStopsOnlyItsReplica(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		err := leader.Replica().Execute(newContext(t), func(kv.Transaction) error { panic("injected") })
+		require.True(t, isNotLeader(err), "error is %v", err)
+		<-leader.Replica().Done()
+		require.ErrorIs(t, leader.Replica().Err(), replica.ErrPanic)
+		require.False(t, leader.Replica().TermState().Serving)
+		putValues(t, g.WaitForLeader(leader), "key", 1)
+	})
+}

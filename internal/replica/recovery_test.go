@@ -1,0 +1,132 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+)
+
+func restartAll(g *group) {
+	for _, n := range g.Nodes() {
+		n.Crash()
+	}
+	for _, n := range g.Nodes() {
+		n.Restart()
+	}
+}
+
+func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
+	var effects kv.Batch
+	effects.Set([]byte("initial"), []byte("value"))
+	runGroup(t, replicatest.Options{InitialEffects: effects}, func(t *testing.T, g *group, leader *node) {
+		putValues(t, leader, "flushed", 5)
+		require.NoError(t, leader.Store().Flush())
+		time.Sleep(2 * time.Second)
+		putValues(t, leader, "logged", 5)
+		restartAll(g)
+		for _, key := range []string{"initial", "flushed4", "logged4"} {
+			require.Equal(t, "value", readLocalValue(t, g.WaitForLeader(), key), key)
+		}
+		requireEqualDigests(t, g)
+	})
+}
+
+func TestLogIsRetainedForLaggingFollower(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		lagging := g.Nodes()[2]
+		lagging.Crash()
+		for range 5 {
+			require.NoError(t, putValue(newContext(t), leader, "large", strings.Repeat("x", 600<<10)))
+			putValues(t, leader, "key", 40)
+		}
+		for _, n := range g.ListOthers(lagging) {
+			require.NoError(t, n.Store().Flush())
+		}
+		time.Sleep(3 * time.Second)
+		require.NoError(t, leader.Replica().TransferLeadership(newContext(t), 0))
+
+		lagging.Restart()
+		requireEqualDigests(t, g)
+		require.Zero(t, lagging.Replica().Status().Counters.SnapshotsInstalled)
+	})
+}
+
+func TestSnapshotIsRetriedAndCatchesUpWithConcurrentWrites(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		attemptCount := 0
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
+			if message != nil {
+				return fate{}
+			}
+			attemptCount++
+			return fate{Drop: attemptCount == 1, Delay: 5 * time.Second}
+		})
+		target := g.AddNode()
+		startReplacement(t, leader, 3, target)
+		for range 8 {
+			putValues(t, leader, "key", 30)
+			require.NoError(t, leader.Store().Flush())
+			time.Sleep(time.Second)
+		}
+		waitForMembers(g, 1, 2, 4)
+		g.SetFilter(nil)
+		require.Equal(t, 2, attemptCount)
+		restartAll(g)
+		requireEqualDigests(t, g)
+	})
+}
+
+func TestRecoverStartsNewIncarnationFromUncommittedTail(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		putValues(t, leader, "key", 3)
+		survivor := g.Nodes()[1]
+		time.Sleep(5 * time.Millisecond)
+		status := survivor.Replica().Status()
+		require.Less(t, status.CommitIndex, status.LastIndex)
+
+		descriptor := status.Cell.CloneVT()
+		descriptor.Incarnation++
+		descriptor.Members = descriptor.Members[1:2]
+		survivor.Recover(descriptor)
+
+		// The old incarnation's replicas keep running, and must not interfere.
+		oldNodes := g.ListOthers(survivor)
+		require.Equal(t, survivor, g.WaitForLeader(oldNodes...))
+		putValues(t, leader, "old", 1)
+		for range 2 {
+			startReplacement(t, survivor, 0, g.AddNode())
+		}
+		for _, n := range oldNodes {
+			n.Crash()
+		}
+		waitForMembers(g, 2, 4, 5)
+		requireEqualDigests(t, g)
+		require.Equal(t, "value", readLocalValue(t, survivor, "key2"))
+		require.Empty(t, readLocalValue(t, survivor, "old0"))
+	})
+}
+
+func TestDigestsRevealDivergence(t *testing.T) {
+	runGroup(t, replicatest.Options{VoterCount: 5}, func(t *testing.T, g *group, leader *node) {
+		requireEqualDigests(t, g)
+		var effects kv.Batch
+		effects.Set([]byte("unreplicated"), nil)
+		store := g.Nodes()[2].Store()
+		index, term := store.Applied()
+		require.NoError(t, store.Apply(index, term, effects))
+		g.Nodes()[3].Crash()
+
+		report, err := leader.Replica().CompareDigests(newContext(t))
+		require.NoError(t, err)
+		require.Equal(t, report.Digests[0].Digest, report.Digests[1].Digest)
+		require.NotEmpty(t, report.Digests[2].Digest)
+		require.NotEqual(t, report.Digests[0].Digest, report.Digests[2].Digest)
+		require.Empty(t, report.Digests[3].Digest)
+	})
+}
