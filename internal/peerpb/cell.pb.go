@@ -678,9 +678,10 @@ type CellReport struct {
 	Contents      *CellContents   `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
 	CanceledMoves []*CanceledMove `protobuf:"bytes,8,rep,name=canceled_moves,json=canceledMoves,proto3" json:"canceled_moves,omitempty"`
 	// If false, only counters is set.
-	IsLeader      bool `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLeader           bool  `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	GarbageGracePeriod int64 `protobuf:"varint,10,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -774,6 +775,13 @@ func (x *CellReport) GetIsLeader() bool {
 		return x.IsLeader
 	}
 	return false
+}
+
+func (x *CellReport) GetGarbageGracePeriod() int64 {
+	if x != nil {
+		return x.GarbageGracePeriod
+	}
+	return 0
 }
 
 // CellCounters count from the start of the replica.
@@ -1211,7 +1219,7 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x84\x04\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xb6\x04\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1222,7 +1230,9 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\x04load\x18\x06 \x01(\v2\x1b.cellindex.peer.v1.CellLoadR\x04load\x12;\n" +
 	"\bcontents\x18\a \x01(\v2\x1f.cellindex.peer.v1.CellContentsR\bcontents\x12F\n" +
 	"\x0ecanceled_moves\x18\b \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\rcanceledMoves\x12\x1b\n" +
-	"\tis_leader\x18\t \x01(\bR\bisLeader\"\xa8\x01\n" +
+	"\tis_leader\x18\t \x01(\bR\bisLeader\x120\n" +
+	"\x14garbage_grace_period\x18\n" +
+	" \x01(\x03R\x12garbageGracePeriod\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +

@@ -261,6 +261,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.Load = m.Load.CloneVT()
 	r.Contents = m.Contents.CloneVT()
 	r.IsLeader = m.IsLeader
+	r.GarbageGracePeriod = m.GarbageGracePeriod
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*v1.Route, len(rhs))
 		for k, v := range rhs {
@@ -862,6 +863,9 @@ func (this *CellReport) EqualVT(that *CellReport) bool {
 		}
 	}
 	if this.IsLeader != that.IsLeader {
+		return false
+	}
+	if this.GarbageGracePeriod != that.GarbageGracePeriod {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1632,6 +1636,11 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GarbageGracePeriod != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageGracePeriod))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsLeader {
 		i--
 		if m.IsLeader {
@@ -2358,6 +2367,9 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.IsLeader {
 		n += 2
+	}
+	if m.GarbageGracePeriod != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbageGracePeriod))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4152,6 +4164,25 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeader = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageGracePeriod", wireType)
+			}
+			m.GarbageGracePeriod = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageGracePeriod |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
