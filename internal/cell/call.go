@@ -1,0 +1,147 @@
+package cell
+
+import (
+	"errors"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/dedup"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// Call is one request on its way through a cell. The cell keeps its working state
+// in the Call, so that a caller which embeds it allocates nothing else. A Call
+// belongs to the cell from Submit until its completion.
+type Call struct {
+	// Request has passed index.Validate.
+	Request *cellindexv1.Request
+	Key     routing.Key
+	// GeneratedID and GeneratedDeadline say that the client library chose the
+	// request ID or the commit deadline, so no later call can repeat it.
+	GeneratedID, GeneratedDeadline bool
+	// HandoffProof comes from the redirect that led to this cell. It may be nil.
+	HandoffProof []byte
+	// AllowUnconfirmed permits a read whose caller confirms the leader's term.
+	AllowUnconfirmed bool
+	Completer        Completer
+
+	result   Result
+	identity dedup.Identity
+	cell     *Cell
+	// leader is the Leader that evaluated a mutation.
+	leader *Leader
+	// next links the reads that share a confirmation.
+	next *Call
+}
+
+// Completer receives the result of a Call.
+type Completer interface {
+	// CompleteCall is called exactly once, on any goroutine, and must not block.
+	CompleteCall(*Result)
+}
+
+// Result is the answer to a Call.
+type Result struct {
+	// Exactly one of Response and Error is set.
+	Response *cellindexv1.Response
+	Error    *cellindexv1.Error
+	// Span is the owned span that contains the call's key, and SpanTime its time.
+	// SpanTime is 0 unless the replica leads the cell that owns the key.
+	Span     routing.Span
+	SpanTime time.Duration
+	// Unconfirmed, if set, is the leadership on which a read's validity depends.
+	Unconfirmed *replica.TermState
+}
+
+// Submit starts calls. It performs reads on the calling goroutine, so it can
+// block on this replica's disk.
+func (c *Cell) Submit(calls ...*Call) {
+	term, leader := c.TermState(), c.leader.Load()
+	if !term.Serving || leader == nil || !c.storeUsers.TryRLock() {
+		c.failAsFollower(calls)
+		return
+	}
+	defer c.storeUsers.RUnlock()
+
+	// The capacities keep the lists of a typical frame on the stack.
+	reads, mutations := make([]*Call, 0, 64), make([]replica.Command, 0, 32)
+	for _, call := range calls {
+		call.cell = c
+		switch {
+		case call.HandoffProof != nil && leader.activateFor(call):
+		case call.Request.IsMutation():
+			mutations = append(mutations, (*mutation)(call))
+			leader.load.sample(call.Key, callCounts{writes: 1})
+		default:
+			reads = append(reads, call)
+			leader.load.sample(call.Key, callCounts{reads: 1})
+		}
+	}
+	if len(mutations) > 0 {
+		c.counters.writes.Add(uint64(len(mutations)))
+		c.replica.Load().Propose(mutations...)
+	}
+	if len(reads) > 0 {
+		c.counters.reads.Add(uint64(len(reads)))
+		leader.serveReads(term, reads)
+	}
+}
+
+func (call *Call) complete() { call.Completer.CompleteCall(&call.result) }
+
+func (call *Call) fail(failure *cellindexv1.Error) {
+	call.result = Result{Error: failure}
+	call.complete()
+}
+
+func (c *Cell) failAsFollower(calls []*Call) {
+	notLeader := &replica.NotLeaderError{}
+	if term := c.TermState(); term.Leader.GetReplicaId() != term.ReplicaID {
+		notLeader.Leader = term.Leader
+	}
+	failure := ConvertError(notLeader)
+	for _, call := range calls {
+		call.fail(failure)
+	}
+}
+
+// ConvertError returns the API error for an error of package replica.
+func ConvertError(err error) *cellindexv1.Error {
+	if notLeader, ok := errors.AsType[*replica.NotLeaderError](err); ok {
+		failure := cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, err.Error())
+		failure.Leader = notLeader.Leader.GetNode()
+		return failure
+	}
+	switch {
+	case errors.Is(err, replica.ErrOutcomeUnknown):
+		return cellindexv1.NewError(cellindexv1.Error_OUTCOME_UNKNOWN, err.Error())
+	case errors.Is(err, replica.ErrOverloaded):
+		return cellindexv1.NewError(cellindexv1.Error_OVERLOADED, err.Error())
+	default:
+		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
+	}
+}
+
+// newRedirect returns the result for a key that state does not own.
+func (c *Cell) newRedirect(state *ownership.State, key routing.Key) Result {
+	c.counters.redirects.Add(1)
+	failure := cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v does not own routing key %v", state.Cell, key)
+	if record := state.FindRecord(key); record != nil {
+		failure.Redirect = &cellindexv1.Redirect{
+			Span: record.Span.Proto(), Cell: uint32(record.Cell), Epoch: uint64(record.Epoch), Proof: state.FindProof(key),
+		}
+	}
+	return Result{Error: failure}
+}
+
+// setOutcome records what package index returned. It returns a storage fault.
+func (r *Result) setOutcome(response *cellindexv1.Response, err error) error {
+	if rejection, ok := errors.AsType[*cellindexv1.Error](err); ok {
+		r.Error = rejection
+		return nil
+	}
+	r.Response = response
+	return err
+}

@@ -1,0 +1,104 @@
+package cell
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// Config holds the dependencies of a Cell.
+type Config struct {
+	ID    routing.CellID
+	Store *storage.Store
+	// IsDiskFull makes the cell refuse new data. It must not block.
+	IsDiskFull func() bool
+	// WallClock supplies the modification times of objects. It decides no result.
+	WallClock func() time.Time
+	// Lead, if set, runs for each term in which the replica leads. It must
+	// return, and stop using leader, once ctx ends.
+	Lead   func(ctx context.Context, leader *Leader)
+	Logger *slog.Logger
+}
+
+// Cell is one replica of a data cell. It implements replica.StateMachine. Its
+// other methods are safe for concurrent use.
+type Cell struct {
+	config Config
+	// replica is nil until Serve is called.
+	replica atomic.Pointer[replica.Replica]
+	// leader is set from BeginTerm to EndTerm. termBegan signals each new one.
+	leader    atomic.Pointer[Leader]
+	termBegan chan struct{}
+	// storeUsers is read-locked while Submit reads the store. Serve locks it for good.
+	storeUsers sync.RWMutex
+
+	reader   index.Reader
+	counters counters
+}
+
+// New returns the state machine for one run of a replica.
+func New(config Config) *Cell {
+	return &Cell{config: config, termBegan: make(chan struct{}, 1)}
+}
+
+// Serve lets the cell answer calls through running, until ctx ends. When it
+// returns, the cell no longer uses its store.
+func (c *Cell) Serve(ctx context.Context, running *replica.Replica) {
+	c.replica.Store(running)
+	defer c.storeUsers.Lock()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.termBegan:
+			if leader := c.leader.Load(); leader != nil {
+				leader.runTasks(ctx)
+			}
+		}
+	}
+}
+
+// TermState returns the replica's view of who leads. It does not block.
+func (c *Cell) TermState() *replica.TermState {
+	if running := c.replica.Load(); running != nil {
+		return running.TermState()
+	}
+	return &replica.TermState{}
+}
+
+// Restore implements replica.StateMachine. A follower keeps no state in memory.
+func (c *Cell) Restore(kv.Reader) error { return nil }
+
+// Applied implements replica.StateMachine. A leader learns of applied entries
+// from the completion of its commands.
+func (c *Cell) Applied(uint64, kv.Batch) error { return nil }
+
+// BeginTerm implements replica.StateMachine.
+func (c *Cell) BeginTerm(reader kv.Reader) error {
+	leader, err := loadLeader(c, reader)
+	if err != nil {
+		return err
+	}
+	c.leader.Store(leader)
+	select {
+	case c.termBegan <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// EndTerm implements replica.StateMachine.
+func (c *Cell) EndTerm() { c.leader.Swap(nil).endTerm() }
+
+// FinishBatch implements replica.StateMachine.
+func (c *Cell) FinishBatch(transaction kv.Transaction) error {
+	return c.leader.Load().finishEntry(transaction)
+}

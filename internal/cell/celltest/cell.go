@@ -1,0 +1,108 @@
+// Package celltest runs a replicated data cell in a test process. It works inside
+// a testing/synctest bubble.
+package celltest
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// GarbageGracePeriod is the grace period of every test cell.
+const GarbageGracePeriod = 20 * time.Second
+
+// Options configures a Cell.
+type Options struct {
+	ID    routing.CellID
+	Spans []routing.Span
+	// Lead, if set, is the cell.Config.Lead of each node.
+	Lead func(context.Context, *replicatest.Node, *cell.Leader)
+}
+
+// Cell is the three replicas of a data cell.
+type Cell struct {
+	*replicatest.Group
+	IsDiskFull atomic.Bool
+
+	mutex    sync.Mutex
+	replicas map[*replicatest.Node]*cell.Cell
+}
+
+// Start bootstraps a cell, waits for its leader, and stops it when the test ends.
+func Start(t testing.TB, options Options) *Cell {
+	effects, err := cell.InitialEffects(options.ID, GarbageGracePeriod, options.Spans...)
+	require.NoError(t, err)
+	c := &Cell{replicas: map[*replicatest.Node]*cell.Cell{}}
+	c.Group = replicatest.NewGroup(t, replicatest.Options{
+		CellID:          options.ID,
+		InitialEffects:  effects,
+		NewStateMachine: func(node *replicatest.Node) replica.StateMachine { return c.newReplica(node, options) },
+		Serve: func(ctx context.Context, node *replicatest.Node, running *replica.Replica) {
+			c.On(node).Serve(ctx, running)
+		},
+	})
+	c.WaitForLeader()
+	return c
+}
+
+func (c *Cell) newReplica(node *replicatest.Node, options Options) *cell.Cell {
+	config := cell.Config{ID: options.ID, Store: node.Store(), IsDiskFull: c.IsDiskFull.Load, WallClock: time.Now, Logger: slog.Default()}
+	if options.Lead != nil {
+		config.Lead = func(ctx context.Context, leader *cell.Leader) { options.Lead(ctx, node, leader) }
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replicas[node] = cell.New(config)
+	return c.replicas[node]
+}
+
+// On returns the latest state machine of node.
+func (c *Cell) On(node *replicatest.Node) *cell.Cell {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.replicas[node]
+}
+
+// FindLeader returns the replica that serves in the latest term, or nil. Any goroutine may call it.
+func (c *Cell) FindLeader() (leader *cell.Cell) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, candidate := range c.replicas {
+		if term := candidate.TermState(); term.Serving && (leader == nil || term.Term > leader.TermState().Term) {
+			leader = candidate
+		}
+	}
+	return leader
+}
+
+// Do makes one attempt of call on the leader.
+func (c *Cell) Do(call cell.Call) cell.Result {
+	leader := c.FindLeader()
+	if leader == nil {
+		return cell.Result{Error: cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "no replica leads")}
+	}
+	return <-Submit(leader, call)
+}
+
+// Submit starts call on target, and returns a channel that delivers its result.
+func Submit(target *cell.Cell, call cell.Call) <-chan cell.Result {
+	result := make(resultChannel, 1)
+	call.Completer = result
+	target.Submit(&call)
+	return result
+}
+
+type resultChannel chan cell.Result
+
+func (c resultChannel) CompleteCall(result *cell.Result) { c <- *result }

@@ -1,0 +1,181 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokara/cellindex/internal/dedup"
+	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+// tickInterval is how often a leader logs its time, even when idle. It bounds
+// how far the time in a reply can be ahead of the next leader's.
+const tickInterval = 4 * time.Second
+
+// Leader is a replica's leadership for one term. Its methods are safe for
+// concurrent use, and fail once the term has ended.
+type Leader struct {
+	cell               *Cell
+	garbageGracePeriod time.Duration
+	// term ends with the leadership.
+	term    context.Context
+	endTerm context.CancelFunc
+
+	// Cell time is startCellTime, the last time logged in an earlier term, plus the
+	// monotonic time since startTime. It stands still while the cell has no leader.
+	startCellTime time.Duration
+	startTime     time.Time
+
+	// applied and loggedTime reflect applied entries only.
+	applied    atomic.Pointer[ownership.State]
+	loggedTime atomic.Int64
+
+	// entry is accessed only by Evaluate and FinishBatch, which never overlap.
+	entry entry
+
+	load     loadTracker
+	contents atomic.Pointer[peerpb.CellContents]
+
+	// mutex guards the fields below, and orders them with stores to applied.
+	mutex sync.Mutex
+	// changed is closed and replaced when applied changes.
+	changed chan struct{}
+	waiting waitingCalls
+}
+
+// entry is the state after the last evaluated command, which may not commit.
+type entry struct {
+	head
+	// isOpen is true from an entry's first command until finishEntry.
+	isOpen     bool
+	wallTime   time.Time
+	state      *ownership.State
+	evaluator  index.Evaluator
+	results    *dedup.Results
+	journal    journal
+	headBuffer [headSize]byte
+}
+
+func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
+	var settings peerpb.CellSettings
+	logged, headErr := readHead(reader)
+	state, stateErr := readOwnership(reader)
+	if err := errors.Join(headErr, stateErr, readMessage(reader, settingsKey, &settings)); err != nil {
+		return nil, err
+	}
+	if state.Cell != c.config.ID {
+		return nil, fmt.Errorf("the store belongs to %v, expected %v", state.Cell, c.config.ID)
+	}
+	results, err := dedup.Load(reader, logged.time)
+	if err != nil {
+		return nil, fmt.Errorf("load retry results: %w", err)
+	}
+	l := &Leader{
+		cell:               c,
+		garbageGracePeriod: time.Duration(settings.GarbageGracePeriod),
+		startCellTime:      logged.time,
+		startTime:          time.Now(),
+		entry:              entry{head: logged, state: state, results: results},
+		changed:            make(chan struct{}),
+	}
+	l.term, l.endTerm = context.WithCancel(context.Background())
+	l.entry.journal.trackMoves(state)
+	l.applied.Store(state)
+	l.loggedTime.Store(int64(logged.time))
+	return l, nil
+}
+
+// Ownership returns the applied state, and a channel that is closed no later
+// than when that state is replaced. The state can be stale; see Confirm.
+func (l *Leader) Ownership() (_ *ownership.State, changed <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.applied.Load(), l.changed
+}
+
+// Confirm returns a state that includes every transition that was committed
+// before the call.
+func (l *Leader) Confirm(ctx context.Context) (*ownership.State, error) {
+	if err := l.getReplica().ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	if l.cell.leader.Load() != l {
+		return nil, &replica.NotLeaderError{}
+	}
+	return l.applied.Load(), nil
+}
+
+// Go runs task on a new goroutine of tasks. A panic fails the replica and not the node.
+func (l *Leader) Go(tasks *sync.WaitGroup, task func()) {
+	tasks.Go(func() {
+		defer l.getReplica().ContainPanic()
+		task()
+	})
+}
+
+func (l *Leader) getReplica() *replica.Replica { return l.cell.replica.Load() }
+
+func (l *Leader) readClock() time.Duration { return l.startCellTime + time.Since(l.startTime) }
+
+func (l *Leader) getLoggedTime() time.Duration { return time.Duration(l.loggedTime.Load()) }
+
+func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime time.Duration) index.Scope {
+	return index.Scope{
+		Key:                key,
+		Span:               record.Span,
+		Time:               cellTime + record.TimeOffset,
+		GarbageGracePeriod: l.garbageGracePeriod + record.SkippedTime,
+	}
+}
+
+// beginEntry returns the entry being evaluated, and opens it for its first command.
+func (l *Leader) beginEntry() *entry {
+	e := &l.entry
+	if !e.isOpen {
+		e.isOpen, e.head, e.wallTime = true, head{e.sequence + 1, l.readClock()}, l.cell.config.WallClock()
+		e.results.BeginEntry(uint64(e.sequence), e.time)
+	}
+	return e
+}
+
+// finishEntry adds the writes that the commands of the entry share.
+func (l *Leader) finishEntry(transaction kv.Transaction) error {
+	e := l.beginEntry()
+	e.isOpen = false
+	journaled := e.journal.wrap(transaction)
+	e.evaluator.Flush(journaled)
+	e.results.Flush(journaled)
+	l.load.resultCount.Store(int64(e.results.Count()))
+	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
+	return e.journal.flush(transaction, e.sequence)
+}
+
+// runTasks runs the background work of the term, until the term or ctx ends.
+func (l *Leader) runTasks(ctx context.Context) {
+	defer context.AfterFunc(ctx, l.endTerm)()
+	var tasks sync.WaitGroup
+	l.Go(&tasks, l.runTicks)
+	l.Go(&tasks, l.runWaitingCalls)
+	l.Go(&tasks, l.runStatistics)
+	if lead := l.cell.config.Lead; lead != nil {
+		l.Go(&tasks, func() { lead(l.term, l) })
+	}
+	tasks.Wait()
+}
+
+func (l *Leader) runTicks() {
+	for wait.Sleep(l.term, tickInterval) {
+		// A tick fails only with the term, or under overload, when mutations log the time.
+		_ = l.propose(func(kv.Transaction, *entry) error { return nil }).Wait(l.term)
+	}
+}

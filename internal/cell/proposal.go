@@ -1,0 +1,92 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/replica"
+)
+
+// Proposal is a command of the cell itself on its way through the log. Proposals
+// of one goroutine are evaluated in order, and only in the term of their Leader.
+type Proposal struct {
+	leader *Leader
+	// evaluate must not write before it returns an error that wraps
+	// ownership.ErrRefused. Any other error fails the replica.
+	evaluate func(kv.Transaction, *entry) error
+
+	// Evaluate sets these. state is nil if the term had ended.
+	state   *ownership.State
+	time    time.Duration
+	refusal error
+
+	result chan error
+}
+
+func (l *Leader) propose(evaluate func(kv.Transaction, *entry) error) *Proposal {
+	proposal := &Proposal{leader: l, evaluate: evaluate, result: make(chan error, 1)}
+	l.getReplica().Propose((*proposalCommand)(proposal))
+	return proposal
+}
+
+// Result delivers one value, which is nil if the proposal was applied.
+func (p *Proposal) Result() <-chan error { return p.result }
+
+// Wait receives the Result, unless ctx ends first.
+func (p *Proposal) Wait(ctx context.Context) error {
+	select {
+	case err := <-p.result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", replica.ErrOutcomeUnknown, context.Cause(ctx))
+	}
+}
+
+// proposalCommand is a Proposal as a replica.Command.
+type proposalCommand Proposal
+
+func (p *proposalCommand) Prefetch(kv.Reader) {}
+
+func (p *proposalCommand) Evaluate(transaction kv.Transaction) error {
+	if p.leader.cell.leader.Load() != p.leader {
+		p.refusal = &replica.NotLeaderError{}
+		return nil
+	}
+	entry := p.leader.beginEntry()
+	err := p.evaluate(transaction, entry)
+	p.state, p.time = entry.state, entry.time
+	if errors.Is(err, ownership.ErrRefused) {
+		p.refusal, err = err, nil
+	}
+	return err
+}
+
+func (p *proposalCommand) Complete(err error) {
+	if err == nil {
+		if err = p.refusal; p.state != nil {
+			p.leader.publish(p.state, p.time)
+		}
+	}
+	p.result <- err
+}
+
+// publish makes the outcome of an applied proposal visible to reads.
+func (l *Leader) publish(state *ownership.State, loggedTime time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.applied.Swap(state) != state {
+		l.notifyLocked()
+	}
+	// The time comes second: a read must not combine a time after a handoff with
+	// the state before it.
+	l.loggedTime.Store(int64(loggedTime))
+}
+
+func (l *Leader) notifyLocked() {
+	close(l.changed)
+	l.changed = make(chan struct{})
+}

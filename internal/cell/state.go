@@ -1,0 +1,122 @@
+package cell
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// The first byte of the cell's own storage keys. dedup.Keyspace lies between
+// them. A move is keyed by the first routing key of its span.
+//
+//	keyspace  suffix          value
+//	head      none            head
+//	state     "ownership"     peerpb.Ownership
+//	state     "settings"      peerpb.CellSettings
+//	journal   move, sequence  kv.Batch: one entry's writes to an outgoing span
+//	receipt   move            peerpb.MoveReceipt
+const (
+	headKeyspace    = 0x02
+	stateKeyspace   = 0x03
+	journalKeyspace = 0x05
+	receiptKeyspace = 0x06
+)
+
+var (
+	headKey      = []byte{headKeyspace}
+	ownershipKey = append([]byte{stateKeyspace}, "ownership"...)
+	settingsKey  = append([]byte{stateKeyspace}, "settings"...)
+)
+
+// initialTime keeps span times clear of 0, which means "no time" on the wire.
+const initialTime = time.Minute
+
+// InitialEffects returns the contents of a new cell that owns spans, which may be none.
+func InitialEffects(id routing.CellID, garbageGracePeriod time.Duration, spans ...routing.Span) (kv.Batch, error) {
+	var effects kv.Batch
+	effects.Set(headKey, head{time: initialTime}.encode(nil))
+	err := errors.Join(
+		writeMessage(&effects, ownershipKey, ownership.NewState(id, spans...).Proto()),
+		writeMessage(&effects, settingsKey, &peerpb.CellSettings{GarbageGracePeriod: int64(garbageGracePeriod)}),
+	)
+	return effects, err
+}
+
+// head identifies the latest entry in which the cell evaluated a command.
+// Neither field ever decreases.
+type head struct {
+	sequence ownership.Sequence
+	time     time.Duration
+}
+
+const headSize = 16
+
+func (h head) encode(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(h.sequence)), uint64(h.time))
+}
+
+func readHead(reader kv.Reader) (head, error) {
+	value, _, err := reader.Get(headKey)
+	if err != nil {
+		return head{}, err
+	}
+	if len(value) != headSize {
+		return head{}, fmt.Errorf("the cell's head record has %d bytes, expected %d", len(value), headSize)
+	}
+	return head{ownership.Sequence(binary.BigEndian.Uint64(value)), time.Duration(binary.BigEndian.Uint64(value[8:]))}, nil
+}
+
+func readOwnership(reader kv.Reader) (*ownership.State, error) {
+	var message peerpb.Ownership
+	if err := readMessage(reader, ownershipKey, &message); err != nil {
+		return nil, err
+	}
+	return ownership.ParseState(&message)
+}
+
+func encodeMoveKey(keyspace byte, move ownership.Move) []byte {
+	return append([]byte{keyspace}, move.Span.First[:]...)
+}
+
+func readReceipt(reader kv.Reader, move ownership.Move) (ownership.Receipt, error) {
+	var message peerpb.MoveReceipt
+	err := readMessage(reader, encodeMoveKey(receiptKeyspace, move), &message)
+	return ownership.Receipt{Progress: ownership.ParseProgress(message.Progress), TimeOffset: time.Duration(message.TimeOffset)}, err
+}
+
+func writeReceipt(writer kv.Writer, move ownership.Move, receipt ownership.Receipt) error {
+	message := &peerpb.MoveReceipt{Progress: receipt.Proto(), TimeOffset: int64(receipt.TimeOffset)}
+	return writeMessage(writer, encodeMoveKey(receiptKeyspace, move), message)
+}
+
+type storedMessage interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// readMessage leaves message empty if key is absent.
+func readMessage(reader kv.Reader, key []byte, message storedMessage) error {
+	value, _, err := reader.Get(key)
+	if err == nil {
+		err = message.UnmarshalVT(value)
+	}
+	if err != nil {
+		return fmt.Errorf("read key %q: %w", key, err)
+	}
+	return nil
+}
+
+func writeMessage(writer kv.Writer, key []byte, message storedMessage) error {
+	value, err := message.MarshalVT()
+	if err != nil {
+		return fmt.Errorf("encode the value of key %q: %w", key, err)
+	}
+	writer.Set(key, value)
+	return nil
+}

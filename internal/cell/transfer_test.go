@@ -1,0 +1,226 @@
+package cell_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/celltest"
+	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/kv/kvtest"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+var testMove = ownership.Move{ID: "move", Span: routing.SingleKeySpan(bucketKey), Source: 1, Destination: 2, Epoch: 2}
+
+// transfer takes the steps of testMove one at a time.
+type transfer struct {
+	t                   *testing.T
+	source, destination *fixture
+	progress            ownership.Progress
+}
+
+func runInTransfer(t *testing.T, test func(*testing.T, *transfer)) {
+	runInCell(t, func(t *testing.T, source *fixture) {
+		m := &transfer{t: t, source: source, destination: startFixture(t, 2)}
+		m.commit(m.source.leader.Load().StartMove(testMove))
+		m.commit(m.destination.leader.Load().Accept(testMove))
+		test(t, m)
+	})
+}
+
+func (m *transfer) commit(proposal *cell.Proposal) {
+	m.t.Helper()
+	require.NoError(m.t, proposal.Wait(m.t.Context()))
+}
+
+// sendRound copies one key, and sends each journaled entry in a batch of its own.
+func (m *transfer) sendRound() error {
+	view := m.source.leader.Load().OpenView(testMove)
+	defer view.Close()
+	return view.Export(m.progress, cell.ExportLimits{JournalSize: 1, CopySize: 1}, func(batch cell.Batch) error {
+		proposal, err := m.destination.leader.Load().Import(testMove, batch)
+		if err != nil {
+			return err
+		}
+		m.progress = batch.To
+		return proposal.Wait(m.t.Context())
+	})
+}
+
+func (m *transfer) copyAll() {
+	require.NoError(m.t, m.sendRound())
+	for m.progress.Cursor != ownership.EndCursor {
+		require.NoError(m.t, m.sendRound())
+	}
+}
+
+func (m *transfer) fence() { m.commit(m.source.leader.Load().Fence(testMove)) }
+
+func (m *transfer) handOff() (proof []byte) {
+	m.copyAll()
+	m.commit(m.source.leader.Load().HandOff(testMove, m.progress))
+	return m.source.Do(m.source.newGet(bucketKey, "a")).Error.Redirect.Proof
+}
+
+func (m *transfer) activate(proof []byte) {
+	m.commit(m.destination.leader.Load().Activate(testMove, proof))
+}
+
+func (f *fixture) readSpan(span routing.Span) []kvtest.Pair {
+	view := f.WaitForLeader().Store().NewView()
+	defer view.Close()
+	contents := kvtest.NewStore()
+	for _, bounds := range index.SpanRanges(span) {
+		require.NoError(f.t, kv.Scan(view, bounds, func(key, value []byte) error {
+			contents.Set(key, value)
+			return nil
+		}))
+	}
+	return contents.Pairs()
+}
+
+func TestCopyEqualsSourceWhateverTheWritesAroundTheCursor(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		neighbor := routing.SingleKeySpan(bucketKey.Next())
+		m.source.createBucket(neighbor.First)
+		random := rand.New(rand.NewPCG(1, 2))
+		responses := map[*cell.Call]*cellindexv1.Response{}
+		for range 150 {
+			key, object := []routing.Key{bucketKey, neighbor.First}[random.IntN(2)], fmt.Sprint(random.IntN(8))
+			call := []cell.Call{
+				m.source.newPut(key, object),
+				m.source.newCall(key, (&cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: object}).Envelope()),
+				m.source.newCall(key, (&cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: object}).Envelope()),
+			}[random.IntN(3)]
+			if response := m.source.requireSuccess(call); key == bucketKey {
+				responses[&call] = response
+			}
+			for range len(responses) / 20 {
+				require.NoError(t, m.sendRound())
+			}
+		}
+		m.fence()
+		m.activate(m.handOff())
+		expected, expectedNeighbor := m.source.readSpan(testMove.Span), m.source.readSpan(neighbor)
+
+		for call, expectedResponse := range responses {
+			require.True(t, expectedResponse.EqualVT(m.destination.requireSuccess(*call)))
+		}
+		require.Equal(t, expected, m.destination.readSpan(routing.FullSpan))
+		m.commit(m.source.leader.Load().Finish(testMove))
+		require.Equal(t, expectedNeighbor, m.source.readSpan(routing.FullSpan))
+	})
+}
+
+func TestFenceDelaysOnlyWritesOfTheSpan(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.fence()
+		waiting := celltest.Submit(m.source.FindLeader(), m.source.newPut(bucketKey, "a"))
+		m.source.createBucket(bucketKey.Next())
+		m.source.requireFailure(m.source.newGet(bucketKey, "a"), cellindexv1.Error_NO_SUCH_KEY)
+		require.Empty(t, waiting)
+
+		m.commit(m.source.leader.Load().Unfence(testMove))
+		require.Nil(t, (<-waiting).Error)
+	})
+}
+
+func TestFencedWriteFailsWhenTheTermEnds(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.fence()
+		waiting := celltest.Submit(m.source.FindLeader(), m.source.newPut(bucketKey, "a"))
+		time.Sleep(time.Second)
+		m.source.Isolate(m.source.WaitForLeader())
+		require.ErrorIs(t, (<-waiting).Error, cellindexv1.Error_NOT_LEADER)
+	})
+}
+
+func TestRedirectedWriteActivatesTheDestination(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		put := m.source.newPut(bucketKey, "a")
+		m.fence()
+		waiting := celltest.Submit(m.source.FindLeader(), put)
+		m.handOff()
+		redirect := (<-waiting).Error.Redirect
+		require.EqualValues(t, testMove.Destination, redirect.Cell)
+
+		m.destination.requireFailure(put, cellindexv1.Error_WRONG_CELL)
+		put.HandoffProof = redirect.Proof[1:]
+		m.destination.requireFailure(put, cellindexv1.Error_WRONG_CELL)
+		put.HandoffProof = redirect.Proof
+		m.destination.requireSuccess(put)
+	})
+}
+
+func TestDuplicateCannotOutliveItsResultDuringLateActivation(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		put := m.source.newPut(bucketKey, "a")
+		m.source.requireSuccess(put)
+		m.fence()
+		proof := m.handOff()
+		time.Sleep(3 * commitTimeout)
+		m.activate(proof)
+		m.destination.requireFailure(put, cellindexv1.Error_DEADLINE_PASSED)
+		require.Equal(t, 1, m.destination.countVersions())
+	})
+}
+
+func TestSourceOutageDoesNotShortenTheGracePeriod(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.copyAll()
+		m.source.powerCycle(celltest.GarbageGracePeriod + time.Second)
+		rejected := m.source.newPut(bucketKey, "a")
+		rejected.Request.GetPutObject().IfMatch = "other"
+		m.source.requireFailure(rejected, cellindexv1.Error_NO_SUCH_KEY)
+		m.fence()
+		m.activate(m.handOff())
+
+		fetch := m.destination.newCall(bucketKey, (&cellindexv1.FetchGarbageRequest{Span: testMove.Span.Proto()}).Envelope())
+		require.Empty(t, m.destination.requireSuccess(fetch).GetFetchGarbage().Records)
+		time.Sleep(3 * celltest.GarbageGracePeriod)
+		require.Len(t, m.destination.requireSuccess(fetch).GetFetchGarbage().Records, 1)
+	})
+}
+
+func TestDiscardDeletesTheCopyAndRefusesLateBatches(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.copyAll()
+		require.NotEmpty(t, m.destination.readSpan(routing.FullSpan))
+		m.commit(m.destination.leader.Load().Discard(testMove))
+		m.progress = ownership.Progress{}
+		require.ErrorIs(t, m.sendRound(), ownership.ErrRefused)
+		require.Empty(t, m.destination.readSpan(routing.FullSpan))
+	})
+}
+
+func TestExportRefusesDestinationBehindTheCheckpoint(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.copyAll()
+		earlier := m.progress
+		m.source.requireSuccess(m.source.newPut(bucketKey, "a"))
+		m.copyAll()
+		m.commit(m.source.leader.Load().Checkpoint(testMove, m.progress))
+		m.progress = earlier
+		require.ErrorIs(t, m.sendRound(), cell.ErrCopyRegressed)
+	})
+}
+
+func TestImportRefusesKeysOutsideTheSpan(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		var foreignKey, wideDeletion kv.Batch
+		foreignKey.Set(index.SpanRanges(testMove.Span)[0].End, nil)
+		wideDeletion.DeleteRange(kv.Range{Start: index.SpanRanges(testMove.Span)[0].Start, End: kv.AllKeys().End})
+		for _, changes := range []kv.Batch{foreignKey, wideDeletion} {
+			_, err := m.destination.leader.Load().Import(testMove, cell.Batch{Changes: changes})
+			require.ErrorContains(t, err, "outside its span")
+		}
+	})
+}

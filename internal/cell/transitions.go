@@ -1,0 +1,97 @@
+package cell
+
+import (
+	"slices"
+
+	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/ownership"
+)
+
+// StartMove proposes ownership.State.StartMove.
+func (l *Leader) StartMove(move ownership.Move) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.StartMove(move) })
+}
+
+// Fence proposes ownership.State.Fence.
+func (l *Leader) Fence(move ownership.Move) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Fence(move, e.sequence) })
+}
+
+// Unfence proposes ownership.State.Unfence.
+func (l *Leader) Unfence(move ownership.Move) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Unfence(move) })
+}
+
+// HandOff proposes ownership.State.HandOff.
+func (l *Leader) HandOff(move ownership.Move, prepared ownership.Progress) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.HandOff(move, prepared, e.time) })
+}
+
+// Finish proposes ownership.State.Finish.
+func (l *Leader) Finish(move ownership.Move) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Finish(move) })
+}
+
+// Cancel proposes ownership.State.Cancel.
+func (l *Leader) Cancel(id, reason string) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Cancel(id, reason) })
+}
+
+// Accept proposes ownership.State.Accept.
+func (l *Leader) Accept(move ownership.Move) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Accept(move) })
+}
+
+// Discard proposes ownership.State.Discard.
+func (l *Leader) Discard(move ownership.Move) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Discard(move) })
+}
+
+// Activate proposes ownership.State.Activate.
+func (l *Leader) Activate(move ownership.Move, proof []byte) *Proposal {
+	return l.propose(func(transaction kv.Transaction, e *entry) error {
+		receipt, err := readReceipt(transaction, move)
+		if err != nil {
+			return err
+		}
+		next, err := e.state.Activate(move, proof, receipt, e.time)
+		if err != nil {
+			return err
+		}
+		return e.setState(transaction, next)
+	})
+}
+
+func (l *Leader) proposeTransition(transition func(*entry) (*ownership.State, error)) *Proposal {
+	return l.propose(func(transaction kv.Transaction, e *entry) error {
+		next, err := transition(e)
+		if err != nil {
+			return err
+		}
+		return e.setState(transaction, next)
+	})
+}
+
+// setState stores next, and deletes what belongs to the moves that it has ended.
+func (e *entry) setState(writer kv.Writer, next *ownership.State) error {
+	if next == e.state {
+		return nil
+	}
+	remaining := next.ListMoves()
+	for _, move := range e.state.ListMoves() {
+		if slices.Contains(remaining, move) {
+			continue
+		}
+		writer.DeleteRange(kv.PrefixRange(encodeMoveKey(journalKeyspace, move)))
+		writer.Delete(encodeMoveKey(receiptKeyspace, move))
+		if next.FindOwned(move.Span.First) == nil {
+			for _, bounds := range index.SpanRanges(move.Span) {
+				writer.DeleteRange(bounds)
+			}
+		}
+	}
+	e.state = next
+	e.journal.trackMoves(next)
+	return writeMessage(writer, ownershipKey, next.Proto())
+}
