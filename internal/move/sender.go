@@ -1,0 +1,180 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+const (
+	maxBatchSize = 256 << 10
+	// checkpointInterval is how often the source deletes the acknowledged journal.
+	checkpointInterval = 5 * time.Second
+	// idleInterval separates the rounds that only wait for the last digest.
+	idleInterval = 5 * time.Millisecond
+
+	// The fence lasts about as long as the round before it. A sender fences after a
+	// round of at most targetLag or, from maxCatchUpRoundCount on, of at most maxLag.
+	targetLag            = 20 * time.Millisecond
+	maxLag               = 400 * time.Millisecond
+	maxCatchUpRoundCount = 16
+	// fenceTimeout is how long writes wait for the destination before they resume.
+	fenceTimeout = time.Second
+)
+
+var errFenceTimeout = fmt.Errorf("the destination did not commit the fence within %v", fenceTimeout)
+
+// sender is one attempt to copy a span and hand it off, over one stream.
+//
+// It works in rounds. Each round sends the writes since the previous round and,
+// until the copy is complete, the next keys.
+type sender struct {
+	*source
+	stream         *stream
+	limiter        *rate.Limiter
+	verifier       verifier
+	convergence    convergence
+	checkpointTime time.Time
+}
+
+// transfer returns nil once the handoff is applied. It can fail with the span fenced.
+func (s *source) transfer(ctx context.Context) error {
+	view := s.leader.OpenView(s.move)
+	checkpoint, err := view.ReadProgress()
+	view.Close()
+	if err != nil {
+		return err
+	}
+	stream, err := openStream(ctx, s.config, s.move)
+	if err != nil {
+		return fmt.Errorf("open a stream to %v: %w", s.move.Destination, err)
+	}
+	defer stream.close(nil)
+	s.logger.InfoContext(ctx, "move is copying", "span", s.move.Span, "destination", s.move.Destination, "copied_key_count", stream.committed.CopiedKeyCount)
+
+	attempt := &sender{source: s, stream: stream, limiter: newLimiter(s.move.BytesPerSecond), checkpointTime: time.Now()}
+	attempt.verifier.verified = checkpoint
+	if err := attempt.copyAndVerify(); err != nil {
+		return err
+	}
+	if err := attempt.catchUp(); err != nil {
+		return err
+	}
+	return attempt.cutOver(ctx)
+}
+
+// newLimiter returns a limiter whose burst is the number of bytes to copy per round.
+func newLimiter(bytesPerSecond int64) *rate.Limiter {
+	if bytesPerSecond <= 0 {
+		return rate.NewLimiter(rate.Inf, maxBatchSize)
+	}
+	const minRoundsPerSecond = 50
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), int(min(bytesPerSecond/minRoundsPerSecond+1, maxBatchSize)))
+}
+
+func (s *sender) copyAndVerify() error {
+	for s.verifier.verified.Cursor != ownership.EndCursor {
+		if s.stream.sent.Cursor == ownership.EndCursor || s.verifier.isFarBehind(s.stream.sent) {
+			wait.Sleep(s.stream.ctx, idleInterval)
+		}
+		if s.stream.sent.Cursor != ownership.EndCursor {
+			wait.Sleep(s.stream.ctx, s.limiter.ReserveN(time.Now(), s.limiter.Burst()).Delay())
+		}
+		if err := s.sendRound(); err != nil {
+			return err
+		}
+		if err := s.verifier.compareIfReady(s.stream); err != nil {
+			return err
+		}
+		s.checkpointIfDue()
+	}
+	return nil
+}
+
+func (s *sender) catchUp() error {
+	for roundCount := 1; ; roundCount++ {
+		startTime := time.Now()
+		if err := s.synchronize(); err != nil {
+			return err
+		}
+		lag := time.Since(startTime)
+		if lag <= targetLag || (roundCount >= maxCatchUpRoundCount && lag <= maxLag) {
+			return nil
+		}
+		if roundCount >= 8*maxCatchUpRoundCount {
+			return fmt.Errorf("%w: the lag is %v after %d rounds, expected at most %v", errNotConverging, lag, roundCount, maxLag)
+		}
+	}
+}
+
+// cutOver waits for its proposals with ctx, which outlives the stream, so that
+// their outcome is known when it returns.
+func (s *sender) cutOver(ctx context.Context) error {
+	s.logger.InfoContext(ctx, "move is verified", "copied_key_count", s.stream.committed.CopiedKeyCount)
+	startTime := time.Now()
+	defer time.AfterFunc(fenceTimeout, func() { s.stream.close(errFenceTimeout) }).Stop()
+	if err := s.leader.Fence(s.move).Wait(ctx); err != nil {
+		return err
+	}
+	s.logger.InfoContext(ctx, "move is fenced")
+	if err := s.synchronize(); err != nil {
+		return err
+	}
+	s.logger.InfoContext(ctx, "move is prepared")
+	if err := s.leader.HandOff(s.move, s.stream.committed).Wait(ctx); err != nil {
+		return err
+	}
+	s.logger.InfoContext(ctx, "move is handed off", "fence_duration", time.Since(startTime))
+	return nil
+}
+
+// synchronize returns once the destination has every write that was applied before the call.
+func (s *sender) synchronize() error {
+	if err := s.sendRound(); err != nil {
+		return err
+	}
+	return s.stream.drain()
+}
+
+func (s *sender) sendRound() error {
+	previous := s.stream.committed
+	view := s.leader.OpenView(s.move)
+	batchCount := 0
+	limits := cell.ExportLimits{JournalSize: maxBatchSize, CopySize: s.limiter.Burst()}
+	err := view.Export(s.stream.sent, limits, func(batch cell.Batch) error {
+		batchCount++
+		return s.stream.sendBatch(batch)
+	})
+	if err == nil && s.verifier.isDue(s.stream.sent) {
+		err = s.verifier.start(s.term, view, s.stream)
+	} else {
+		view.Close()
+	}
+	err = errors.Join(err, s.convergence.recordRound(batchCount))
+	if err == nil {
+		err = s.stream.receiveArrived()
+	}
+	if s.stream.committed != previous {
+		s.progressTime = time.Now()
+		s.copiedKeyCount.Store(s.stream.committed.CopiedKeyCount)
+	}
+	return err
+}
+
+// checkpointIfDue does not wait for its proposal: the next one makes up for a failure.
+func (s *sender) checkpointIfDue() {
+	if time.Since(s.checkpointTime) < checkpointInterval {
+		return
+	}
+	s.checkpointTime = time.Now()
+	checkpoint := s.verifier.verified
+	checkpoint.Sequence = s.stream.committed.Sequence
+	s.leader.Checkpoint(s.move, checkpoint)
+}
