@@ -75,7 +75,7 @@ func (t *term) readStatus(ctx context.Context, move ownership.Move) (*peerpb.Tra
 			return &peerpb.TransferStatus{Phase: outgoing.Phase, CopiedKeyCount: t.getCopiedKeyCount(outgoing.Move)}, nil
 		}
 	}
-	if record := state.FindRecord(move.Span.First); record != nil && *record == (ownership.Record{Span: move.Span, Cell: move.Destination, Epoch: move.Epoch}) {
+	if record := state.FindRecord(move.Span.First); record != nil && record.Span.Covers(move.Span) && record.Cell == move.Destination && record.Epoch >= move.Epoch {
 		return &peerpb.TransferStatus{State: peerpb.TransferStatus_FINISHED}, nil
 	}
 	for _, canceled := range state.Canceled {

@@ -26,7 +26,7 @@ type Move struct {
 }
 
 func (m Move) String() string {
-	return fmt.Sprintf("move %s of %v from %v to %v", m.ID, m.Span, m.Source, m.Destination)
+	return fmt.Sprintf("%s of span %v from %v to %v", m.ID, m.Span, m.Source, m.Destination)
 }
 
 // EndCursor is the cursor of a complete copy. It sorts after every storage key.

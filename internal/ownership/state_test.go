@@ -27,10 +27,10 @@ func handOff(source *State, move Move, now time.Duration) *State {
 func TestStartMoveRefusals(t *testing.T) {
 	moving := mustCommit(NewState(1, routing.SplitEvenly(2)[0]).StartMove(firstMove))
 	for expected, modify := range map[string]func(*Move){
-		"does not own all":    func(m *Move) { m.Span = routing.FullSpan },
-		"overlaps move first": func(m *Move) { m.Span.First = routing.Key{} },
-		"knows epoch 1":       func(m *Move) { m.Epoch = 1 },
-		"another data cell":   func(m *Move) { m.Destination = 1 },
+		"does not own all":  func(m *Move) { m.Span = routing.FullSpan },
+		"overlaps first":    func(m *Move) { m.Span.First = routing.Key{} },
+		"knows epoch 1":     func(m *Move) { m.Epoch = 1 },
+		"another data cell": func(m *Move) { m.Destination = 1 },
 	} {
 		move := retriedMove
 		modify(&move)

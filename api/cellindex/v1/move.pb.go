@@ -342,8 +342,10 @@ type Move struct {
 	CopiedRecordCount int64                  `protobuf:"varint,13,opt,name=copied_record_count,json=copiedRecordCount,proto3" json:"copied_record_count,omitempty"`
 	StartTime         *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	EndTime           *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The estimated size on each replica.
+	DiskBytes     uint64 `protobuf:"varint,16,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -481,6 +483,13 @@ func (x *Move) GetEndTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Move) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 var File_api_cellindex_v1_move_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_move_proto_rawDesc = "" +
@@ -497,7 +506,7 @@ const file_api_cellindex_v1_move_proto_rawDesc = "" +
 	"\x11ListMovesResponse\x12(\n" +
 	"\x05moves\x18\x01 \x03(\v2\x12.cellindex.v1.MoveR\x05moves\"#\n" +
 	"\x11CancelMoveRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x88\x05\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa7\x05\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.cellindex.v1.Move.StateR\x05state\x12&\n" +
@@ -515,7 +524,9 @@ const file_api_cellindex_v1_move_proto_rawDesc = "" +
 	"\x13copied_record_count\x18\r \x01(\x03R\x11copiedRecordCount\x129\n" +
 	"\n" +
 	"start_time\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
-	"\bend_time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"j\n" +
+	"\bend_time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x10 \x01(\x04R\tdiskBytes\"j\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
