@@ -71,8 +71,13 @@ func (l *Log) load() error {
 	if len(l.segments) == 0 {
 		return fmt.Errorf("no segment: %w", os.ErrNotExist)
 	}
+	// The seal destroys a torn record, which a later write could otherwise complete.
+	active := l.segments[len(l.segments)-1]
+	if err := active.writeSeal(active.size); err != nil {
+		return err
+	}
 	// A process that died before a sync leaves state that is readable and not durable.
-	if err := l.segments[len(l.segments)-1].file.SyncData(); err != nil {
+	if err := active.file.SyncData(); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(l.fs, l.directory)

@@ -41,10 +41,14 @@ func (s *segment) writeRecord(record []byte) (endOffset int64, err error) {
 		return 0, err
 	}
 	endOffset = s.size + int64(len(record))
-	seal := record[:recordHeaderSize]
+	return endOffset, s.writeSeal(endOffset)
+}
+
+func (s *segment) writeSeal(offset int64) error {
+	seal := make([]byte, recordHeaderSize)
 	finishRecord(seal, s.header.Salt)
-	_, err = s.file.WriteAt(seal, endOffset)
-	return endOffset, err
+	_, err := s.file.WriteAt(seal, offset)
+	return err
 }
 
 // sparePool holds the files that become the next segments.

@@ -40,6 +40,10 @@ func Start(config Config) (*Replica, error) {
 		return nil, fmt.Errorf("start replica %d: %w", r.id, err)
 	}
 	r.update(func() {
+		if r.log.appliedIndex > 0 && r.Descriptor().FindMember(r.id) == nil {
+			r.failLocked(ErrRemoved)
+			return
+		}
 		r.publishTermStateLocked()
 		r.scheduleCampaignLocked(minCampaignDelay)
 		r.startWorker(r.runLogWriter)
@@ -91,9 +95,6 @@ func (r *Replica) loadStoreState(reader kv.Reader) error {
 	descriptor, err := ReadDescriptor(reader)
 	if err != nil {
 		return err
-	}
-	if descriptor.FindMember(r.id) == nil {
-		return ErrRemoved
 	}
 	r.descriptor.Store(descriptor)
 	r.log.initialConfState = newConfState(descriptor)
