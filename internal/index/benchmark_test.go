@@ -1,0 +1,108 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+const (
+	benchmarkKeyCount  = 200_000
+	benchmarkBatchSize = 16
+)
+
+// pebbleFixture runs batches of requests as a cell's leader does, without a log.
+type pebbleFixture struct {
+	*fixture
+	pebble  *storage.Store
+	overlay *storage.Overlay
+}
+
+func newPebbleFixture(b *testing.B) pebbleFixture {
+	engine := storage.NewEngine(storage.EngineConfig{CacheSize: 1 << 30})
+	store, err := engine.Open(b.TempDir())
+	require.NoError(b, err)
+	b.Cleanup(func() {
+		require.NoError(b, store.Close())
+		engine.Close()
+	})
+	f := pebbleFixture{newEmptyFixture(b), store, store.NewOverlay()}
+	f.scope.Key = testHasher.Key(testAccount, testBucket)
+	require.NoError(b, f.executeBatch(addressRequest(&pb.CreateBucketRequest{})))
+	return f
+}
+
+// executeBatch returns the result of the last request.
+func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
+	view := f.pebble.NewView()
+	defer view.Close()
+	for _, request := range requests {
+		switch err = Validate(request); {
+		case err != nil:
+			return err
+		case request.IsMutation():
+			Prefetch(view, f.scope.Key, request)
+		default:
+			_, err = f.reader.Read(view, f.scope, request)
+		}
+	}
+	if !requests[0].IsMutation() {
+		return err
+	}
+	transaction := f.overlay.Begin()
+	for _, request := range requests {
+		_, err = f.evaluator.Evaluate(transaction, f.scope, request)
+	}
+	f.evaluator.Flush(transaction)
+	appliedIndex, _ := f.pebble.Applied()
+	require.NoError(f.t, f.pebble.Apply(appliedIndex+1, 1, transaction.Commit()))
+	f.overlay.ReleaseOldest()
+	return err
+}
+
+func formatBenchmarkKey(i int) string {
+	return fmt.Sprintf("tenant/datasets/%04d/2026/01/part-%06d-%016x.parquet", i/500, i, uint64(i)*0x9e3779b97f4a7c15)
+}
+
+// BenchmarkCalls times validation, the data model and Pebble, with all data in the block cache.
+func BenchmarkCalls(b *testing.B) {
+	f := newPebbleFixture(b)
+	buildPut := func(i int) pb.RequestBody { return newPut(formatBenchmarkKey(i), computeETag(fmt.Sprint(i))) }
+	for i := range benchmarkKeyCount {
+		require.NoError(b, f.executeBatch(addressRequest(buildPut(i))))
+	}
+	require.NoError(b, f.pebble.Flush())
+
+	for _, call := range []struct {
+		name     string
+		build    func(i int) pb.RequestBody
+		expected error
+	}{
+		{"Get", func(i int) pb.RequestBody { return &pb.GetObjectRequest{Key: formatBenchmarkKey(i)} }, nil},
+		{"GetAbsent", func(i int) pb.RequestBody { return &pb.GetObjectRequest{Key: formatBenchmarkKey(i) + "~"} }, pb.Error_NO_SUCH_KEY},
+		{"List100", func(i int) pb.RequestBody {
+			return &pb.ListObjectsRequest{StartAfter: formatBenchmarkKey(i), MaxKeys: new(int32(100))}
+		}, nil},
+		{"Overwrite", buildPut, nil},
+	} {
+		b.Run(call.name, func(b *testing.B) {
+			requests := make([]*pb.Request, 4096*benchmarkBatchSize)
+			for i := range requests {
+				requests[i] = addressRequest(call.build(rand.IntN(benchmarkKeyCount)))
+			}
+			b.ReportAllocs()
+			b.ResetTimer()
+			for i := 0; i < b.N; i += benchmarkBatchSize {
+				if err := f.executeBatch(requests[i%len(requests):][:benchmarkBatchSize]...); !errors.Is(err, call.expected) {
+					b.Fatalf("result is %v, expected %v", err, call.expected)
+				}
+			}
+		})
+	}
+}
