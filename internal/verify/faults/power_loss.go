@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// powerLossSignal makes a process that uses NewPowerLossFS lose power.
-const powerLossSignal = syscall.SIGUSR2
+// PowerLossSignal makes a process that uses NewPowerLossFS lose power.
+const PowerLossSignal = syscall.SIGUSR2
 
 // powerLossFS is the real file system, plus what is needed to undo each write
 // that has not been synced. SIGKILL alone loses nothing, because the page cache
@@ -43,12 +43,12 @@ type undoTarget struct {
 	identity fs.FileInfo
 }
 
-// NewPowerLossFS returns the file system of a node under test. On powerLossSignal
+// NewPowerLossFS returns the file system of a node under test. On PowerLossSignal
 // the process reverts its unsynced writes and exits.
 func NewPowerLossFS() vfs.FS {
 	f := &powerLossFS{FS: vfs.Default}
 	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, powerLossSignal)
+	signal.Notify(signals, PowerLossSignal)
 	go func() {
 		<-signals
 		slog.Warn("simulated power loss", "error", f.losePower())

@@ -24,7 +24,7 @@ func (i *Injector) pauseNode(ctx context.Context, target *devcluster.Process) er
 func (i *Injector) cutRegionPower(context.Context, *devcluster.Process) (err error) {
 	var exits sync.WaitGroup
 	for _, node := range i.Region.Nodes {
-		exits.Go(func() { node.Terminate(powerLossSignal) })
+		exits.Go(func() { node.Terminate(PowerLossSignal) })
 	}
 	exits.Wait()
 	for _, node := range i.Region.Nodes {
