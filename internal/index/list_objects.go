@@ -6,7 +6,24 @@ import (
 	"github.com/vokara/cellindex/internal/routing"
 )
 
-func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *cellindexv1.Response, err error) {
+// listObjects reads the bucket record only if the page does not prove that the bucket exists.
+func (r *Reader) listObjects(view kv.Reader, routingKey routing.Key, request *cellindexv1.ListObjectsRequest) (*cellindexv1.Response, error) {
+	bucket := bucketReader{reader: view, routingKey: routingKey}
+	response, err := bucket.listObjects(request)
+	if err != nil {
+		return nil, err
+	}
+	names := boundNames{routingKey, request.Account, request.Bucket}
+	if len(response.Objects)+len(response.CommonPrefixes) == 0 || !r.names.contains(names) {
+		if err := bucket.open(view, routingKey, request.Account, request.Bucket); err != nil {
+			return nil, err
+		}
+		r.names.add(names)
+	}
+	return response.Envelope(), nil
+}
+
+func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *cellindexv1.ListObjectsResponse, err error) {
 	query := listing{request.Prefix, request.Delimiter, request.StartAfter, resolvePageSize(request.MaxKeys)}
 	if request.ContinuationToken != "" {
 		if query.marker, err = decodeContinuationToken(request.ContinuationToken); err != nil {
@@ -33,7 +50,7 @@ func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *
 		}
 		response.NextContinuationToken = encodeContinuationToken(response.NextMarker)
 	}
-	return response.Envelope(), nil
+	return response, nil
 }
 
 func (b *bucketReader) iterateCurrent(prefix string) (kv.Iterator, error) {

@@ -19,6 +19,8 @@ func (r *Reader) Read(view kv.Reader, scope Scope, request *cellindexv1.Request)
 	switch body := request.GetBody().(type) {
 	case *cellindexv1.Request_GetObject:
 		return r.getObject(view, scope.Key, body.GetObject)
+	case *cellindexv1.Request_ListObjects:
+		return r.listObjects(view, scope.Key, body.ListObjects)
 	case *cellindexv1.Request_ListBuckets:
 		return listBuckets(view, scope, body.ListBuckets)
 	case *cellindexv1.Request_FetchGarbage:
@@ -32,8 +34,6 @@ func (r *Reader) Read(view kv.Reader, scope Scope, request *cellindexv1.Request)
 		return nil, err
 	}
 	switch body := request.GetBody().(type) {
-	case *cellindexv1.Request_ListObjects:
-		return bucket.listObjects(body.ListObjects)
 	case *cellindexv1.Request_ListObjectVersions:
 		return bucket.listObjectVersions(body.ListObjectVersions)
 	case *cellindexv1.Request_GetObjectTagging:
