@@ -28,7 +28,7 @@ func (r *Replica) queueApplyLocked(message *raftpb.Message) {
 
 func (r *Replica) canApplyLocked() bool {
 	m := &r.machine
-	return len(m.committed) > 0 && (m.applyDue || r.leading != nil || m.restore != nil)
+	return len(m.committed) > 0 && (appliesEagerly || m.applyDue || r.leading != nil || m.restore != nil)
 }
 
 // applyCommitted is the task that applies MsgStorageApply messages and completes their commands.

@@ -90,7 +90,7 @@ func (r *Replica) ReportDisconnected(address string) {
 			case r.leading != nil:
 				r.leading.peers.byID[id].connected = false
 				r.raft.ReportUnreachable(id)
-			case id == r.softState.Lead:
+			case id == r.softState.Lead && !usesLease:
 				r.forgetLeaderLocked()
 			}
 		}

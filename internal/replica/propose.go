@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// maxEntriesInFlight limits the entries that are evaluated and not yet
-	// applied. Commands that arrive meanwhile share the next entry, so batches
-	// grow with the load and no timer is needed.
-	maxEntriesInFlight = 2
 	// maxQueuedCommandCount is a backstop behind the node's admission control.
 	maxQueuedCommandCount = 1 << 16
 	// An entry takes no further command once it has reached either limit.

@@ -106,7 +106,7 @@ func (r *Replica) receiveFromFollowerLocked(message *peerpb.RaftMessage) {
 func (r *Replica) receiveVoteRequestLocked(message *peerpb.RaftMessage) {
 	// A replica becomes a voter only after it has installed a snapshot. An empty
 	// one that is asked to vote has lost its disk, and with it its earlier votes.
-	if r.log.appliedIndex == 0 {
+	if r.log.appliedIndex == 0 || (usesLease && r.tickCount < electionTicks) {
 		return
 	}
 	if message.Type == peerpb.RaftMessage_VOTE {

@@ -61,8 +61,10 @@ type leadership struct {
 	evaluated []*proposal
 	proposed  []*proposal
 
-	reads readQueue
-	peers peerSet
+	reads    readQueue
+	lease    lease
+	deferral deferral
+	peers    peerSet
 	// recentCommits holds the commit index at each of the last ticks.
 	recentCommits [maxLagTicks]uint64
 
