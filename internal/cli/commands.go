@@ -6,6 +6,10 @@ import "github.com/spf13/cobra"
 func newCommands(env *environment) []*cobra.Command {
 	return []*cobra.Command{
 		// Running a region.
+		newGroupCommand("node", "Run, drain and remove nodes",
+			newNodeStartCommand(env),
+		),
+		newInitCommand(env),
 		newDevCommand(env),
 
 		// Data.

@@ -903,6 +903,94 @@ func (x *CompareReplicasRequest) GetCellId() uint32 {
 	return 0
 }
 
+type DeleteCellRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	CellId        uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteCellRequest) Reset() {
+	*x = DeleteCellRequest{}
+	mi := &file_internal_peerpb_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteCellRequest) ProtoMessage() {}
+
+func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteCellRequest.ProtoReflect.Descriptor instead.
+func (*DeleteCellRequest) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeleteCellRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *DeleteCellRequest) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+type DeleteCellResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteCellResponse) Reset() {
+	*x = DeleteCellResponse{}
+	mi := &file_internal_peerpb_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteCellResponse) ProtoMessage() {}
+
+func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteCellResponse.ProtoReflect.Descriptor instead.
+func (*DeleteCellResponse) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_node_proto_rawDescGZIP(), []int{12}
+}
+
 type ChangeCellRequest_ReplaceMember struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	OldReplicaId uint64                 `protobuf:"varint,1,opt,name=old_replica_id,json=oldReplicaId,proto3" json:"old_replica_id,omitempty"`
@@ -915,7 +1003,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_peerpb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1015,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_peerpb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1053,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_peerpb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1065,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_peerpb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1090,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_peerpb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1102,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_peerpb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1133,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_peerpb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1145,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_peerpb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1171,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_peerpb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1183,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_peerpb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,14 +1290,20 @@ const file_internal_peerpb_node_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaIdB\b\n" +
 	"\x06change\"1\n" +
 	"\x16CompareReplicasRequest\x12\x17\n" +
-	"\acell_id\x18\x01 \x01(\rR\x06cellId2\xe6\x03\n" +
+	"\acell_id\x18\x01 \x01(\rR\x06cellId\"I\n" +
+	"\x11DeleteCellRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
+	"\acell_id\x18\x02 \x01(\rR\x06cellId\"\x14\n" +
+	"\x12DeleteCellResponse2\xc1\x04\n" +
 	"\vNodeService\x12W\n" +
 	"\rGetNodeReport\x12'.cellindex.peer.v1.GetNodeReportRequest\x1a\x1d.cellindex.peer.v1.NodeReport\x12[\n" +
 	"\x0ePushRoutingMap\x12\x1e.cellindex.v1.RoutingMapUpdate\x1a).cellindex.peer.v1.PushRoutingMapResponse\x12k\n" +
 	"\x10BootstrapReplica\x12*.cellindex.peer.v1.BootstrapReplicaRequest\x1a+.cellindex.peer.v1.BootstrapReplicaResponse\x12U\n" +
 	"\n" +
 	"ChangeCell\x12$.cellindex.peer.v1.ChangeCellRequest\x1a!.cellindex.peer.v1.CellDescriptor\x12]\n" +
-	"\x0fCompareReplicas\x12).cellindex.peer.v1.CompareReplicasRequest\x1a\x1f.cellindex.peer.v1.DigestReportB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
+	"\x0fCompareReplicas\x12).cellindex.peer.v1.CompareReplicasRequest\x1a\x1f.cellindex.peer.v1.DigestReport\x12Y\n" +
+	"\n" +
+	"DeleteCell\x12$.cellindex.peer.v1.DeleteCellRequest\x1a%.cellindex.peer.v1.DeleteCellResponseB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
 
 var (
 	file_internal_peerpb_node_proto_rawDescOnce sync.Once
@@ -1224,7 +1318,7 @@ func file_internal_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
@@ -1238,50 +1332,54 @@ var file_internal_peerpb_node_proto_goTypes = []any{
 	(*BootstrapReplicaResponse)(nil),             // 9: cellindex.peer.v1.BootstrapReplicaResponse
 	(*ChangeCellRequest)(nil),                    // 10: cellindex.peer.v1.ChangeCellRequest
 	(*CompareReplicasRequest)(nil),               // 11: cellindex.peer.v1.CompareReplicasRequest
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 12: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 13: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 14: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 15: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 16: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 17: cellindex.v1.RoutingMapVersion
-	(*ReplicaStatus)(nil),                        // 18: cellindex.peer.v1.ReplicaStatus
-	(*CellReport)(nil),                           // 19: cellindex.peer.v1.CellReport
-	(*CellDescriptor)(nil),                       // 20: cellindex.peer.v1.CellDescriptor
-	(*Permit)(nil),                               // 21: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 22: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 23: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 24: cellindex.peer.v1.DigestReport
+	(*DeleteCellRequest)(nil),                    // 12: cellindex.peer.v1.DeleteCellRequest
+	(*DeleteCellResponse)(nil),                   // 13: cellindex.peer.v1.DeleteCellResponse
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 14: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 15: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 16: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 17: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 18: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 19: cellindex.v1.RoutingMapVersion
+	(*ReplicaStatus)(nil),                        // 20: cellindex.peer.v1.ReplicaStatus
+	(*CellReport)(nil),                           // 21: cellindex.peer.v1.CellReport
+	(*CellDescriptor)(nil),                       // 22: cellindex.peer.v1.CellDescriptor
+	(*Permit)(nil),                               // 23: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 24: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 25: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 26: cellindex.peer.v1.DigestReport
 }
 var file_internal_peerpb_node_proto_depIdxs = []int32{
-	17, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	19, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
 	3,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
 	5,  // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
 	4,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	0,  // 4: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	18, // 5: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	19, // 6: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	20, // 5: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	21, // 6: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
 	6,  // 7: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	17, // 8: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	20, // 9: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	12, // 10: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	13, // 11: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	21, // 12: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	14, // 13: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	15, // 14: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	16, // 15: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	22, // 16: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	19, // 8: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	22, // 9: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	14, // 10: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	15, // 11: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	23, // 12: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	16, // 13: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	17, // 14: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	18, // 15: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	24, // 16: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
 	1,  // 17: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	23, // 18: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	25, // 18: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
 	8,  // 19: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
 	10, // 20: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
 	11, // 21: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	2,  // 22: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	7,  // 23: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	9,  // 24: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	20, // 25: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	24, // 26: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
+	12, // 22: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 23: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	7,  // 24: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	9,  // 25: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	22, // 26: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	26, // 27: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	13, // 28: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	23, // [23:29] is the sub-list for method output_type
+	17, // [17:23] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1308,7 +1406,7 @@ func file_internal_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_node_proto_rawDesc), len(file_internal_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

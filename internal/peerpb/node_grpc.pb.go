@@ -25,6 +25,7 @@ const (
 	NodeService_BootstrapReplica_FullMethodName = "/cellindex.peer.v1.NodeService/BootstrapReplica"
 	NodeService_ChangeCell_FullMethodName       = "/cellindex.peer.v1.NodeService/ChangeCell"
 	NodeService_CompareReplicas_FullMethodName  = "/cellindex.peer.v1.NodeService/CompareReplicas"
+	NodeService_DeleteCell_FullMethodName       = "/cellindex.peer.v1.NodeService/DeleteCell"
 )
 
 // NodeServiceClient is the client API for NodeService service.
@@ -48,6 +49,9 @@ type NodeServiceClient interface {
 	ChangeCell(ctx context.Context, in *ChangeCellRequest, opts ...grpc.CallOption) (*CellDescriptor, error)
 	// CompareReplicas scrubs a cell. Only the leader accepts it.
 	CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*DigestReport, error)
+	// DeleteCell deletes the node's replica of a removed cell. It is refused unless
+	// the replica runs, owns no span and takes part in no move.
+	DeleteCell(ctx context.Context, in *DeleteCellRequest, opts ...grpc.CallOption) (*DeleteCellResponse, error)
 }
 
 type nodeServiceClient struct {
@@ -108,6 +112,16 @@ func (c *nodeServiceClient) CompareReplicas(ctx context.Context, in *CompareRepl
 	return out, nil
 }
 
+func (c *nodeServiceClient) DeleteCell(ctx context.Context, in *DeleteCellRequest, opts ...grpc.CallOption) (*DeleteCellResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteCellResponse)
+	err := c.cc.Invoke(ctx, NodeService_DeleteCell_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServiceServer is the server API for NodeService service.
 // All implementations must embed UnimplementedNodeServiceServer
 // for forward compatibility.
@@ -129,6 +143,9 @@ type NodeServiceServer interface {
 	ChangeCell(context.Context, *ChangeCellRequest) (*CellDescriptor, error)
 	// CompareReplicas scrubs a cell. Only the leader accepts it.
 	CompareReplicas(context.Context, *CompareReplicasRequest) (*DigestReport, error)
+	// DeleteCell deletes the node's replica of a removed cell. It is refused unless
+	// the replica runs, owns no span and takes part in no move.
+	DeleteCell(context.Context, *DeleteCellRequest) (*DeleteCellResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }
 
@@ -153,6 +170,9 @@ func (UnimplementedNodeServiceServer) ChangeCell(context.Context, *ChangeCellReq
 }
 func (UnimplementedNodeServiceServer) CompareReplicas(context.Context, *CompareReplicasRequest) (*DigestReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompareReplicas not implemented")
+}
+func (UnimplementedNodeServiceServer) DeleteCell(context.Context, *DeleteCellRequest) (*DeleteCellResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteCell not implemented")
 }
 func (UnimplementedNodeServiceServer) mustEmbedUnimplementedNodeServiceServer() {}
 func (UnimplementedNodeServiceServer) testEmbeddedByValue()                     {}
@@ -265,6 +285,24 @@ func _NodeService_CompareReplicas_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_DeleteCell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteCellRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).DeleteCell(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_DeleteCell_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).DeleteCell(ctx, req.(*DeleteCellRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // NodeService_ServiceDesc is the grpc.ServiceDesc for NodeService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -291,6 +329,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CompareReplicas",
 			Handler:    _NodeService_CompareReplicas_Handler,
+		},
+		{
+			MethodName: "DeleteCell",
+			Handler:    _NodeService_DeleteCell_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

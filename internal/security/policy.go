@@ -20,6 +20,8 @@ var policy = map[string][]Permission{
 	"/cellindex.v1.StatusService":   {Observe},
 	"/cellindex.v1.RecoveryService": {Administer},
 
+	"/cellindex.v1.BootstrapService": {Administer},
+
 	"/cellindex.v1.AdminService": {Administer},
 
 	"/cellindex.v1.MoveService":           {Administer},

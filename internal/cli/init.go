@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/bootstrap"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+const servingPollInterval = 100 * time.Millisecond
+
+func newInitCommand(env *environment) *cobra.Command {
+	request := &cellindexv1.InitializeRegionRequest{}
+	var waitTimeout time.Duration
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a region from running nodes",
+		Long: `Create the control cell and the data cells on the nodes that --endpoints lists,
+and wait until every cell serves. The nodes must span at least three racks.
+Repeating the command resumes it, and does not change an existing region.`,
+		Example: "  cellindex init --endpoints 10.0.1.1:7001,10.0.2.1:7001,10.0.3.1:7001 --cells 16",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			request.Addresses = env.endpoints
+			if err := bootstrap.ValidateRequest(request); err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), waitTimeout)
+			defer cancel()
+			region, err := initializeRegion(ctx, env, request)
+			if ctx.Err() == context.DeadlineExceeded && err != nil {
+				return withExitCode(exitWaitTimeout, fmt.Errorf("the region does not serve after %s: %w", waitTimeout, err))
+			}
+			if err != nil {
+				return err
+			}
+			verb := "Found existing"
+			if region.Created {
+				verb = "Created"
+			}
+			return printResult(env, region, printLine(fmt.Sprintf("%s region %s with %d cells on %d nodes", verb, region.RegionId, region.CellCount, region.NodeCount)))
+		},
+	}
+	flags := command.Flags()
+	flags.Uint32Var(&request.CellCount, "cells", 0, "Number of data cells")
+	flags.Uint32Var(&request.ReplicaCount, "replicas", 3, "Replicas per cell: 3 or 5")
+	flags.Uint32Var(&request.ShardsPerAccount, "shards-per-account", 2, "Number of cells over which an account's buckets are spread; permanent")
+	flags.DurationVar((*time.Duration)(&request.GarbageGracePeriodNanoseconds), "garbage-grace-period", time.Hour, "Time before the location of a deleted object may be freed")
+	flags.DurationVar(&waitTimeout, "wait-timeout", 5*time.Minute, "Maximum time to wait for the nodes and cells")
+	requireFlags(command, "cells")
+	return command
+}
+
+func initializeRegion(ctx context.Context, env *environment, request *cellindexv1.InitializeRegionRequest) (*cellindexv1.InitializeRegionResponse, error) {
+	pool := env.newPool()
+	defer pool.Close()
+	connection, err := pool.Get(request.Addresses[0])
+	if err != nil {
+		return nil, err
+	}
+	response, err := cellindexv1.NewBootstrapServiceClient(connection).InitializeRegion(ctx, request, grpc.WaitForReady(true))
+	for ; err == nil; wait.Sleep(ctx, servingPollInterval) {
+		var region *cellindexv1.RegionStatus
+		region, err = cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})
+		if err == nil && region.Control.GetServing() && countIf(region.Cells, (*cellindexv1.CellStatus).GetServing) == len(region.Cells) {
+			return response, nil
+		}
+	}
+	return nil, simplifyRPCError(err)
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokara/cellindex/internal/host"
+	"github.com/vokara/cellindex/internal/machine"
+	"github.com/vokara/cellindex/internal/node"
+)
+
+// leadershipTransferTimeout bounds the delay between SIGTERM and the exit.
+const leadershipTransferTimeout = 5 * time.Second
+
+func newNodeStartCommand(env *environment) *cobra.Command {
+	config := node.Config{SnapshotBytesPerSecond: host.DefaultSnapshotBytesPerSecond}
+	command := &cobra.Command{
+		Use:   "start",
+		Short: "Run a node",
+		Long: `Run a node in the foreground. With an empty data directory it waits for
+"cellindex init", or joins the region of the --join addresses. SIGTERM transfers
+its leaderships before it exits.`,
+		Example: `  cellindex node start --name node-1 --rack rack-1 --data-dir /var/lib/cellindex \
+    --listen 10.0.1.1:7001 --certs-dir /etc/cellindex/certs --join 10.0.2.1:7001`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config.Credentials, config.Logger, config.BuildVersion = env.credentials, env.logger, getBuildVersion()
+			return runNode(command.Context(), env, config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "`NAME` of the node, unique in its region")
+	flags.StringVar(&config.Rack, "rack", "", "`RACK` or other failure domain of the node")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the node's replicas; created if missing")
+	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7001", "`HOST:PORT` for peers and clients")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` that others dial (default: the listen address)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`HOST:PORT` for health checks, metrics and the console (default: none)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "Addresses of any nodes of the region to join, as `HOST:PORT,...`")
+	flags.BoolVar(&config.ControlOnly, "control-only", false, "Host no replicas of data cells")
+	flags.Var((*byteSize)(&config.CacheSizeBytes), "cache-size", "Block cache shared by all replicas (default: a quarter of the memory)")
+	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "Free space below which writes that add data are refused (default: 2% of the disk)")
+	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "Snapshot bytes sent per second, and received per second")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", host.DefaultScrubInterval, "Time between two comparisons of a cell's replicas")
+	requireFlags(command, "name", "rack", "data-dir")
+	return command
+}
+
+func runNode(ctx context.Context, env *environment, config node.Config) error {
+	listenAddresses := []string{config.ListenAddress}
+	if config.HTTPListenAddress != "" {
+		listenAddresses = append(listenAddresses, config.HTTPListenAddress)
+	}
+	if err := env.checkListenAddresses(listenAddresses...); err != nil {
+		return err
+	}
+	if err := config.Validate(); err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	go machine.TuneGarbageCollector(ctx)
+	running, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	env.logger.Info("node is shutting down", "node", config.Name)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leadershipTransferTimeout)
+	defer cancel()
+	return running.Shutdown(ctx)
+}

@@ -1,0 +1,64 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/raftlog"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// replicaFiles is the open log and store of a replica.
+type replicaFiles struct {
+	log   *raftlog.Log
+	store *storage.Store
+}
+
+func (h *Host) createFiles(replicaPath string) (*replicaFiles, error) {
+	return h.openFilesWith(raftlog.Create, replicaPath)
+}
+
+func (r *hostedReplica) openFiles() (*replicaFiles, error) {
+	files, err := r.host.openFilesWith(raftlog.Open, r.host.config.Directory.ReplicaPath(r.name))
+	if errors.Is(err, os.ErrNotExist) {
+		// A replica's directory gets its name only once it is complete.
+		return nil, fmt.Errorf("%w: %w", kv.ErrCorruption, err)
+	}
+	return files, err
+}
+
+func (h *Host) openFilesWith(openLog func(vfs.FS, string) (*raftlog.Log, error), replicaPath string) (*replicaFiles, error) {
+	fs := h.config.Directory.FS()
+	log, err := openLog(fs, fs.PathJoin(replicaPath, "log"))
+	if err != nil {
+		return nil, err
+	}
+	store, err := h.config.Engine.Open(fs.PathJoin(replicaPath, "store"))
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return &replicaFiles{log, store}, nil
+}
+
+func (f *replicaFiles) readLogPosition() (position logPosition, err error) {
+	position.index = f.log.LastIndex()
+	position.term, err = f.log.Term(position.index)
+	return position, err
+}
+
+func (f *replicaFiles) close() error { return errors.Join(f.store.Close(), f.log.Close()) }
+
+func (f *replicaFiles) closeOrLog(logger *slog.Logger) {
+	if err := f.close(); err != nil {
+		logger.Warn("failed to close the replica's files", "error", err)
+	}
+}
+
+func isCorruption(err error) bool {
+	return errors.Is(err, kv.ErrCorruption) || storage.IsCorruption(err)
+}

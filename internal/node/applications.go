@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+
+	"github.com/vokara/cellindex/internal/callserver"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/host"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+func (n *Node) newApplication(environment host.Environment) host.Application {
+	return dataCell{node: n, id: environment.Cell, Cell: cell.New(cell.Config{
+		ID:         environment.Cell,
+		Store:      environment.Store,
+		IsDiskFull: environment.IsDiskFull,
+		WallClock:  n.config.WallClock,
+		Lead:       n.moves.Lead,
+		Logger:     environment.Logger,
+	})}
+}
+
+// dataCell exposes a cell to clients for as long as the host lets it serve.
+type dataCell struct {
+	*cell.Cell
+	node *Node
+	id   routing.CellID
+}
+
+func (c dataCell) Serve(ctx context.Context, running *replica.Replica) {
+	c.node.cells.Store(c.id, c.Cell)
+	defer c.node.cells.Delete(c.id)
+	c.Cell.Serve(ctx, running)
+}
+
+func (n *Node) findCell(id routing.CellID) callserver.Cell {
+	if found := n.cells.Load(id); found != nil {
+		return found
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const testDiskBytes = 100 << 30
+
+// testDisk is an in-memory disk with adjustable usage and per-path faults.
+type testDisk struct {
+	vfs.FS
+	content   *vfs.MemFS
+	usedBytes atomic.Uint64
+	fault     atomic.Pointer[writeFault]
+}
+
+// writeFault runs before each write to a path that contains pathPart.
+type writeFault struct {
+	pathPart string
+	inject   func() error
+}
+
+func newTestDisk(content *vfs.MemFS) *testDisk {
+	disk := &testDisk{content: content}
+	disk.FS = errorfs.Wrap(content, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		fault := disk.fault.Load()
+		if fault != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(operation.Path, fault.pathPart) {
+			return fault.inject()
+		}
+		return nil
+	}))
+	return disk
+}
+
+// copySyncedData returns what a power loss would leave.
+func (d *testDisk) copySyncedData() *testDisk {
+	return newTestDisk(d.content.CrashClone(vfs.CrashCloneCfg{}))
+}
+
+func (d *testDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usedBytes := d.usedBytes.Load()
+	return vfs.DiskUsage{TotalBytes: testDiskBytes, UsedBytes: usedBytes, AvailBytes: testDiskBytes - usedBytes}, nil
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peerpb"
+)
+
+func TestFailingReplicaIsQuarantinedAndRestarted(t *testing.T) {
+	for name, inject := range map[string]func() error{
+		"input/output error": func() error { return syscall.EIO },
+		"injected panic":     func() error { panic("injected panic") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInRegion(t, 2, func(t *testing.T, r *testRegion) {
+				var once sync.Once
+				r.a.disk.fault.Store(&writeFault{testReplicaPath + "/log", func() (err error) {
+					once.Do(func() { err = inject() })
+					return err
+				}})
+				result := make(chan error)
+				go func() { result <- r.putObject(testCell, "key") }()
+				r.a.waitForState(testCell, peerpb.ReplicaReport_QUARANTINED)
+				require.Contains(t, r.a.findReplica(testCell).Detail, name)
+				require.True(t, r.a.findReplica(testCell+1).Status.Serving, "the other cell must keep its leader")
+
+				require.NoError(t, <-result)
+				r.waitUntilHealthy()
+				require.EqualValues(t, 1, r.a.findReplica(testCell).ReplicaId)
+			})
+		})
+	}
+}
+
+func TestReplicaThatKeepsFailingIsRebuiltUnlessItsDiskIsFull(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.b.disk.fault.Store(&writeFault{testReplicaPath + "/log", func() error { return syscall.ENOSPC }})
+		require.NoError(t, r.putObject(testCell, "key"))
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 2, r.b.findReplica(testCell).ReplicaId)
+
+		r.b.disk.fault.Store(&writeFault{testReplicaPath + "/log", func() error { return syscall.EIO }})
+		r.waitForRebuild(r.b, testCell)
+	})
+}
+
+func TestDiskReserveOfAFollowerRefusesOnlyNewData(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		require.NoError(t, r.putObject(testCell, "kept"))
+		require.NoError(t, r.putObject(testCell, "deleted"))
+		r.b.powerOff()
+		r.b.disk.usedBytes.Store(testDiskBytes - 1<<30)
+		r.b.start()
+		r.waitUntilHealthy()
+		time.Sleep(2 * time.Second)
+
+		require.Equal(t, "disk_full", r.getStatus().Problems[0].Code)
+		require.ErrorIs(t, r.putObject(testCell, "refused"), cellindexv1.Error_DISK_FULL)
+		_, err := r.client.DeleteObject(t.Context(), &cellindexv1.DeleteObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "deleted"})
+		require.NoError(t, err)
+		r.requireKeys(testCell, "kept")
+
+		r.b.disk.usedBytes.Store(0)
+		r.waitUntil("writes resume", func() bool { return r.putObject(testCell, "resumed") == nil })
+	})
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+)
+
+const httpHeaderTimeout = 10 * time.Second
+
+func (n *Node) serveHTTP() error {
+	if n.config.HTTPListenAddress == "" {
+		return nil
+	}
+	listener, err := n.config.Network.Listen(n.config.HTTPListenAddress)
+	if err != nil {
+		return err
+	}
+	if tlsConfig := n.config.Credentials.HTTPServerConfig(); tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	server := &http.Server{
+		Handler:           n.newHTTPHandler(),
+		ReadHeaderTimeout: httpHeaderTimeout,
+		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
+	}
+	stopped := make(chan error)
+	go func() { stopped <- server.Serve(listener) }()
+	n.runOnExit(func() { <-stopped })
+	n.closeOnExit(server)
+	return nil
+}
+
+func (n *Node) newHTTPHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", newCheckHandler(func() error { return nil }))
+	mux.Handle("GET /readyz", newCheckHandler(n.checkReadiness))
+	return mux
+}
+
+func newCheckHandler(check func() error) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	}
+}
+
+func (n *Node) checkReadiness() error {
+	if n.maps.Current() == nil {
+		return errors.New("the node is not part of a region")
+	}
+	return n.host.CheckReadiness()
+}

@@ -1,0 +1,215 @@
+// Package node assembles a node process: one listener, the host with its
+// replicas, and the services for clients, peers and operators.
+//
+// The file system, network and wall clock are injected through Config, so a
+// whole region can run in one test process under simulated faults.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/atomicmap"
+	"github.com/vokara/cellindex/internal/callserver"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/datadir"
+	"github.com/vokara/cellindex/internal/gossip"
+	"github.com/vokara/cellindex/internal/host"
+	"github.com/vokara/cellindex/internal/mapstore"
+	"github.com/vokara/cellindex/internal/move"
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+// redirectPeriod lets clients learn the new leaders from this node's replies
+// before it closes their connections.
+const redirectPeriod = 100 * time.Millisecond
+
+// Node is a running node.
+type Node struct {
+	config    Config
+	self      routing.Node
+	startTime time.Time
+
+	directory *datadir.Directory
+	maps      *mapstore.Store
+	dialer    transport.Dialer
+	pool      *transport.Pool
+	caller    *peer.Caller
+	server    *transport.Server
+	engine    *storage.Engine
+	host      *host.Host
+	gossip    *gossip.Agent
+	calls     *callserver.Server
+	moves     *move.Service
+	// cells holds the data cells whose replicas may answer.
+	cells atomicmap.Map[routing.CellID, *cell.Cell]
+
+	// Close cancels ctx, stops the server, waits for goroutines, and then runs
+	// closers in reverse order.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closers    []func() error
+	closeOnce  sync.Once
+}
+
+// Start opens the data directory and returns once the node listens. Its replicas
+// start in the background.
+func Start(config Config) (*Node, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	n := &Node{config: config.withDefaults(), startTime: time.Now()}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	for _, step := range []func() error{n.openDirectory, n.openNetwork, n.openHost, n.registerServices, n.serveHTTP} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	n.host.Start()
+	n.server.Serve()
+	n.runInBackground(n.gossip.Run)
+	n.runInBackground(n.bindOnFirstMap)
+	n.config.Logger.Info("node started", "address", n.self.Address, "rack", n.self.Rack, "region", n.directory.RegionID(),
+		"cache_size_bytes", n.config.CacheSizeBytes)
+	return n, nil
+}
+
+// Address returns the address at which peers and clients reach the node.
+func (n *Node) Address() string { return n.self.Address }
+
+// Shutdown transfers the node's leaderships, for as long as ctx allows, and closes it.
+func (n *Node) Shutdown(ctx context.Context) error {
+	n.host.TransferLeaderships(ctx)
+	wait.Sleep(ctx, redirectPeriod)
+	return n.Close()
+}
+
+// Close stops the node without transferring leaderships. It is idempotent.
+func (n *Node) Close() (err error) {
+	n.closeOnce.Do(func() {
+		n.cancel()
+		if n.server != nil {
+			n.server.Stop()
+		}
+		n.goroutines.Wait()
+		for _, closeResource := range slices.Backward(n.closers) {
+			err = errors.Join(err, closeResource())
+		}
+	})
+	return err
+}
+
+func (n *Node) runInBackground(task func(context.Context)) {
+	n.goroutines.Go(func() { task(n.ctx) })
+}
+
+func (n *Node) closeOnExit(resource io.Closer) { n.closers = append(n.closers, resource.Close) }
+
+func (n *Node) runOnExit(release func()) {
+	n.closers = append(n.closers, func() error {
+		release()
+		return nil
+	})
+}
+
+func (n *Node) openDirectory() (err error) {
+	if n.directory, err = datadir.Open(n.config.FS, n.config.DataDirectory, n.config.Name); err != nil {
+		return err
+	}
+	n.closeOnExit(n.directory)
+	n.maps = mapstore.Open(mapstore.Config{Path: n.directory.Path("routing-map"), FS: n.config.FS, Logger: n.config.Logger})
+	if routingMap := n.maps.Current(); routingMap != nil {
+		return n.directory.BindRegion(routingMap.RegionID())
+	}
+	return nil
+}
+
+// bindOnFirstMap binds a node that joins a region by fetching its map.
+func (n *Node) bindOnFirstMap(ctx context.Context) {
+	if routingMap, replaced := n.maps.Watch(); routingMap == nil && wait.ForClose(ctx, replaced) != nil {
+		return
+	}
+	if err := n.directory.BindRegion(n.maps.Current().RegionID()); err != nil {
+		n.config.Logger.Error("failed to bind the data directory to the region", "error", err)
+	}
+}
+
+func (n *Node) openNetwork() error {
+	auditOutput, err := n.openAuditOutput()
+	if err != nil {
+		return fmt.Errorf("open audit log: %w", err)
+	}
+	n.server, err = transport.Listen(transport.ServerConfig{
+		Network:     n.config.Network,
+		Address:     n.config.ListenAddress,
+		TLS:         n.config.Credentials.ServerConfig("h2"),
+		GRPCOptions: security.ServerOptions(security.NewAuditLog(auditOutput)),
+	})
+	if err != nil {
+		return err
+	}
+	n.self = routing.Node{Name: n.config.Name, Rack: n.config.Rack, Address: cmp.Or(n.config.AdvertiseAddress, n.server.Address())}
+	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig}
+	n.pool = transport.NewPool(n.dialer)
+	n.runOnExit(n.pool.Close)
+	n.caller = peer.NewCaller(n.pool)
+	return nil
+}
+
+func (n *Node) openAuditOutput() (io.Writer, error) {
+	if n.config.AuditOutput != nil {
+		return n.config.AuditOutput, nil
+	}
+	file, err := n.config.FS.OpenReadWrite(n.directory.Path("audit.log"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	n.closeOnExit(file)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return io.NewOffsetWriter(file, info.Size()), nil
+}
+
+func (n *Node) openHost() (err error) {
+	n.engine = storage.NewEngine(storage.EngineConfig{FS: n.config.FS, CacheSize: n.config.CacheSizeBytes, Logger: n.config.Logger})
+	n.runOnExit(n.engine.Close)
+	n.host, err = host.Open(host.Config{
+		Self:                   n.self,
+		Directory:              n.directory,
+		Engine:                 n.engine,
+		Maps:                   n.maps,
+		Dialer:                 n.dialer,
+		Pool:                   n.pool,
+		NewApplication:         n.newApplication,
+		Logger:                 n.config.Logger,
+		DiskReserveBytes:       n.config.DiskReserveBytes,
+		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond,
+		ScrubInterval:          n.config.ScrubInterval,
+	})
+	if err != nil {
+		return err
+	}
+	n.runOnExit(n.host.Close)
+	n.gossip, err = gossip.Open(gossip.Config{Self: n.self, Directory: n.directory, Host: n.host, Maps: n.maps, Pool: n.pool, Logger: n.config.Logger})
+	if err != nil {
+		return err
+	}
+	n.closeOnExit(n.gossip)
+	return nil
+}

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/machine"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// Report describes the node and its replicas. It performs no I/O.
+func (n *Node) Report() *peerpb.NodeReport {
+	usage := machine.GetProcessUsage()
+	report := &peerpb.NodeReport{
+		Name:              n.self.Name,
+		Rack:              n.self.Rack,
+		Address:           n.self.Address,
+		RegionId:          n.directory.RegionID(),
+		ControlOnly:       n.config.ControlOnly,
+		RoutingMapVersion: n.getMapVersion(),
+		Disk:              n.host.DiskReport(),
+		Replicas:          n.host.ReportReplicas(),
+		Process: &peerpb.ProcessReport{
+			BuildVersion:    n.config.BuildVersion,
+			UptimeSeconds:   uint64(time.Since(n.startTime).Seconds()),
+			CpuSeconds:      usage.CPUTime.Seconds(),
+			PeakMemoryBytes: usage.PeakMemoryBytes,
+		},
+	}
+	for _, replicaReport := range report.Replicas {
+		if dataCell := n.cells.Load(routing.CellID(replicaReport.CellId)); dataCell != nil && replicaReport.Status != nil {
+			replicaReport.Cell = dataCell.Report()
+		}
+	}
+	return report
+}
+
+func (n *Node) getMapVersion() *cellindexv1.RoutingMapVersion {
+	if routingMap := n.maps.Current(); routingMap != nil {
+		return routingMap.Version().Proto()
+	}
+	return nil
+}
+
+// nodeService implements peerpb.NodeServiceServer.
+type nodeService struct {
+	peerpb.UnimplementedNodeServiceServer
+	node *Node
+}
+
+func (s *nodeService) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*peerpb.NodeReport, error) {
+	return s.node.Report(), nil
+}
+
+func (s *nodeService) PushRoutingMap(_ context.Context, update *cellindexv1.RoutingMapUpdate) (*peerpb.PushRoutingMapResponse, error) {
+	if err := s.applyMapUpdate(update); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &peerpb.PushRoutingMapResponse{Version: s.node.getMapVersion()}, nil
+}
+
+func (s *nodeService) applyMapUpdate(update *cellindexv1.RoutingMapUpdate) error {
+	if update.Full == nil {
+		return s.node.maps.Apply(update)
+	}
+	routingMap, err := routing.ParseMap(update.Full)
+	if err != nil {
+		return err
+	}
+	if err := s.node.directory.BindRegion(routingMap.RegionID()); err != nil {
+		return err
+	}
+	return s.node.maps.Set(routingMap)
+}
+
+func (s *nodeService) BootstrapReplica(ctx context.Context, request *peerpb.BootstrapReplicaRequest) (*peerpb.BootstrapReplicaResponse, error) {
+	if err := s.node.directory.BindRegion(request.RegionId); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &peerpb.BootstrapReplicaResponse{}, s.node.host.BootstrapReplica(ctx, request.Cell, request.InitialEffects)
+}
+
+func (s *nodeService) ChangeCell(ctx context.Context, request *peerpb.ChangeCellRequest) (*peerpb.CellDescriptor, error) {
+	if err := s.checkRegion(request.RegionId); err != nil {
+		return nil, err
+	}
+	cell := routing.CellID(request.CellId)
+	leader := s.node.host.FindReplica(cell)
+	if leader == nil {
+		return nil, convertReplicaError(cell, &replica.NotLeaderError{})
+	}
+	if err := applyChange(ctx, leader, request); err != nil {
+		return nil, convertReplicaError(cell, err)
+	}
+	return leader.Descriptor(), nil
+}
+
+func applyChange(ctx context.Context, leader *replica.Replica, request *peerpb.ChangeCellRequest) error {
+	epoch := request.ControlEpoch
+	if epoch == replica.NoControlEpoch {
+		return fmt.Errorf("%w: control_epoch is 0", replica.ErrStaleControlEpoch)
+	}
+	switch change := request.Change.(type) {
+	case *peerpb.ChangeCellRequest_ReplaceMember_:
+		_, err := leader.ReplaceMember(ctx, epoch, change.ReplaceMember.GetOldReplicaId(), change.ReplaceMember.GetTarget())
+		return err
+	case *peerpb.ChangeCellRequest_CancelReplacement_:
+		return leader.CancelReplacement(ctx, epoch)
+	case *peerpb.ChangeCellRequest_GrantPermit:
+		return leader.GrantPermit(ctx, epoch, change.GrantPermit)
+	case *peerpb.ChangeCellRequest_ReleasePermit_:
+		return leader.ReleasePermit(ctx, epoch, change.ReleasePermit.GetOperationId())
+	case *peerpb.ChangeCellRequest_FenceControlEpoch_:
+		return leader.FenceControlEpoch(ctx, epoch)
+	case *peerpb.ChangeCellRequest_TransferLeadership_:
+		if err := leader.FenceControlEpoch(ctx, epoch); err != nil {
+			return err
+		}
+		return leader.TransferLeadership(ctx, change.TransferLeadership.GetReplicaId())
+	}
+	return status.Error(codes.InvalidArgument, "change is absent, or newer than this node")
+}
+
+func (s *nodeService) CompareReplicas(ctx context.Context, request *peerpb.CompareReplicasRequest) (*peerpb.DigestReport, error) {
+	cell := routing.CellID(request.CellId)
+	report, err := s.node.host.ScrubCell(ctx, cell)
+	if err != nil {
+		return nil, convertReplicaError(cell, err)
+	}
+	return report, nil
+}
+
+func (s *nodeService) DeleteCell(_ context.Context, request *peerpb.DeleteCellRequest) (*peerpb.DeleteCellResponse, error) {
+	if err := s.checkRegion(request.RegionId); err != nil {
+		return nil, err
+	}
+	cell := routing.CellID(request.CellId)
+	running := s.node.cells.Load(cell)
+	if running == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s has no running replica on %s", cell, s.node.self.Name)
+	}
+	if err := running.CheckEmpty(); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &peerpb.DeleteCellResponse{}, s.node.host.DeleteReplicas(cell)
+}
+
+// checkRegion accepts any region on a node with an empty directory, which has no replica to harm.
+func (s *nodeService) checkRegion(regionID string) error {
+	if expected := s.node.directory.RegionID(); expected != "" && regionID != expected {
+		return status.Errorf(codes.FailedPrecondition, "region_id is %q, expected %q", regionID, expected)
+	}
+	return nil
+}
+
+// convertReplicaError returns the gRPC error that node.proto documents.
+func convertReplicaError(cell routing.CellID, err error) error {
+	message := fmt.Sprintf("%s: %v", cell, err)
+	if notLeader, found := errors.AsType[*replica.NotLeaderError](err); found {
+		converted := cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, message)
+		converted.Leader = notLeader.Leader.GetNode()
+		return converted
+	}
+	switch {
+	case errors.Is(err, replica.ErrRefused):
+		return status.Error(codes.FailedPrecondition, message)
+	case errors.Is(err, replica.ErrChangeInProgress):
+		return status.Error(codes.Aborted, message)
+	case errors.Is(err, replica.ErrStaleControlEpoch):
+		return status.Error(codes.PermissionDenied, message)
+	case errors.Is(err, replica.ErrOutcomeUnknown), errors.Is(err, replica.ErrOverloaded):
+		return status.Error(codes.Unavailable, message)
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/recovery"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+const (
+	// scrubTimeout is four times what the largest cell takes at the scrub rate.
+	scrubTimeout = 2 * time.Hour
+	// maxScrubAttemptCount outlasts an election.
+	maxScrubAttemptCount = 200
+)
+
+// recoveryService implements cellindexv1.RecoveryServiceServer.
+type recoveryService struct {
+	cellindexv1.UnimplementedRecoveryServiceServer
+	node *Node
+}
+
+func (s *recoveryService) RecoverCell(ctx context.Context, request *cellindexv1.RecoverCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
+	routingMap, cell, err := s.resolveCell(request.Cell)
+	if err != nil {
+		return nil, err
+	}
+	if cell == routing.ControlCell {
+		return nil, status.Error(codes.FailedPrecondition, "the control cell is rebuilt without data loss by cellindex control recover")
+	}
+	return recovery.RecoverCell(ctx, s.node.pool, routingMap, cell, request)
+}
+
+func (s *recoveryService) ScrubCell(ctx context.Context, request *cellindexv1.ScrubCellRequest) (*cellindexv1.ScrubCellResponse, error) {
+	routingMap, cell, err := s.resolveCell(request.Cell)
+	if err != nil {
+		return nil, err
+	}
+	target := peer.TargetIn(routingMap, cell)
+	target.AttemptTimeout, target.MaxAttemptCount = scrubTimeout, maxScrubAttemptCount
+	report, err := peer.CallLeader(ctx, s.node.caller, target, func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.DigestReport, error) {
+		return peerpb.NewNodeServiceClient(connection).CompareReplicas(ctx, &peerpb.CompareReplicasRequest{CellId: uint32(cell)})
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &cellindexv1.ScrubCellResponse{Index: report.Index, Consistent: true}
+	for _, answer := range report.Digests {
+		response.Consistent = response.Consistent && len(answer.Digest) > 0 && bytes.Equal(answer.Digest, report.Digests[0].Digest)
+		response.Replicas = append(response.Replicas, &cellindexv1.ScrubCellResponse_Replica{
+			Id: answer.ReplicaId, Node: answer.Node, Digest: hex.EncodeToString(answer.Digest),
+		})
+	}
+	return response, nil
+}
+
+func (s *recoveryService) resolveCell(name string) (*routing.Map, routing.CellID, error) {
+	cell, err := routing.ParseCellID(name)
+	if err != nil {
+		return nil, 0, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if routingMap := s.node.maps.Current(); routingMap != nil && routingMap.CellNodes(cell) != nil {
+		return routingMap, cell, nil
+	}
+	return nil, 0, status.Errorf(codes.NotFound, "%s is not in the routing map of %s", cell, s.node.self.Name)
+}

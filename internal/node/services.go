@@ -1,0 +1,47 @@
+package node
+
+import (
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/bootstrap"
+	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/callserver"
+	"github.com/vokara/cellindex/internal/host"
+	"github.com/vokara/cellindex/internal/indexservice"
+	"github.com/vokara/cellindex/internal/move"
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/transport"
+)
+
+// registerServices lists everything that the node serves on its main port.
+// Package security decides who may call what.
+func (n *Node) registerServices() error {
+	n.calls = callserver.New(callserver.Config{Maps: n.maps, FindCell: n.findCell, Dialer: n.dialer, Address: n.self.Address})
+	n.runOnExit(n.calls.Close)
+	// Moves have their own connections, so that their bulk data delays no other call.
+	movePool := transport.NewPool(n.dialer)
+	n.runOnExit(movePool.Close)
+	n.moves = move.NewService(move.Config{GetMap: n.maps.Current, Caller: peer.NewCaller(movePool), Logger: n.config.Logger})
+
+	n.server.Handle(callpb.Protocol, n.calls.Accept)
+	n.server.Handle(host.RaftProtocol, n.host.AcceptRaftStream)
+
+	server := n.server.GRPC()
+	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.calls.Do))
+	cellindexv1.RegisterRoutingServiceServer(server, n.maps)
+	cellindexv1.RegisterStatusServiceServer(server, &status.Service{NodeName: n.self.Name, Maps: n.maps, Pool: n.pool})
+	cellindexv1.RegisterBootstrapServiceServer(server, &bootstrap.Service{Pool: n.pool})
+	cellindexv1.RegisterRecoveryServiceServer(server, &recoveryService{node: n})
+	peerpb.RegisterNodeServiceServer(server, &nodeService{node: n})
+	peerpb.RegisterHostServiceServer(server, n.host)
+	peerpb.RegisterGossipServiceServer(server, n.gossip)
+	peerpb.RegisterTransferServiceServer(server, n.moves)
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	reflection.Register(server)
+	return nil
+}

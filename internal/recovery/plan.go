@@ -1,0 +1,178 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// The values of CellRecoveryPlan.Replica.Condition.
+const (
+	conditionIntact      = "intact"
+	conditionOutdated    = "outdated"
+	conditionCorrupt     = "corrupt"
+	conditionUnreadable  = "unreadable"
+	conditionEmpty       = "empty"
+	conditionMissing     = "missing"
+	conditionUnreachable = "unreachable"
+)
+
+// survey is what the reachable nodes hold of one cell.
+type survey struct {
+	cell           routing.CellID
+	reachableNodes map[string]routing.Node
+	// copies is sorted by node and sequence.
+	copies []replicaCopy
+}
+
+// replicaCopy is one replica directory on a reachable node.
+type replicaCopy struct {
+	*peerpb.ReplicaInspection
+	node routing.Node
+}
+
+func (c replicaCopy) describe() *cellindexv1.CellRecoveryPlan_Replica {
+	suspicion := c.Manifest.Suspicion
+	replica := &cellindexv1.CellRecoveryPlan_Replica{
+		Node:      c.node.Name,
+		Id:        c.Manifest.ReplicaId,
+		Condition: conditionIntact,
+		Detail:    cmp.Or(c.OpenError, suspicion.GetReason()),
+		LastTerm:  c.LastTerm,
+		LastIndex: c.LastIndex,
+	}
+	switch {
+	case c.OpenError != "":
+		replica.Condition = conditionUnreadable
+	case c.LastIndex == 0:
+		replica.Condition = conditionEmpty
+	case suspicion.GetCorrupt():
+		replica.Condition = conditionCorrupt
+	case suspicion != nil:
+		replica.Condition = conditionOutdated
+	}
+	return replica
+}
+
+// compareCompleteness ranks corrupt copies below all others, and then as Raft ranks logs.
+func compareCompleteness(a, b replicaCopy) int {
+	if isCorrupt := a.Manifest.Suspicion.GetCorrupt(); isCorrupt != b.Manifest.Suspicion.GetCorrupt() {
+		if isCorrupt {
+			return -1
+		}
+		return 1
+	}
+	return cmp.Or(
+		cmp.Compare(a.Manifest.Cell.Incarnation, b.Manifest.Cell.Incarnation),
+		cmp.Compare(a.LastTerm, b.LastTerm),
+		cmp.Compare(a.LastIndex, b.LastIndex),
+	)
+}
+
+// plan is a recovery that has passed every check.
+type plan struct {
+	summary    *cellindexv1.CellRecoveryPlan
+	source     replicaCopy
+	descriptor *peerpb.CellDescriptor
+}
+
+// planRecovery chooses the source, from sourceNode unless that is empty.
+func (s survey) planRecovery(sourceNode string) (plan, error) {
+	candidates := slices.DeleteFunc(slices.Clone(s.copies), func(c replicaCopy) bool {
+		return c.LastIndex == 0 || (sourceNode != "" && c.node.Name != sourceNode)
+	})
+	if len(candidates) == 0 {
+		return plan{}, fmt.Errorf("%s has no readable replica on %s", s.cell, cmp.Or(sourceNode, "any reachable node"))
+	}
+	source, current := slices.MaxFunc(candidates, compareCompleteness), s.findNewestDescriptor()
+	if intact := s.listIntactVoters(current); len(intact) > len(current.ListVoters())/2 {
+		return plan{}, fmt.Errorf("%s needs no recovery: the replicas on %s are a majority of its %d voters, and none is suspect",
+			s.cell, strings.Join(intact, ", "), len(current.ListVoters()))
+	}
+	descriptor := s.newIncarnation(current, source)
+	summary := &cellindexv1.CellRecoveryPlan{
+		Cell:        s.cell.String(),
+		Incarnation: descriptor.Incarnation,
+		Source:      source.describe(),
+		Replicas:    s.describeReplicas(current),
+	}
+	for _, voter := range current.ListVoters() {
+		if voter.Node != source.node.Name {
+			summary.DiscardedNodes = append(summary.DiscardedNodes, voter.Node)
+		}
+	}
+	summary.DiscardedNodes = sortAndCompact(summary.DiscardedNodes)
+	return plan{summary, source, descriptor}, nil
+}
+
+func (s survey) findNewestDescriptor() (newest *peerpb.CellDescriptor) {
+	for _, c := range s.copies {
+		if c.Manifest.Cell.IsNewerThan(newest) {
+			newest = c.Manifest.Cell
+		}
+	}
+	return newest
+}
+
+// listIntactVoters returns the nodes whose voters run, or may once they have restarted.
+func (s survey) listIntactVoters(current *peerpb.CellDescriptor) (nodes []string) {
+	for _, c := range s.copies {
+		if c.Manifest.Suspicion == nil && c.Manifest.Cell.Incarnation == current.Incarnation && current.FindMember(c.Manifest.ReplicaId).IsVoter() {
+			nodes = append(nodes, c.node.Name)
+		}
+	}
+	return nodes
+}
+
+// newIncarnation makes source the only voter. Each other reachable node that had
+// a voter gets a learner, which the cell promotes without the control cell.
+func (s survey) newIncarnation(current *peerpb.CellDescriptor, source replicaCopy) *peerpb.CellDescriptor {
+	descriptor := &peerpb.CellDescriptor{
+		CellId:        current.CellId,
+		Incarnation:   current.Incarnation + 1,
+		Version:       current.Version + 1,
+		NextReplicaId: max(current.NextReplicaId, source.Manifest.ReplicaId+1),
+		ControlEpoch:  current.ControlEpoch,
+		Members:       []*peerpb.Member{newMember(source.Manifest.ReplicaId, source.node, peerpb.Member_VOTER)},
+	}
+	voters := current.ListVoters()
+	for _, voter := range voters {
+		node, isReachable := s.reachableNodes[voter.Node]
+		isMember := slices.ContainsFunc(descriptor.Members, func(member *peerpb.Member) bool { return member.Node == voter.Node })
+		if isReachable && !isMember && voter.Role != peerpb.Member_OUTGOING_VOTER && len(descriptor.Members) < len(voters) {
+			descriptor.Members = append(descriptor.Members, newMember(descriptor.NextReplicaId, node, peerpb.Member_LEARNER))
+			descriptor.NextReplicaId++
+		}
+	}
+	return descriptor
+}
+
+func newMember(replicaID uint64, node routing.Node, role peerpb.Member_Role) *peerpb.Member {
+	return &peerpb.Member{ReplicaId: replicaID, Node: node.Name, Rack: node.Rack, Address: node.Address, Role: role}
+}
+
+func (s survey) describeReplicas(current *peerpb.CellDescriptor) (replicas []*cellindexv1.CellRecoveryPlan_Replica) {
+	for _, c := range s.copies {
+		replicas = append(replicas, c.describe())
+	}
+	for _, member := range current.Members {
+		if slices.ContainsFunc(s.copies, func(c replicaCopy) bool { return c.node.Name == member.Node }) {
+			continue
+		}
+		absent := &cellindexv1.CellRecoveryPlan_Replica{Node: member.Node, Id: member.ReplicaId, Condition: conditionUnreachable}
+		if _, isReachable := s.reachableNodes[member.Node]; isReachable {
+			absent.Condition = conditionMissing
+		}
+		replicas = append(replicas, absent)
+	}
+	return replicas
+}
+
+func sortAndCompact(names []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
