@@ -47,6 +47,7 @@ func TestReplaceMember(t *testing.T) {
 				waitForMembers(g, c.expectedVoters...)
 				requireEqualDigests(t, g)
 				require.Equal(t, "value", readLocalValue(t, target, "key4"))
+				g.WaitUntil("the old member has stopped", func() bool { return old.Replica().Err() != nil })
 				require.ErrorIs(t, old.Replica().Err(), replica.ErrRemoved)
 
 				expected := g.WaitForLeader().Replica().Descriptor()
