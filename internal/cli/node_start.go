@@ -9,6 +9,7 @@ import (
 	"github.com/vokara/cellindex/internal/host"
 	"github.com/vokara/cellindex/internal/machine"
 	"github.com/vokara/cellindex/internal/node"
+	"github.com/vokara/cellindex/internal/verify/faults"
 )
 
 // leadershipTransferTimeout bounds the delay between SIGTERM and the exit.
@@ -16,6 +17,7 @@ const leadershipTransferTimeout = 5 * time.Second
 
 func newNodeStartCommand(env *environment) *cobra.Command {
 	config := node.Config{SnapshotBytesPerSecond: host.DefaultSnapshotBytesPerSecond}
+	var faultRuleFile string
 	command := &cobra.Command{
 		Use:   "start",
 		Short: "Run a node",
@@ -27,6 +29,10 @@ its leaderships before it exits.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Credentials, config.Logger, config.BuildVersion = env.credentials, env.logger, getBuildVersion()
+			if faultRuleFile != "" {
+				config.FS, config.Network = faults.NewPowerLossFS(), faults.NewNetwork(command.Context(), faultRuleFile, config.ListenAddress)
+				config.Logger = faults.WithBreakpoints(config.Logger, faultRuleFile)
+			}
 			return runNode(command.Context(), env, config)
 		},
 	}
@@ -43,6 +49,8 @@ its leaderships before it exits.`,
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "Free space below which writes that add data are refused (default: 2% of the disk)")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "Snapshot bytes sent per second, and received per second")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", host.DefaultScrubInterval, "Time between two comparisons of a cell's replicas")
+	flags.StringVar(&faultRuleFile, "inject-faults", "", "For \"cellindex verify\": obey the partitions in `FILE`, and simulate power loss on a signal")
+	flags.Lookup("inject-faults").Hidden = true
 	requireFlags(command, "name", "rack", "data-dir")
 	return command
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/machine"
 	"github.com/vokara/cellindex/internal/router"
 	"github.com/vokara/cellindex/internal/wait"
 )
@@ -26,6 +27,7 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			if err := env.checkListenAddresses(listenAddress); err != nil {
 				return err
 			}
+			go machine.TuneGarbageCollector(command.Context())
 			config := env.clientConfig()
 			config.MapCacheFile = mapCacheFile
 			region := connectWithRetries(command.Context(), config)
