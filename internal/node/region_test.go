@@ -188,7 +188,7 @@ func (r *testRegion) connectClient() {
 	var err error
 	r.client, err = client.New(r.t.Context(), client.Config{Endpoints: []string{r.w.address}, Network: networkEndpoint{r.network, "client"}})
 	require.NoError(r.t, err)
-	r.t.Cleanup(r.client.Close)
+	r.t.Cleanup(func() { require.NoError(r.t, r.client.Close()) })
 }
 
 // findBucket returns the name of a bucket that a cell owns.
