@@ -1,6 +1,6 @@
 // Package gossip exchanges, between nodes that share a cell, the state that must
 // spread while the control cell is down: generation claims (see package
-// witness), routing map versions, and whether a disk is full.
+// witness), routing map versions, addresses, and whether a disk is full.
 //
 // A node calls at most peersPerRound peers and one control node per second,
 // whatever the size of the region.
@@ -25,13 +25,7 @@ import (
 	"github.com/vokara/cellindex/internal/witness"
 )
 
-const (
-	// diskFullValidity is how long a report of a full disk counts. A node with a
-	// full disk repeats it to every peer in every round, so a dead one stops
-	// blocking its cells' writes after this time.
-	diskFullValidity  = 5 * roundInterval
-	mapRefreshTimeout = 5 * time.Second
-)
+const mapRefreshTimeout = 5 * time.Second
 
 // Host is what an Agent needs from the replicas of its node.
 type Host interface {
@@ -45,8 +39,6 @@ type Host interface {
 	// AdmitReplicas lets replicas that are not suspect vote and answer.
 	AdmitReplicas()
 	IsDiskFull() bool
-	// SetPeerDiskFull records that the disk of a peer counts as full until expiry.
-	SetPeerDiskFull(node string, expiry time.Time)
 }
 
 // Config configures an Agent.
@@ -57,6 +49,10 @@ type Config struct {
 	Maps      *mapstore.Store
 	Pool      *transport.Pool
 	Logger    *slog.Logger
+	// Peers receives what the Agent learns.
+	Peers *PeerTable
+	// SeedAddresses are called while the node is not at its address in the routing map.
+	SeedAddresses []string
 }
 
 // Agent is both sides of the exchange on one node.
@@ -87,9 +83,10 @@ func Open(config Config) (*Agent, error) {
 
 // Run verifies the data directory, admits the host's replicas, and then gossips until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
-	var refresher sync.WaitGroup
-	defer refresher.Wait()
-	refresher.Go(func() { a.refreshMaps(ctx) })
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	helpers.Go(func() { a.refreshMaps(ctx) })
+	helpers.Go(func() { a.locatePeersWhileMoved(ctx) })
 	if a.verifyDirectory(ctx) {
 		a.config.Host.AdmitReplicas()
 		a.runRounds(ctx)
@@ -173,12 +170,7 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 }
 
 func (a *Agent) observeState(state *peerpb.GossipState) {
-	var diskFullExpiry time.Time
-	if state.GetDiskFull() {
-		diskFullExpiry = time.Now().Add(diskFullValidity)
-	}
-	a.config.Host.SetPeerDiskFull(state.GetNode(), diskFullExpiry)
-
+	a.config.Peers.record(state)
 	if state.GetRoutingMapVersion() == nil {
 		return
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/atomicmap"
 	"github.com/vokara/cellindex/internal/datadir"
 	"github.com/vokara/cellindex/internal/mapstore"
 	"github.com/vokara/cellindex/internal/peerpb"
@@ -30,7 +29,6 @@ type testNode struct {
 	stop  func()
 
 	isAdmitted, isSuspect, isFull atomic.Bool
-	fullPeers                     atomicmap.Map[string, time.Time]
 	receivedCallCount             atomic.Int64
 }
 
@@ -38,8 +36,6 @@ func (n *testNode) ListPeers() []routing.Node { return n.peers }
 func (n *testNode) HasStoredReplicas() bool   { return !n.isSuspect.Load() }
 func (n *testNode) AdmitReplicas()            { n.isAdmitted.Store(true) }
 func (n *testNode) IsDiskFull() bool          { return n.isFull.Load() }
-
-func (n *testNode) SetPeerDiskFull(node string, expiry time.Time) { n.fullPeers.Store(node, expiry) }
 
 func (n *testNode) SuspectStoredReplicas(string) error {
 	n.isSuspect.Store(true)
@@ -71,7 +67,10 @@ func (r testRegion) startNode(fs vfs.FS, name string, peerNames ...string) *test
 	isNew := directory.RegionID() == ""
 	require.NoError(r.t, directory.BindRegion(r.id))
 	pool, maps := transport.NewPool(transport.Dialer{Network: r.network}), mapstore.Open(mapstore.Config{})
-	node.Agent, err = Open(Config{routing.Node{Name: name, Address: name}, directory, node, maps, pool, slog.New(slog.DiscardHandler)})
+	node.Agent, err = Open(Config{
+		Self: routing.Node{Name: name, Address: name}, Directory: directory, Host: node, Maps: maps, Pool: pool,
+		Logger: slog.New(slog.DiscardHandler), Peers: NewPeerTable(),
+	})
 	require.NoError(r.t, err)
 	if isNew {
 		node.isSuspect.Store(false)
@@ -182,8 +181,12 @@ func TestRoundsRotateOverPeersAndAFullDiskReachesAllAtOnce(t *testing.T) {
 		node.isFull.Store(true)
 		time.Sleep(roundInterval)
 		for _, peer := range peers {
-			require.True(t, peer.fullPeers.Load("a").After(time.Now()))
+			require.True(t, peer.config.Peers.IsDiskFull("a"))
 		}
+
+		node.stop()
+		time.Sleep(diskFullValidity)
+		require.False(t, peers[0].config.Peers.IsDiskFull("a"), "a dead node must not block writes")
 	})
 }
 

@@ -13,10 +13,12 @@ import (
 const (
 	// witnessTimeout bounds the wait for the remaining witnesses once the first
 	// has answered. Until then the node is cut off and has nobody to vote for,
-	// so it waits without a limit. A restart beside a dead peer takes this long.
+	// so it keeps trying. A restart beside a dead peer takes this long.
 	witnessTimeout    = 2 * time.Second
 	witnessRetryDelay = 50 * time.Millisecond
 )
+
+var errNoWitness = errors.New("no witness answers")
 
 // verifyDirectory performs steps 1 to 3 of the protocol in package witness. It
 // returns false if ctx ends first.
@@ -26,8 +28,10 @@ func (a *Agent) verifyDirectory(ctx context.Context) bool {
 		if ctx.Err() != nil || err == nil {
 			return ctx.Err() == nil
 		}
-		a.config.Logger.Error("failed to verify the data directory; replicas do not vote", "error", err)
-		wait.Sleep(ctx, roundInterval)
+		a.config.Logger.Warn("replicas do not vote until the data directory is verified", "error", err)
+		if !errors.Is(err, errNoWitness) {
+			wait.Sleep(ctx, roundInterval)
+		}
 	}
 }
 
@@ -68,11 +72,7 @@ func (a *Agent) consultWitnesses(ctx context.Context) (reachable []routing.Node,
 		callers.Go(func() { a.askUntilAnswered(ctx, node, answers) })
 	}
 
-	var timeout <-chan time.Time
-	if len(peers) == 0 {
-		// Cells with a single replica need no other node to serve.
-		timeout = time.After(witnessTimeout)
-	}
+	timeout := time.NewTimer(witnessTimeout)
 	for len(silentNames) > 0 {
 		select {
 		case answer := <-answers:
@@ -81,10 +81,14 @@ func (a *Agent) consultWitnesses(ctx context.Context) (reachable []routing.Node,
 			}
 			reachable = append(reachable, answer.node)
 			delete(silentNames, answer.node.Name)
-			if timeout == nil {
-				timeout = time.After(witnessTimeout)
+			if len(reachable) == 1 {
+				timeout.Reset(witnessTimeout)
 			}
-		case <-timeout:
+		case <-timeout.C:
+			// A cell with a single replica needs no other node to serve.
+			if len(reachable) == 0 && len(peers) > 0 {
+				return nil, errNoWitness
+			}
 			a.config.Logger.Warn("starting without some witnesses", "answered", len(reachable), "silent", len(silentNames))
 			return reachable, nil
 		case <-ctx.Done():

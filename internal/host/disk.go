@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,17 +22,13 @@ const (
 	maxReserveBytes = 8 << 30
 )
 
-// diskMonitor tracks whether this node and its peers are within their disk reserves.
+// diskMonitor tracks whether the node is within its disk reserve.
 type diskMonitor struct {
 	directory *datadir.Directory
 	logger    *slog.Logger
 	// configuredReserveBytes is 0 for the default.
 	configuredReserveBytes uint64
 	report                 atomic.Pointer[peerpb.DiskReport]
-
-	mutex sync.Mutex
-	// fullPeers holds the time until which each peer's disk counts as full.
-	fullPeers map[string]time.Time
 }
 
 func newDiskMonitor(config Config) *diskMonitor {
@@ -41,7 +36,6 @@ func newDiskMonitor(config Config) *diskMonitor {
 		directory:              config.Directory,
 		logger:                 config.Logger,
 		configuredReserveBytes: uint64(config.DiskReserveBytes),
-		fullPeers:              map[string]time.Time{},
 	}
 	monitor.report.Store(&peerpb.DiskReport{})
 	monitor.poll()
@@ -83,12 +77,9 @@ func (m *diskMonitor) getReserveBytes(totalBytes uint64) uint64 {
 	return min(max(totalBytes/reserveDivisor, minReserveBytes), maxReserveBytes, totalBytes/4)
 }
 
-func (m *diskMonitor) isAnyVoterFull(descriptor *peerpb.CellDescriptor) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	now := time.Now()
+func (h *Host) isAnyVoterDiskFull(descriptor *peerpb.CellDescriptor) bool {
 	return slices.ContainsFunc(descriptor.Members, func(member *peerpb.Member) bool {
-		return member.IsVoter() && now.Before(m.fullPeers[member.Node])
+		return member.IsVoter() && h.config.Peers.IsDiskFull(member.Node)
 	})
 }
 
@@ -97,10 +88,3 @@ func (h *Host) DiskReport() *peerpb.DiskReport { return h.disk.report.Load() }
 
 // IsDiskFull reports whether the free space is below the reserve.
 func (h *Host) IsDiskFull() bool { return h.DiskReport().Full }
-
-// SetPeerDiskFull records that the disk of a peer counts as full until expiry.
-func (h *Host) SetPeerDiskFull(node string, expiry time.Time) {
-	h.disk.mutex.Lock()
-	defer h.disk.mutex.Unlock()
-	h.disk.fullPeers[node] = expiry
-}

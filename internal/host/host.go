@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vokara/cellindex/internal/datadir"
+	"github.com/vokara/cellindex/internal/gossip"
 	"github.com/vokara/cellindex/internal/mapstore"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
@@ -60,6 +61,7 @@ type Config struct {
 	Directory      *datadir.Directory
 	Engine         *storage.Engine
 	Maps           *mapstore.Store
+	Peers          *gossip.PeerTable
 	Dialer         transport.Dialer
 	Pool           *transport.Pool
 	NewApplication func(Environment) Application

@@ -152,6 +152,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		return err
 	}
 	defer started.Stop()
+	started.ReportAddress(manifest.ReplicaId, r.host.config.Self.Address)
 	finishReplay()
 
 	select {

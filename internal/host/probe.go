@@ -63,13 +63,16 @@ func (r *hostedReplica) probeNodes(nodes []routing.Node) []probeResult {
 }
 
 // listPeers returns the other nodes that may host the cell, once for each address
-// at which they may be. The routing map contributes nodes that have changed
-// their address, and members that joined while this replica was down.
+// at which they may be. Gossip and the routing map contribute nodes that have
+// changed their address, and members that joined while this replica was down.
 func (r *hostedReplica) listPeers() []routing.Node {
 	var peers []routing.Node
 	members := r.getManifest().Cell.GetMembers()
 	for _, member := range members {
 		peers = append(peers, routing.Node{Name: member.Node, Rack: member.Rack, Address: member.Address})
+		if address := r.host.config.Peers.Address(member.Node); address != "" {
+			peers = append(peers, routing.Node{Name: member.Node, Rack: member.Rack, Address: address})
+		}
 	}
 	if routingMap := r.host.config.Maps.Current(); routingMap != nil {
 		peers = append(peers, routingMap.CellNodes(r.name.Cell)...)

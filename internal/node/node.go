@@ -189,11 +189,13 @@ func (n *Node) openAuditOutput() (io.Writer, error) {
 func (n *Node) openHost() (err error) {
 	n.engine = storage.NewEngine(storage.EngineConfig{FS: n.config.FS, CacheSize: n.config.CacheSizeBytes, Logger: n.config.Logger})
 	n.runOnExit(n.engine.Close)
+	peers := gossip.NewPeerTable()
 	n.host, err = host.Open(host.Config{
 		Self:                   n.self,
 		Directory:              n.directory,
 		Engine:                 n.engine,
 		Maps:                   n.maps,
+		Peers:                  peers,
 		Dialer:                 n.dialer,
 		Pool:                   n.pool,
 		NewApplication:         n.newApplication,
@@ -206,7 +208,16 @@ func (n *Node) openHost() (err error) {
 		return err
 	}
 	n.runOnExit(n.host.Close)
-	n.gossip, err = gossip.Open(gossip.Config{Self: n.self, Directory: n.directory, Host: n.host, Maps: n.maps, Pool: n.pool, Logger: n.config.Logger})
+	n.gossip, err = gossip.Open(gossip.Config{
+		Self:          n.self,
+		Directory:     n.directory,
+		Host:          n.host,
+		Maps:          n.maps,
+		Pool:          n.pool,
+		Logger:        n.config.Logger,
+		Peers:         peers,
+		SeedAddresses: n.config.JoinAddresses,
+	})
 	if err != nil {
 		return err
 	}

@@ -75,6 +75,7 @@ func (r *testRegion) waitForCommittedAddress(machine *testMachine) {
 func TestNodeReturnsOnAnotherAddress(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		r.b.powerOff()
+		require.NoError(t, r.putObject(testCell, "missed"))
 		r.b.address = "b:2"
 		r.b.start()
 		r.waitForCommittedAddress(r.b)
@@ -89,18 +90,19 @@ func TestCellReturnsWithAllAddressesChanged(t *testing.T) {
 		require.NoError(t, r.putObject(testCell, "key"))
 		for _, machine := range r.listMachines() {
 			machine.powerOff()
+			machine.config.JoinAddresses = []string{r.w.address}
 		}
 		r.a.address, r.b.address, r.c.address = r.b.address, "b:2", "c:2"
 		r.startAll()
+		for _, machine := range []*testMachine{r.a, r.b, r.c} {
+			r.waitForCommittedAddress(machine)
+		}
 
-		// The control cell would publish this map after the nodes' heartbeats.
+		// Clients need the map that the control cell would publish.
 		var err error
 		r.routingMap, err = r.routingMap.Apply(routing.Change{SetNodes: r.describeNodes()})
 		require.NoError(t, err)
 		r.pushMap(r.w)
-		for _, machine := range []*testMachine{r.a, r.b, r.c} {
-			r.waitForCommittedAddress(machine)
-		}
 		r.requireKeys(testCell, "key")
 	})
 }

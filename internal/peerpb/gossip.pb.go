@@ -137,6 +137,103 @@ func (x *GossipResponse) GetRefutingGeneration() uint64 {
 	return 0
 }
 
+type LocateNodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        *GossipState           `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateNodesRequest) Reset() {
+	*x = LocateNodesRequest{}
+	mi := &file_internal_peerpb_gossip_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateNodesRequest) ProtoMessage() {}
+
+func (x *LocateNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_gossip_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateNodesRequest.ProtoReflect.Descriptor instead.
+func (*LocateNodesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_gossip_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LocateNodesRequest) GetSender() *GossipState {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *LocateNodesRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type LocateNodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The addresses that the requested nodes have reported, by name.
+	Addresses     map[string]string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateNodesResponse) Reset() {
+	*x = LocateNodesResponse{}
+	mi := &file_internal_peerpb_gossip_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateNodesResponse) ProtoMessage() {}
+
+func (x *LocateNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_gossip_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateNodesResponse.ProtoReflect.Descriptor instead.
+func (*LocateNodesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_gossip_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LocateNodesResponse) GetAddresses() map[string]string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type GossipState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
@@ -151,7 +248,7 @@ type GossipState struct {
 
 func (x *GossipState) Reset() {
 	*x = GossipState{}
-	mi := &file_internal_peerpb_gossip_proto_msgTypes[2]
+	mi := &file_internal_peerpb_gossip_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +260,7 @@ func (x *GossipState) String() string {
 func (*GossipState) ProtoMessage() {}
 
 func (x *GossipState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_gossip_proto_msgTypes[2]
+	mi := &file_internal_peerpb_gossip_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +273,7 @@ func (x *GossipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipState.ProtoReflect.Descriptor instead.
 func (*GossipState) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_gossip_proto_rawDescGZIP(), []int{2}
+	return file_internal_peerpb_gossip_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GossipState) GetRegionId() string {
@@ -227,7 +324,7 @@ type GenerationClaim struct {
 
 func (x *GenerationClaim) Reset() {
 	*x = GenerationClaim{}
-	mi := &file_internal_peerpb_gossip_proto_msgTypes[3]
+	mi := &file_internal_peerpb_gossip_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +336,7 @@ func (x *GenerationClaim) String() string {
 func (*GenerationClaim) ProtoMessage() {}
 
 func (x *GenerationClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_gossip_proto_msgTypes[3]
+	mi := &file_internal_peerpb_gossip_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +349,7 @@ func (x *GenerationClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationClaim.ProtoReflect.Descriptor instead.
 func (*GenerationClaim) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_gossip_proto_rawDescGZIP(), []int{3}
+	return file_internal_peerpb_gossip_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GenerationClaim) GetDirectoryId() uint64 {
@@ -294,7 +391,15 @@ const file_internal_peerpb_gossip_proto_rawDesc = "" +
 	"\x05claim\x18\x03 \x01(\v2\".cellindex.peer.v1.GenerationClaimR\x05claim\"\x7f\n" +
 	"\x0eGossipResponse\x12<\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1e.cellindex.peer.v1.GossipStateR\trecipient\x12/\n" +
-	"\x13refuting_generation\x18\x02 \x01(\x04R\x12refutingGeneration\"\xc6\x01\n" +
+	"\x13refuting_generation\x18\x02 \x01(\x04R\x12refutingGeneration\"b\n" +
+	"\x12LocateNodesRequest\x126\n" +
+	"\x06sender\x18\x01 \x01(\v2\x1e.cellindex.peer.v1.GossipStateR\x06sender\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xa8\x01\n" +
+	"\x13LocateNodesResponse\x12S\n" +
+	"\taddresses\x18\x01 \x03(\v25.cellindex.peer.v1.LocateNodesResponse.AddressesEntryR\taddresses\x1a<\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc6\x01\n" +
 	"\vGossipState\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
@@ -307,9 +412,10 @@ const file_internal_peerpb_gossip_proto_rawDesc = "" +
 	"\x10start_generation\x18\x03 \x01(\x04R\x0fstartGeneration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation2`\n" +
+	"generation2\xbe\x01\n" +
 	"\rGossipService\x12O\n" +
-	"\bExchange\x12 .cellindex.peer.v1.GossipRequest\x1a!.cellindex.peer.v1.GossipResponseB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
+	"\bExchange\x12 .cellindex.peer.v1.GossipRequest\x1a!.cellindex.peer.v1.GossipResponse\x12\\\n" +
+	"\vLocateNodes\x12%.cellindex.peer.v1.LocateNodesRequest\x1a&.cellindex.peer.v1.LocateNodesResponseB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
 
 var (
 	file_internal_peerpb_gossip_proto_rawDescOnce sync.Once
@@ -323,26 +429,33 @@ func file_internal_peerpb_gossip_proto_rawDescGZIP() []byte {
 	return file_internal_peerpb_gossip_proto_rawDescData
 }
 
-var file_internal_peerpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_peerpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_peerpb_gossip_proto_goTypes = []any{
 	(*GossipRequest)(nil),        // 0: cellindex.peer.v1.GossipRequest
 	(*GossipResponse)(nil),       // 1: cellindex.peer.v1.GossipResponse
-	(*GossipState)(nil),          // 2: cellindex.peer.v1.GossipState
-	(*GenerationClaim)(nil),      // 3: cellindex.peer.v1.GenerationClaim
-	(*v1.RoutingMapVersion)(nil), // 4: cellindex.v1.RoutingMapVersion
+	(*LocateNodesRequest)(nil),   // 2: cellindex.peer.v1.LocateNodesRequest
+	(*LocateNodesResponse)(nil),  // 3: cellindex.peer.v1.LocateNodesResponse
+	(*GossipState)(nil),          // 4: cellindex.peer.v1.GossipState
+	(*GenerationClaim)(nil),      // 5: cellindex.peer.v1.GenerationClaim
+	nil,                          // 6: cellindex.peer.v1.LocateNodesResponse.AddressesEntry
+	(*v1.RoutingMapVersion)(nil), // 7: cellindex.v1.RoutingMapVersion
 }
 var file_internal_peerpb_gossip_proto_depIdxs = []int32{
-	2, // 0: cellindex.peer.v1.GossipRequest.sender:type_name -> cellindex.peer.v1.GossipState
-	3, // 1: cellindex.peer.v1.GossipRequest.claim:type_name -> cellindex.peer.v1.GenerationClaim
-	2, // 2: cellindex.peer.v1.GossipResponse.recipient:type_name -> cellindex.peer.v1.GossipState
-	4, // 3: cellindex.peer.v1.GossipState.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	0, // 4: cellindex.peer.v1.GossipService.Exchange:input_type -> cellindex.peer.v1.GossipRequest
-	1, // 5: cellindex.peer.v1.GossipService.Exchange:output_type -> cellindex.peer.v1.GossipResponse
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: cellindex.peer.v1.GossipRequest.sender:type_name -> cellindex.peer.v1.GossipState
+	5, // 1: cellindex.peer.v1.GossipRequest.claim:type_name -> cellindex.peer.v1.GenerationClaim
+	4, // 2: cellindex.peer.v1.GossipResponse.recipient:type_name -> cellindex.peer.v1.GossipState
+	4, // 3: cellindex.peer.v1.LocateNodesRequest.sender:type_name -> cellindex.peer.v1.GossipState
+	6, // 4: cellindex.peer.v1.LocateNodesResponse.addresses:type_name -> cellindex.peer.v1.LocateNodesResponse.AddressesEntry
+	7, // 5: cellindex.peer.v1.GossipState.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	0, // 6: cellindex.peer.v1.GossipService.Exchange:input_type -> cellindex.peer.v1.GossipRequest
+	2, // 7: cellindex.peer.v1.GossipService.LocateNodes:input_type -> cellindex.peer.v1.LocateNodesRequest
+	1, // 8: cellindex.peer.v1.GossipService.Exchange:output_type -> cellindex.peer.v1.GossipResponse
+	3, // 9: cellindex.peer.v1.GossipService.LocateNodes:output_type -> cellindex.peer.v1.LocateNodesResponse
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_gossip_proto_init() }
@@ -356,7 +469,7 @@ func file_internal_peerpb_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_gossip_proto_rawDesc), len(file_internal_peerpb_gossip_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	GossipService_Exchange_FullMethodName = "/cellindex.peer.v1.GossipService/Exchange"
+	GossipService_Exchange_FullMethodName    = "/cellindex.peer.v1.GossipService/Exchange"
+	GossipService_LocateNodes_FullMethodName = "/cellindex.peer.v1.GossipService/LocateNodes"
 )
 
 // GossipServiceClient is the client API for GossipService service.
@@ -29,6 +30,9 @@ const (
 // GossipService exchanges the per-node state that must spread without the control cell.
 type GossipServiceClient interface {
 	Exchange(ctx context.Context, in *GossipRequest, opts ...grpc.CallOption) (*GossipResponse, error)
+	// LocateNodes lets nodes that have all changed their addresses find each other
+	// through a node whose address they know.
+	LocateNodes(ctx context.Context, in *LocateNodesRequest, opts ...grpc.CallOption) (*LocateNodesResponse, error)
 }
 
 type gossipServiceClient struct {
@@ -49,6 +53,16 @@ func (c *gossipServiceClient) Exchange(ctx context.Context, in *GossipRequest, o
 	return out, nil
 }
 
+func (c *gossipServiceClient) LocateNodes(ctx context.Context, in *LocateNodesRequest, opts ...grpc.CallOption) (*LocateNodesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LocateNodesResponse)
+	err := c.cc.Invoke(ctx, GossipService_LocateNodes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // GossipServiceServer is the server API for GossipService service.
 // All implementations must embed UnimplementedGossipServiceServer
 // for forward compatibility.
@@ -56,6 +70,9 @@ func (c *gossipServiceClient) Exchange(ctx context.Context, in *GossipRequest, o
 // GossipService exchanges the per-node state that must spread without the control cell.
 type GossipServiceServer interface {
 	Exchange(context.Context, *GossipRequest) (*GossipResponse, error)
+	// LocateNodes lets nodes that have all changed their addresses find each other
+	// through a node whose address they know.
+	LocateNodes(context.Context, *LocateNodesRequest) (*LocateNodesResponse, error)
 	mustEmbedUnimplementedGossipServiceServer()
 }
 
@@ -68,6 +85,9 @@ type UnimplementedGossipServiceServer struct{}
 
 func (UnimplementedGossipServiceServer) Exchange(context.Context, *GossipRequest) (*GossipResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedGossipServiceServer) LocateNodes(context.Context, *LocateNodesRequest) (*LocateNodesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LocateNodes not implemented")
 }
 func (UnimplementedGossipServiceServer) mustEmbedUnimplementedGossipServiceServer() {}
 func (UnimplementedGossipServiceServer) testEmbeddedByValue()                       {}
@@ -108,6 +128,24 @@ func _GossipService_Exchange_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GossipService_LocateNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LocateNodesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GossipServiceServer).LocateNodes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GossipService_LocateNodes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GossipServiceServer).LocateNodes(ctx, req.(*LocateNodesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // GossipService_ServiceDesc is the grpc.ServiceDesc for GossipService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +156,10 @@ var GossipService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Exchange",
 			Handler:    _GossipService_Exchange_Handler,
+		},
+		{
+			MethodName: "LocateNodes",
+			Handler:    _GossipService_LocateNodes_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
