@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"fmt"
+	"hash/maphash"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -37,7 +38,7 @@ type pendingPage struct {
 // Load indexes the results that have not expired at now.
 func Load(reader kv.Reader, now time.Duration) (*Results, error) {
 	firstSlot := getSlot(now)
-	r := &Results{table: table{firstSlot: firstSlot}, slotCounts: map[slot]int{}, deletionSlot: firstSlot + deletionSlotCount}
+	r := &Results{table: table{seed: maphash.MakeSeed(), firstSlot: firstSlot}, slotCounts: map[slot]int{}, deletionSlot: firstSlot + deletionSlotCount}
 	unexpired := kv.Range{Start: pageID{slot: firstSlot}.appendKey(nil), End: []byte{Keyspace + 1}}
 	err := kv.Scan(reader, unexpired, func(key, page []byte) error {
 		id, err := parsePageKey(key)

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"hash/maphash"
 	"iter"
 	"slices"
 )
@@ -17,6 +18,8 @@ const (
 // expired entry stays until its shard is rebuilt.
 type table struct {
 	shards [shardCount]shard
+	// seed keeps a caller, who can compute request hashes, from choosing long probes.
+	seed maphash.Seed
 	// firstSlot is the lowest slot that has not expired.
 	firstSlot slot
 }
@@ -36,7 +39,8 @@ type tableEntry struct {
 }
 
 func (t *table) locate(requestHash [2]uint64) (_ *shard, tag uint64) {
-	return &t.shards[requestHash[0]%shardCount], requestHash[1] | 1
+	hash := maphash.Comparable(t.seed, requestHash)
+	return &t.shards[hash%shardCount], hash | 1
 }
 
 func (t *table) insert(requestHash [2]uint64, page pageID) {
