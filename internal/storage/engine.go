@@ -1,29 +1,49 @@
 // Package storage keeps the applied state of each replica in its own Pebble
-// database. Pebble's write-ahead log is off: the Raft log restores whatever was
-// applied after the last flush.
+// database, behind a cache of recently read rows.
+//
+// Pebble's write-ahead log is off: the applied position is written atomically
+// with the data, and the Raft log restores whatever followed the last flush.
+// The stores of a node share an Engine, which holds the node's budgets for
+// caches, compactions and unflushed data. A fault in one store fails only that
+// store. Errors that report damaged files wrap kv.ErrCorruption.
 package storage
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 const (
 	defaultCacheSize = 256 << 20
-	memtableSize     = 8 << 20
+	// rowCacheDivisor gives the row cache its share of EngineConfig.CacheSize.
+	rowCacheDivisor  = 4
 	maxOpenFileCount = 8192
+
+	// The effects applied since the last flush began are what a restart replays.
+	// A node's stores divide maxNodeUnflushedSize, within the two other limits.
+	maxNodeUnflushedSize  = 128 << 20
+	maxStoreUnflushedSize = 12 << 20
+	minStoreUnflushedSize = 1 << 20
+
+	// Pebble charges a store's current and recycled memtable to the block cache.
+	// The cache has that allowance for maxStoreCount stores, and the engine
+	// reserves the part that belongs to no open store.
+	memtableAllowance = 2 * memtableSize
+	maxStoreCount     = 1024
 )
 
 // EngineConfig configures an Engine. Each zero field selects a default.
 type EngineConfig struct {
 	FS vfs.FS
-	// CacheSize is the size in bytes of the block cache, without memtables.
+	// CacheSize is the size in bytes of the block and row caches, without memtables.
 	CacheSize int64
 	Logger    *slog.Logger
 }
@@ -31,22 +51,31 @@ type EngineConfig struct {
 // Engine holds what the stores of one node share. It is safe for concurrent use.
 type Engine struct {
 	config      EngineConfig
+	rows        *rowcache.Cache
 	blocks      *pebble.Cache
 	files       *pebble.FileCache
 	compactions *compactionPool
+
+	mutex            sync.Mutex
+	storeCount       int
+	releaseAllowance func()
 }
 
 // NewEngine returns an Engine without stores.
 func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
-	// Pebble charges up to two memtables per store to the block cache.
-	const expectedStoreCount = 8
-	return &Engine{
-		config:      config,
-		blocks:      pebble.NewCache(cmp.Or(config.CacheSize, defaultCacheSize) + 2*memtableSize*expectedStoreCount),
-		files:       pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
-		compactions: newCompactionPool(max(1, runtime.GOMAXPROCS(0)/2)),
+	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
+	rowCacheSize := config.CacheSize / rowCacheDivisor
+	e := &Engine{
+		config:           config,
+		rows:             rowcache.New(rowCacheSize),
+		blocks:           pebble.NewCache(config.CacheSize - rowCacheSize + maxStoreCount*memtableAllowance),
+		files:            pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
+		compactions:      newCompactionPool(max(1, runtime.GOMAXPROCS(0)/2)),
+		releaseAllowance: func() {},
 	}
+	e.addToStoreCount(0)
+	return e
 }
 
 // WithholdCompactions starts no compaction until release is called.
@@ -57,45 +86,23 @@ func (e *Engine) Close() {
 	e.compactions.close()
 	e.files.Unref()
 	e.blocks.Unref()
+	e.rows.Close()
 }
 
-// IsCorruption reports whether err shows that a store's files are damaged.
-func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) }
-
-func (e *Engine) newOptions(directory string) *pebble.Options {
-	logger := pebbleLogger{e.config.Logger.With("store", directory)}
-	options := &pebble.Options{
-		FS:                          e.config.FS,
-		Cache:                       e.blocks,
-		FileCache:                   e.files,
-		Logger:                      logger,
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatNewest,
-		MemTableSize:                memtableSize,
-		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               128 << 20,
-		// Pebble's default handler ends the process. The read also returns the error.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { logger.Errorf("%s", info) }},
-	}
-	options.TargetFileSizes[0] = 8 << 20
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.Experimental.CompactionScheduler = &storeScheduler{pool: e.compactions}
-	options.EnsureDefaults()
-	return options
+func (e *Engine) addToStoreCount(delta int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.storeCount += delta
+	e.releaseAllowance()
+	e.releaseAllowance = e.blocks.Reserve(max(0, maxStoreCount-e.storeCount) * memtableAllowance)
 }
 
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Errorf(format, arguments...))
+// drawFlushThreshold returns the size of effects after which a store flushes
+// next. It is random so that a cell's replicas, which apply the same effects,
+// do not all flush and compact at the same moment.
+func (e *Engine) drawFlushThreshold() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	limit := min(max(maxNodeUnflushedSize/e.storeCount, minStoreUnflushedSize), maxStoreUnflushedSize)
+	return limit - rand.IntN(limit/4)
 }

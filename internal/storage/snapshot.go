@@ -151,11 +151,13 @@ func (r *ReceivedSnapshot) Ingest() error {
 	if err := r.store.Flush(); err != nil {
 		return err
 	}
+	r.store.state.Store(&storeState{applied: r.store.state.Load().applied})
 	all := kv.AllKeys()
 	if _, err := r.store.db.IngestAndExcise(context.Background(), r.paths, nil, nil, pebble.KeyRange{Start: all.Start, End: all.End}); err != nil {
+		r.store.health.fail(err)
 		return err
 	}
-	return r.store.loadApplied()
+	return r.store.loadState()
 }
 
 // Close deletes the tables unless they were ingested. The next Open deletes any that remain.

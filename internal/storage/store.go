@@ -1,91 +1,116 @@
 package storage
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
+	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
-
-// appliedKey holds the position of the last applied entry.
-var appliedKey = []byte{0x00}
-
-// position identifies a log entry.
-type position struct{ index, term uint64 }
-
-const positionSize = 16
 
 // Store is the applied state of one replica. Apply and Ingest must not overlap;
 // the other methods are safe for concurrent use.
 type Store struct {
-	db        *pebble.DB
-	options   *pebble.Options
+	engine    *Engine
 	directory string
+	logger    *slog.Logger
+	health    *health
+	options   *pebble.Options
+	db        *pebble.DB
+	sweeper   *sweeper
 
-	mutex   sync.Mutex
-	applied position
+	state atomic.Pointer[storeState]
+
+	// Only Apply uses these. lastFlush is nil before its first flush.
+	sizeUntilFlush int
+	lastFlush      <-chan struct{}
 }
 
-// Open opens or creates the store in directory.
+// storeState describes the contents of the database. It is immutable, and is
+// replaced both before and after each write to the database. A reader that sees
+// the same state before and after opening an iterator therefore knows what the
+// iterator reads, unless isApplying is set.
+type storeState struct {
+	applied position
+	// rows uses applied indexes as versions. It is nil during a change that the
+	// row cache does not track, and a new partition afterwards.
+	rows *rowcache.Partition
+	// isApplying means that the database may already be past applied.
+	isApplying bool
+}
+
+// Open opens or creates the store in directory. Its cost does not depend on the
+// number of keys.
 func (e *Engine) Open(directory string) (*Store, error) {
-	options := e.newOptions(directory)
-	db, err := pebble.Open(directory, options)
-	if err != nil {
-		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	s := &Store{engine: e, directory: directory, logger: e.config.Logger.With("store", directory), health: newHealth()}
+	e.addToStoreCount(1)
+	if err := s.open(); err != nil {
+		e.addToStoreCount(-1)
+		return nil, fmt.Errorf("open store %s: %w", directory, classifyError(err))
 	}
-	s := &Store{db: db, options: options, directory: directory}
-	if err := errors.Join(s.loadApplied(), options.FS.RemoveAll(s.getIncomingDirectory())); err != nil {
-		return nil, fmt.Errorf("open store %s: %w", directory, errors.Join(err, db.Close()))
-	}
-	options.Experimental.CompactionScheduler.(*storeScheduler).start()
 	return s, nil
 }
 
-// Close discards unflushed writes. Close every View first.
-func (s *Store) Close() error { return s.db.Close() }
-
-// Apply atomically writes the effects of the entries up to index.
-func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
-	writer := &batchWriter{batch: s.db.NewBatch()}
-	defer writer.batch.Close()
-	for _, batch := range effects {
-		if err := batch.ApplyTo(writer); err != nil {
-			return err
-		}
-	}
-	var encoded [positionSize]byte
-	writer.Set(appliedKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded[:0], index), term))
-	if writer.err != nil {
-		return writer.err
-	}
-	if err := writer.batch.Commit(pebble.NoSync); err != nil {
+func (s *Store) open() (err error) {
+	scheduler := &storeScheduler{pool: s.engine.compactions}
+	s.options, s.sizeUntilFlush = s.newOptions(scheduler), s.engine.drawFlushThreshold()
+	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}
-	s.setApplied(position{index, term})
+	if err := errors.Join(s.loadState(), s.options.FS.RemoveAll(s.getIncomingDirectory())); err != nil {
+		return errors.Join(err, s.db.Close())
+	}
+	s.sweeper = newSweeper(s)
+	scheduler.start()
 	return nil
+}
+
+// loadState reads the applied position and starts with no cached rows.
+func (s *Store) loadState() error {
+	applied, err := s.readApplied(&pebble.IterOptions{})
+	if err == nil {
+		s.state.Store(&storeState{applied: applied, rows: s.engine.rows.NewPartition()})
+	}
+	return err
+}
+
+func (s *Store) readApplied(options *pebble.IterOptions) (position, error) {
+	view := s.newUncachedView(options)
+	defer view.Close()
+	return view.readApplied()
+}
+
+// Close discards unflushed writes. Close every View first.
+func (s *Store) Close() error {
+	defer s.engine.addToStoreCount(-1)
+	s.health.beginClose()
+	s.sweeper.wait()
+	return s.db.Close()
 }
 
 // Applied returns the position of the last applied entry, or zeros.
 func (s *Store) Applied() (index, term uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.applied.index, s.applied.term
+	applied := s.state.Load().applied
+	return applied.index, applied.term
 }
 
 // Flush makes every applied entry durable.
-func (s *Store) Flush() error { return s.db.Flush() }
+func (s *Store) Flush() error {
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	return s.health.waitForFlush(flushed)
+}
 
 // FlushedIndex returns an index up to which the log is no longer needed. A read
 // error yields 0, which is always safe.
 func (s *Store) FlushedIndex() uint64 {
-	view := s.newView(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
-	defer view.Close()
-	flushed, _ := view.readApplied()
+	flushed, _ := s.readApplied(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
 	return flushed.index
 }
 
@@ -94,32 +119,6 @@ func (s *Store) DiskUsage() uint64 { return s.db.Metrics().DiskSpaceUsage() }
 
 // EstimateSize returns the bytes that the flushed keys in bounds occupy on disk.
 func (s *Store) EstimateSize(bounds kv.Range) (uint64, error) {
-	return s.db.EstimateDiskUsage(bounds.Start, bounds.End)
-}
-
-func (s *Store) loadApplied() error {
-	view := s.NewView()
-	defer view.Close()
-	applied, err := view.readApplied()
-	s.setApplied(applied)
-	return err
-}
-
-func (s *Store) setApplied(applied position) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.applied = applied
-}
-
-// batchWriter is a kv.Writer that remembers its first error.
-type batchWriter struct {
-	batch *pebble.Batch
-	err   error
-}
-
-func (w *batchWriter) Set(key, value []byte) { w.err = cmp.Or(w.err, w.batch.Set(key, value, nil)) }
-func (w *batchWriter) Delete(key []byte)     { w.err = cmp.Or(w.err, w.batch.Delete(key, nil)) }
-
-func (w *batchWriter) DeleteRange(bounds kv.Range) {
-	w.err = cmp.Or(w.err, w.batch.DeleteRange(bounds.Start, bounds.End, nil))
+	size, err := s.db.EstimateDiskUsage(bounds.Start, bounds.End)
+	return size, classifyError(err)
 }

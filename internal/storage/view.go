@@ -2,40 +2,70 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 // View is a kv.Reader of the state at the time of its creation. It is one Pebble
 // iterator, so it pins memtables and files and is unaffected by an ingestion.
 type View struct {
+	store    *Store
 	iterator *pebble.Iterator
-	// err is returned by every read if the iterator could not be created.
+	// err is returned by every read if the view could not be created.
 	err error
+	// appliedIndex is the version of the view in rows, unless that is nil.
+	rows         *rowcache.Partition
+	appliedIndex uint64
 }
 
-// NewView returns a view that the caller must close.
-func (s *Store) NewView() *View { return s.newView(&pebble.IterOptions{UseL6Filters: true}) }
+// NewView returns a view that the caller must close. It never waits for Apply.
+func (s *Store) NewView() *View {
+	before := s.state.Load()
+	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
+	after := s.state.Load()
+	if before == after && !before.isApplying {
+		view.rows, view.appliedIndex = before.rows, before.applied.index
+	} else if applied, err := view.readApplied(); err == nil && before.rows == after.rows {
+		view.rows, view.appliedIndex = before.rows, applied.index
+	}
+	return view
+}
 
-func (s *Store) newView(options *pebble.IterOptions) *View {
-	iterator, err := s.db.NewIter(options)
-	return &View{iterator, err}
+func (s *Store) newUncachedView(options *pebble.IterOptions) *View {
+	view := &View{store: s, err: s.health.getFailure()}
+	if view.err == nil {
+		view.iterator, view.err = s.db.NewIter(options)
+	}
+	return view
 }
 
 // Get implements kv.Reader.
 func (v *View) Get(key []byte) ([]byte, bool, error) {
+	if v.rows == nil || v.err != nil {
+		return v.getUncached(key)
+	}
+	if row, isCached := v.rows.Get(key, v.appliedIndex); isCached {
+		return row.Value, row.Exists, nil
+	}
+	value, found, err := v.getUncached(key)
+	if err == nil {
+		v.rows.Fill(key, v.appliedIndex, rowcache.Row{Value: value, Exists: found})
+	}
+	return value, found, err
+}
+
+func (v *View) getUncached(key []byte) ([]byte, bool, error) {
 	if v.err != nil {
 		return nil, false, v.err
 	}
 	if !v.iterator.SeekPrefixGE(key) {
-		return nil, false, v.iterator.Error()
+		return nil, false, classifyError(v.iterator.Error())
 	}
 	value, err := v.iterator.ValueAndErr()
-	return bytes.Clone(value), err == nil, err
+	return bytes.Clone(value), err == nil, classifyError(err)
 }
 
 // NewIterator implements kv.Reader.
@@ -46,23 +76,25 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 	if bounds.IsEmpty() {
 		bounds = kv.Range{Start: appliedKey, End: appliedKey}
 	}
-	return v.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End}})
+	clone, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End}})
+	if err != nil {
+		return nil, err
+	}
+	return &rangeIterator{Iterator: clone, sweeper: v.store.sweeper, end: bounds.End}, nil
 }
 
 // Close releases the view. Reads have already reported any error.
 func (v *View) Close() {
-	if v.err == nil {
+	if v.iterator != nil {
 		_ = v.iterator.Close()
+		v.iterator = nil
 	}
 }
 
 func (v *View) readApplied() (position, error) {
-	value, found, err := v.Get(appliedKey)
+	value, found, err := v.getUncached(appliedKey)
 	if !found {
 		return position{}, err
 	}
-	if len(value) != positionSize {
-		return position{}, fmt.Errorf("%w: the applied position has %d bytes, expected %d", pebble.ErrCorruption, len(value), positionSize)
-	}
-	return position{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}, nil
+	return decodePosition(value)
 }

@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/storage/rowcache"
+)
+
+// rangeDeletionCost is what a range deletion counts toward the flush threshold.
+// It limits a memtable to a few hundred, because the first read after each one
+// fragments them all again.
+const rangeDeletionCost = 64 << 10
+
+// appliedKey holds the position of the last applied entry.
+var appliedKey = []byte{0x00}
+
+// position identifies a log entry.
+type position struct{ index, term uint64 }
+
+const positionSize = 16
+
+func (p position) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, positionSize), p.index), p.term)
+}
+
+func decodePosition(encoded []byte) (position, error) {
+	if len(encoded) != positionSize {
+		return position{}, fmt.Errorf("%w: the applied position has %d bytes, expected %d", kv.ErrCorruption, len(encoded), positionSize)
+	}
+	return position{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])}, nil
+}
+
+// Apply atomically writes the effects of the entries up to index. It reads
+// nothing from disk. An error fails the store.
+func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
+	if err := s.health.getFailure(); err != nil {
+		return err
+	}
+	size := len(appliedKey) + positionSize
+	for _, batch := range effects {
+		size += len(batch)
+	}
+	err := s.limitUnflushedSize(size)
+	if err == nil {
+		err = s.commitEffects(position{index, term}, effects)
+	}
+	if err != nil {
+		s.health.fail(err)
+	}
+	return err
+}
+
+// limitUnflushedSize starts a flush at each threshold, after the previous one
+// has finished. At most two thresholds of effects are therefore unflushed.
+func (s *Store) limitUnflushedSize(addedSize int) (err error) {
+	if s.sizeUntilFlush -= addedSize; s.sizeUntilFlush >= 0 {
+		return nil
+	}
+	if s.lastFlush != nil {
+		if err := s.health.waitForFlush(s.lastFlush); err != nil {
+			return err
+		}
+	}
+	s.sizeUntilFlush = s.engine.drawFlushThreshold() - addedSize
+	s.lastFlush, err = s.db.AsyncFlush()
+	return err
+}
+
+func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
+	during := *s.state.Load()
+	during.isApplying = true
+	after := &storeState{applied: applied, rows: during.rows}
+	if applied.index <= during.applied.index {
+		// Versions of the row cache must increase.
+		during.rows, after.rows = nil, s.engine.rows.NewPartition()
+	}
+
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for _, entryEffects := range effects {
+		for operation, err := range entryEffects.All() {
+			if err == nil {
+				err = s.stageOperation(batch, after, operation)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.stageOperation(batch, after, kv.Operation{Kind: kv.OperationSet, Key: appliedKey, Value: applied.encode()}); err != nil {
+		return err
+	}
+	s.state.Store(&during)
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	s.state.Store(after)
+	return nil
+}
+
+// stageOperation adds operation to the batch that leads to state, and to its row cache.
+func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation kv.Operation) error {
+	switch operation.Kind {
+	case kv.OperationSet:
+		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{Value: operation.Value, Exists: true})
+		return batch.Set(operation.Key, operation.Value, nil)
+	case kv.OperationDelete:
+		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{})
+		return batch.Delete(operation.Key, nil)
+	default:
+		s.sizeUntilFlush -= rangeDeletionCost
+		state.rows.DeleteRange(kv.Range{Start: operation.Key, End: operation.End}, state.applied.index)
+		return batch.DeleteRange(operation.Key, operation.End, nil)
+	}
+}

@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	// formatVersion is fixed so that a newer Pebble does not upgrade the files by itself.
+	formatVersion = pebble.FormatTableFormatV6
+	// memtableSize holds maxStoreUnflushedSize of typical effects. A store's
+	// first memtable has 256 KiB, and each full one doubles that.
+	memtableSize = 16 << 20
+)
+
+// newOptions returns the Pebble options of s. journal/storage.md has the
+// measurements behind them.
+func (s *Store) newOptions(scheduler pebble.CompactionScheduler) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 guardedFS{s.engine.config.FS, s.health},
+		Cache:              s.engine.blocks,
+		FileCache:          s.engine.files,
+		Logger:             pebbleLogger{s.logger, s.health},
+		DisableWAL:         true,
+		FormatMajorVersion: formatVersion,
+		MemTableSize:       memtableSize,
+		// Store.limitUnflushedSize waits first, because Pebble's wait cannot fail.
+		MemTableStopWritesThreshold: 64,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               128 << 20,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
+			FlushEnd:       func(info pebble.FlushInfo) { s.health.recordFlush(info.Err) },
+			BackgroundError: func(err error) {
+				s.health.delayNextFile()
+				s.logger.Error("background operation failed", "error", err)
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Without a write-ahead log, a crash would undo an ingestion that waits among the memtables.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.CompactionScheduler = scheduler
+	options.EnsureDefaults()
+	return options
+}
+
+type pebbleLogger struct {
+	logger *slog.Logger
+	health *health
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf fails the store instead of the process. For the store's files and
+// readers that is equivalent: see health.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.health.fail(fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,138 @@
+// Package rowcache caches the latest value, or the absence, of recently read keys.
+//
+// A hit costs two or three cache lines, where a lookup in the LSM tree searches
+// a memtable and several tables. The rows of all stores of a node share one
+// Cache of fixed size outside the Go heap. A Partition keeps one store's rows
+// consistent with its versions. Both are safe for concurrent use.
+package rowcache
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/vokara/cellindex/internal/kv"
+)
+
+const (
+	shardCount = 16
+	// writeStripeCount makes it unlikely that a write to another key, among the
+	// hundreds in flight, prevents a fill.
+	writeStripeCount = 2048
+)
+
+// Cache is the memory that partitions share.
+type Cache struct {
+	shards          [shardCount]shard
+	seed            maphash.Seed
+	lastPartitionID atomic.Uint32
+	freeMemory      func()
+}
+
+// New returns a cache of about size bytes, which become resident as they are used.
+func New(size int64) *Cache {
+	shardSize := int(min(max(size/shardCount, minShardSize), maxShardSize)) &^ (setSize - 1)
+	memory, freeMemory := allocateMemory(shardSize * shardCount)
+	c := &Cache{seed: maphash.MakeSeed(), freeMemory: freeMemory}
+	for i := range c.shards {
+		c.shards[i].setMemory(memory[i*shardSize:][:shardSize])
+	}
+	return c
+}
+
+// Close frees the memory. No partition may be used afterwards.
+func (c *Cache) Close() {
+	for i := range c.shards {
+		c.shards[i].setMemory(nil)
+	}
+	c.freeMemory()
+}
+
+// Row is the state of a key.
+type Row struct {
+	Value  []byte
+	Exists bool
+}
+
+// Partition caches the rows of a store whose states have increasing versions.
+//
+// Invariant: a cached row is the state of its key at every readable version
+// from the row's own on, unless rangeDeletions has a later version for the key.
+// Update maintains it for cached keys, and Fill refuses a row that a write may
+// have overtaken.
+type Partition struct {
+	cache *Cache
+	id    uint32
+	// lastWrites holds the version of the last Update of any key in each stripe.
+	lastWrites     [writeStripeCount]atomic.Uint64
+	rangeDeletions rangeVersions
+}
+
+// NewPartition returns an empty partition. The rows of an abandoned one age out.
+func (c *Cache) NewPartition() *Partition {
+	return &Partition{cache: c, id: c.lastPartitionID.Add(1)}
+}
+
+// Get returns a copy of the row of key at version, if it is cached.
+func (p *Partition) Get(key []byte, version uint64) (row Row, isCached bool) {
+	id, shard, _ := p.locateKey(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	cached := shard.findRecord(id)
+	if cached.record == nil || cached.version() > version || cached.version() < p.rangeDeletions.findLastVersion(key) {
+		return Row{}, false
+	}
+	row = cached.copyRow()
+	if shard.isNearEviction(cached) {
+		shard.appendRecord(cached.slot, id, cached.version(), row)
+	}
+	return row, true
+}
+
+// Fill offers the row that the store holds for key at version.
+func (p *Partition) Fill(key []byte, version uint64, row Row) {
+	id, shard, lastWrite := p.locateKey(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastVersion(key)); unchangedSince <= version {
+		shard.appendRecord(shard.findRecord(id).slot, id, unchangedSince, row)
+	}
+}
+
+// Update records a write. The store must call it before version becomes
+// readable. It adds no key, so a follower's writes evict nothing.
+func (p *Partition) Update(key []byte, version uint64, row Row) {
+	id, shard, lastWrite := p.locateKey(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	lastWrite.Store(version)
+	if cached := shard.findRecord(id); cached.record != nil && !cached.overwrite(version, row) {
+		shard.appendRecord(cached.slot, id, version, row)
+	}
+}
+
+// DeleteRange records a range deletion, under the same rule as Update.
+func (p *Partition) DeleteRange(bounds kv.Range, version uint64) {
+	for keyspace := getKeyspace(bounds.Start); keyspace <= getKeyspace(bounds.End); keyspace++ {
+		p.rangeDeletions[keyspace].Store(version)
+	}
+}
+
+// rangeVersions holds the version of the last range deletion in each keyspace.
+// That granularity is enough, because the keyspaces of buckets and objects have
+// range deletions only when a span moves.
+type rangeVersions [256]atomic.Uint64
+
+func (r *rangeVersions) findLastVersion(key []byte) uint64 { return r[getKeyspace(key)].Load() }
+
+func getKeyspace(key []byte) int {
+	if len(key) == 0 {
+		return 0
+	}
+	return int(key[0])
+}
+
+func (p *Partition) locateKey(key []byte) (rowID, *shard, *atomic.Uint64) {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	hash := maphash.Bytes(p.cache.seed, key) + uint64(p.id)*oddMultiplier
+	return rowID{hash, p.id, key}, &p.cache.shards[hash%shardCount], &p.lastWrites[hash%writeStripeCount]
+}

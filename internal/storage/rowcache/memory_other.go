@@ -1,0 +1,5 @@
+//go:build !linux
+
+package rowcache
+
+func allocateMemory(size int) (memory []byte, free func()) { return make([]byte, size), func() {} }
