@@ -1,0 +1,192 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/faultnet"
+)
+
+const (
+	stepCount           = 40
+	maxActiveFaultCount = 4
+	meanStepInterval    = 500 * time.Millisecond
+	// witnessPeriod lets a node report its generation, or learn that it is outdated.
+	witnessPeriod = 4 * time.Second
+)
+
+// TestRandomFaults overlaps faults of every kind, without waiting for recovery in
+// between. Once they end, the region must recover unattended and have lost nothing.
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			Run(t, Config{Seed: seed, NodeCount: 3 + int(seed%3), CellCount: 2}, runRandomFaults)
+		})
+	}
+}
+
+func runRandomFaults(t *testing.T, region *Region) {
+	load := region.StartLoad(region.DataMachines()...)
+	i := &injector{Region: region, buckets: load.Buckets(), writer: newBulkWriter(region), dataLossMachine: choose(region.Random, region.Machines)}
+	for range stepCount {
+		if region.Random.IntN(maxActiveFaultCount) < len(i.active) {
+			i.endFault(region.Random.IntN(len(i.active)))
+		} else {
+			i.startFault()
+		}
+		time.Sleep(time.Duration(region.Random.ExpFloat64() * float64(meanStepInterval)))
+	}
+	i.endAllFaults()
+
+	load.RequireProgress()
+	report := load.RequireValidHistory()
+	// The first scrub finds the corruption that nothing has read yet.
+	region.ScrubCells()
+	region.RequireEqualReplicas()
+	t.Logf("checked %+v", report.Total)
+}
+
+type injector struct {
+	*Region
+	buckets []string
+	writer  bulkWriter
+	// dataLossMachine is the only machine that loses synced data, so that every
+	// cell keeps a majority of its replicas.
+	dataLossMachine *Machine
+	active          []activeFault
+}
+
+type activeFault struct {
+	description string
+	end         func()
+}
+
+// faultKinds inject a fault, usually into target, and return the function that ends it.
+var faultKinds = []struct {
+	name   string
+	inject func(i *injector, target *Machine) (end func())
+}{
+	{"kill", func(_ *injector, target *Machine) func() { target.Kill(); return target.Start }},
+	{"shutdown", func(_ *injector, target *Machine) func() { target.Shutdown(); return target.Start }},
+	{"power loss", func(_ *injector, target *Machine) func() { PowerOff(target); return target.Start }},
+	{"region power loss", func(i *injector, _ *Machine) func() { PowerOff(i.Machines...); i.StartAll(); return func() {} }},
+	{"isolation", (*injector).Isolate},
+	{"partition", (*injector).splitHosts},
+	{"blocked links", func(i *injector, _ *Machine) func() { return i.BlockLinks(i.chooseLinks()) }},
+	{"slow links", (*injector).delayLinks},
+	{"connection resets", (*injector).resetConnections},
+	{"clock jump", (*injector).stepClock},
+	{"stalled disk", func(_ *injector, target *Machine) func() { return target.StallDisk() }},
+	{"full disk", func(_ *injector, target *Machine) func() { return target.FillDisk() }},
+	{"disk errors", (*injector).failDiskOperations},
+	{"wipe", func(i *injector, _ *Machine) func() { i.dataLossMachine.WipeDisk(); return i.dataLossMachine.Start }},
+	{"corruption", func(i *injector, _ *Machine) func() { i.dataLossMachine.CorruptDisk(); return i.dataLossMachine.Start }},
+	{"rollback", (*injector).rollBackDisk},
+	{"write burst", func(i *injector, _ *Machine) func() { return i.writer.startBurst() }},
+	{"moves", (*injector).moveBuckets},
+}
+
+func (i *injector) startFault() {
+	kind, target := choose(i.Random, faultKinds), choose(i.Random, slices.Concat(i.DataMachines(), i.Machines))
+	description := fmt.Sprintf("%s (%s)", kind.name, target.Name)
+	i.logger.Info("FAULT starts: " + description)
+	i.active = append(i.active, activeFault{description, kind.inject(i, target)})
+}
+
+func (i *injector) endFault(index int) {
+	ended := i.active[index]
+	i.active = slices.Delete(i.active, index, index+1)
+	i.logger.Info("FAULT ends: " + ended.description)
+	ended.end()
+}
+
+func (i *injector) endAllFaults() {
+	for len(i.active) > 0 {
+		i.endFault(0)
+	}
+}
+
+func (i *injector) listHosts() []string { return append(ListHosts(i.Machines...), ClientHosts...) }
+
+func (i *injector) splitHosts(*Machine) (heal func()) {
+	var sides [2][]string
+	for _, host := range i.listHosts() {
+		side := i.Random.IntN(2)
+		sides[side] = append(sides[side], host)
+	}
+	return i.Partition(sides[0], sides[1])
+}
+
+// chooseLinks returns a quarter of all one-way links.
+func (i *injector) chooseLinks() []faultnet.Link {
+	return slices.DeleteFunc(ListLinks(i.listHosts(), i.listHosts()), func(faultnet.Link) bool { return i.Random.IntN(4) > 0 })
+}
+
+func (i *injector) delayLinks(*Machine) (restore func()) {
+	return i.DegradeLinks(i.chooseLinks(), faultnet.Conditions{Jitter: 10 * time.Millisecond << i.Random.IntN(8)})
+}
+
+func (i *injector) resetConnections(target *Machine) (end func()) {
+	for range 10 {
+		i.Network.ResetConnections(target.Name)
+		time.Sleep(time.Duration(i.Random.Int64N(int64(100 * time.Millisecond))))
+	}
+	return func() {}
+}
+
+func (i *injector) stepClock(target *Machine) (restore func()) {
+	return target.StepClock(choose(i.Random, []time.Duration{-time.Hour, time.Hour}))
+}
+
+func (i *injector) failDiskOperations(target *Machine) (repair func()) {
+	disk, period := target.Disk(), 1+i.Random.Int64N(50)
+	var operationCount atomic.Int64
+	disk.SetHook(func() error {
+		if operationCount.Add(1)%period == 0 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	return func() { disk.SetHook(nil) }
+}
+
+// rollBackDisk copies a disk now, and restores the copy when the fault ends. That
+// ends all other faults too, because only a reachable witness can detect a rollback.
+func (i *injector) rollBackDisk(*Machine) (restore func()) {
+	oldCopy := i.dataLossMachine.Disk().LosePower()
+	return func() {
+		i.endAllFaults()
+		time.Sleep(witnessPeriod)
+		i.dataLossMachine.ReplaceDisk(oldCopy)
+		i.dataLossMachine.Start()
+		time.Sleep(witnessPeriod)
+	}
+}
+
+// moveBuckets keeps asking each control node to move a bucket. Most calls fail.
+func (i *injector) moveBuckets(*Machine) (stop func()) {
+	account, bucket, _ := strings.Cut(choose(i.Random, i.buckets), "/")
+	ctx, stop := context.WithCancel(i.t.Context())
+	for _, machine := range i.ControlMachines() {
+		moves := cellindexv1.NewMoveServiceClient(i.Connect(machine))
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_, _ = moves.MoveBucket(ctx, &cellindexv1.MoveBucketRequest{Account: account, Bucket: bucket})
+			}
+		}()
+	}
+	return stop
+}
+
+func choose[T any](random *rand.Rand, candidates []T) T {
+	return candidates[random.IntN(len(candidates))]
+}

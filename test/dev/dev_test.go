@@ -1,0 +1,185 @@
+// Package dev uses "cellindex dev" as a script outside the repository does: through
+// region.json, the command line and the router's ports only.
+package dev
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+)
+
+const pollInterval = 25 * time.Millisecond
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+type processDescription struct {
+	Name    string   `json:"name"`
+	Address string   `json:"address"`
+	URL     string   `json:"url"`
+	HTTPURL string   `json:"http_url"`
+	PID     int      `json:"pid"`
+	Command []string `json:"command"`
+}
+
+type regionDescription struct {
+	Endpoints []string             `json:"endpoints"`
+	Router    processDescription   `json:"router"`
+	Nodes     []processDescription `json:"nodes"`
+}
+
+type cellStatus struct {
+	ID      string   `json:"id"`
+	Serving bool     `json:"serving"`
+	Leader  string   `json:"leader"`
+	Voters  []string `json:"voters"`
+}
+
+func TestDevRegion(t *testing.T) {
+	directory := t.TempDir()
+	region, stop := startDev(t, directory, "--nodes", "3", "--racks", "3", "--cells", "1", "--base-port", "0")
+	region.runCLI(t, "bucket", "create", "acme/photos")
+	code, body := region.postJSON(t, "PutObject", `{"account": "acme", "bucket": "photos", "key": "a.jpg", "size": 3, "etag": "e1", "location": "AQID"}`)
+	require.Equal(t, http.StatusOK, code, body)
+
+	t.Run("every process serves gRPC with reflection and health checks", func(t *testing.T) {
+		for _, address := range append(region.Endpoints, strings.TrimPrefix(region.Router.URL, "http://")) {
+			requireReflectionAndHealth(t, address)
+		}
+	})
+	t.Run("every node serves its HTTP pages", func(t *testing.T) {
+		for _, node := range region.Nodes {
+			for _, path := range []string{"/", "/metrics", "/healthz", "/readyz"} {
+				response, err := http.Get(node.HTTPURL + path)
+				code, body := readResponse(t, response, err)
+				require.Equal(t, http.StatusOK, code, "%s of %s: %s", path, node.Name, body)
+			}
+		}
+	})
+	t.Run("a killed process restarts by its command", func(t *testing.T) {
+		cell := region.fetchCellStatus(t)
+		require.Contains(t, cell.Voters, cell.Leader)
+		for _, process := range append(region.Nodes, region.Router) {
+			if process.URL != "" || slices.Contains(cell.Voters, process.Name) {
+				require.NoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
+				require.Eventually(t, func() bool { return syscall.Kill(process.PID, 0) != nil }, devtest.Timeout, pollInterval)
+				startProcess(t, process.Command...)
+			}
+		}
+		region.requireObject(t)
+	})
+	t.Run("a second run reuses the data", func(t *testing.T) {
+		require.NoError(t, stop())
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "region.json")))
+		region, _ := startDev(t, directory)
+		require.True(t, region.fetchCellStatus(t).Serving)
+		region.requireObject(t)
+		region.runCLI(t, "object", "delete", "acme/photos/a.jpg")
+		code, body := region.postJSON(t, "GetObject", `{"account": "acme", "bucket": "photos", "key": "a.jpg"}`)
+		require.Equal(t, http.StatusNotFound, code)
+		require.Contains(t, body, `"code":"not_found"`)
+	})
+}
+
+func startProcess(t *testing.T, arguments ...string) (stop func() error) {
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	stop = sync.OnceValue(func() error {
+		_ = command.Process.Signal(syscall.SIGTERM) // Wait reports an earlier exit.
+		return command.Wait()
+	})
+	t.Cleanup(func() { require.NoError(t, stop(), arguments) })
+	return stop
+}
+
+func startDev(t *testing.T, directory string, flags ...string) (region regionDescription, stop func() error) {
+	stop = startProcess(t, append([]string{devtest.GetBinary(t), "dev", "--data-dir", directory}, flags...)...)
+	var content []byte
+	require.Eventually(t, func() bool {
+		content, _ = os.ReadFile(filepath.Join(directory, "region.json"))
+		return content != nil
+	}, devtest.Timeout, pollInterval)
+	require.NoError(t, json.Unmarshal(content, &region))
+	return region, stop
+}
+
+func (r regionDescription) runCLI(t *testing.T, arguments ...string) []byte {
+	command := exec.Command(devtest.GetBinary(t), append(arguments, "--endpoints", strings.Join(r.Endpoints, ","), "--output", "json")...)
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	require.NoError(t, err, arguments)
+	return output
+}
+
+func (r regionDescription) fetchCellStatus(t *testing.T) cellStatus {
+	var result struct {
+		Cell  string       `json:"cell"`
+		Cells []cellStatus `json:"cells"`
+	}
+	require.NoError(t, json.Unmarshal(r.runCLI(t, "status"), &result))
+	require.NoError(t, json.Unmarshal(r.runCLI(t, "bucket", "locate", "acme/photos"), &result))
+	require.Len(t, result.Cells, 1)
+	require.Equal(t, result.Cell, result.Cells[0].ID)
+	return result.Cells[0]
+}
+
+func (r regionDescription) postJSON(t *testing.T, method, request string) (code int, body string) {
+	response, err := http.Post(r.Router.URL+"/cellindex.v1.IndexService/"+method, "application/json", strings.NewReader(request))
+	return readResponse(t, response, err)
+}
+
+func readResponse(t *testing.T, response *http.Response, err error) (code int, body string) {
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(content)
+}
+
+func (r regionDescription) requireObject(t *testing.T) {
+	index := cellindexv1.NewIndexServiceClient(connect(t, strings.TrimPrefix(r.Router.URL, "http://")))
+	response, err := index.GetObject(t.Context(), &cellindexv1.GetObjectRequest{Account: "acme", Bucket: "photos", Key: "a.jpg"}, grpc.WaitForReady(true))
+	require.NoError(t, err)
+	require.Equal(t, []byte{1, 2, 3}, response.Object.Location)
+}
+
+func connect(t *testing.T, address string) *grpc.ClientConn {
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+func requireReflectionAndHealth(t *testing.T, address string) {
+	connection := connect(t, address)
+	health, err := healthpb.NewHealthClient(connection).Check(t.Context(), &healthpb.HealthCheckRequest{})
+	require.NoError(t, err, address)
+	require.Equal(t, healthpb.HealthCheckResponse_SERVING, health.Status, address)
+
+	stream, err := reflectionpb.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&reflectionpb.ServerReflectionRequest{
+		MessageRequest: &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "cellindex.v1.IndexService"},
+	}))
+	reflected, err := stream.Recv()
+	require.NoError(t, err, address)
+	require.NotEmpty(t, reflected.GetFileDescriptorResponse().GetFileDescriptorProto(), "%s: %v", address, reflected.GetErrorResponse())
+}

@@ -1,0 +1,75 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+)
+
+// The lost cell shares machines with other cells, and one client with all of them.
+func TestLostCellFailsOnlyItsOwnBuckets(t *testing.T) {
+	t.Parallel()
+	for _, mode := range failureModes {
+		t.Run(mode.name, func(t *testing.T) {
+			t.Parallel()
+			region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{NodeCount: 7, RackCount: 7, CellCount: 3}})
+			connected := region.NewClient()
+			lost := createBucket(t, connected, faultedCell, "lost")
+			others := []testBucket{createBucket(t, connected, 2, "other"), createBucket(t, connected, 3, "other")}
+			require.NoError(t, lost.putObject(t.Context(), "key"))
+
+			signalAll(t, mode.signal, findVoters(region, faultedCell)...)
+			for range client.DefaultMaxCallsPerCell {
+				connected.Start(lost.newPutRequest("queued").Envelope(), client.MaxCommitTimeout, func(*cellindexv1.Response, error) {})
+			}
+			for _, other := range others {
+				require.NoError(t, other.putObject(t.Context(), "key"))
+				require.NoError(t, other.getObject(t.Context(), "key"))
+			}
+			lost.client = region.NewClient()
+			lost.requireUnavailable(t, "key")
+		})
+	}
+}
+
+func TestFloodingAccountIsRefusedAndItsNeighborIsNot(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{})
+	connected := region.NewClient()
+	flooded, neighbor := createBucket(t, connected, faultedCell, "flooded"), createBucket(t, connected, faultedCell, "neighbor")
+
+	flooding, stopFlood := context.WithCancelCause(t.Context())
+	var neighborCalls errgroup.Group
+	neighborCalls.Go(func() (err error) {
+		for isLast := false; err == nil && !isLast; {
+			isLast = flooding.Err() != nil
+			err = neighbor.putObject(t.Context(), "key")
+		}
+		return err
+	})
+	var pending sync.WaitGroup
+	for i := 0; flooding.Err() == nil; i++ {
+		pending.Add(1)
+		connected.Start(flooded.newPutRequest(fmt.Sprint(i)).Envelope(), client.MaxCommitTimeout, func(_ *cellindexv1.Response, err error) {
+			if err != nil {
+				stopFlood(err)
+			}
+			pending.Done()
+		})
+	}
+	pending.Wait()
+	stopFlood(nil)
+
+	require.ErrorIs(t, context.Cause(flooding), cellindexv1.Error_OVERLOADED)
+	require.NoError(t, neighborCalls.Wait())
+	require.NoError(t, flooded.putObject(t.Context(), "after-the-flood"))
+}

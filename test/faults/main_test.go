@@ -1,0 +1,63 @@
+// Package faults tests and measures regions of real processes under directed faults.
+package faults
+
+import (
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// faultedCell is the cell at which faults are aimed.
+const faultedCell routing.CellID = 1
+
+// failureModes are a process that dies, which closes its connections, and one that goes silent.
+var failureModes = []struct {
+	name   string
+	signal syscall.Signal
+}{{"dead", syscall.SIGKILL}, {"hung", syscall.SIGSTOP}}
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+// findVoters returns the nodes of a cell's voters, the leader's first.
+func findVoters(region *devtest.Region, id routing.CellID) []*devcluster.Process {
+	cell := region.WaitForCell(id)
+	voters := []*devcluster.Process{region.FindNode(cell.Leader)}
+	for _, name := range cell.Voters {
+		if name != cell.Leader {
+			voters = append(voters, region.FindNode(name))
+		}
+	}
+	return voters
+}
+
+func findDataNodes(region *devtest.Region) []*devcluster.Process {
+	return slices.DeleteFunc(slices.Clone(region.Nodes), func(node *devcluster.Process) bool { return node.ControlOnly })
+}
+
+func killAll(processes ...*devcluster.Process) {
+	var exits sync.WaitGroup
+	for _, process := range processes {
+		exits.Go(process.Kill)
+	}
+	exits.Wait()
+}
+
+func startAll(t testing.TB, processes ...*devcluster.Process) {
+	for _, process := range processes {
+		require.NoError(t, process.Start())
+	}
+}
+
+func signalAll(t testing.TB, signal os.Signal, processes ...*devcluster.Process) {
+	for _, process := range processes {
+		require.NoError(t, process.Signal(signal))
+	}
+}

@@ -1,0 +1,29 @@
+package faults
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/verify/verifytest"
+)
+
+func TestRegionRestartsAfterSIGKILLWithoutTheControlCell(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{TLS: true})
+	load := verifytest.StartLoad(t, region)
+
+	killAll(region.Processes()...)
+	startAll(t, findDataNodes(region)...)
+	load.RequireProgress()
+	withEmptyCache := region.NewClient()
+	for _, cell := range withEmptyCache.Map().DataCells() {
+		bucket := createBucket(t, withEmptyCache, cell.ID, "created-later")
+		require.NoError(t, bucket.putObject(t.Context(), "key"))
+		require.NoError(t, bucket.getObject(t.Context(), "key"))
+	}
+	require.False(t, region.WaitUntil(devcluster.IsServing).Control.Serving)
+	load.RequireValidHistory()
+}
