@@ -74,3 +74,8 @@ func listRemovedKeys[K string | CellID, V Node | Cell](before, after map[K]V) []
 	slices.Sort(removed)
 	return removed
 }
+
+// IsEmpty reports whether c lists nothing.
+func (c Change) IsEmpty() bool {
+	return len(c.SetNodes)+len(c.RemovedNodes)+len(c.SetCells)+len(c.RemovedCells)+len(c.SetRoutes) == 0
+}

@@ -779,6 +779,51 @@ func (x *NodeStatus) GetPeakMemoryBytes() uint64 {
 	return 0
 }
 
+// AccountLocation is the output of "cellindex account locate".
+type AccountLocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         []*CellStatus          `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountLocation) Reset() {
+	*x = AccountLocation{}
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountLocation) ProtoMessage() {}
+
+func (x *AccountLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountLocation.ProtoReflect.Descriptor instead.
+func (*AccountLocation) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AccountLocation) GetCells() []*CellStatus {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 var File_api_cellindex_v1_status_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_status_proto_rawDesc = "" +
@@ -852,7 +897,9 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x0euptime_seconds\x18\f \x01(\x04R\ruptimeSeconds\x12\x1f\n" +
 	"\vcpu_seconds\x18\r \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
-	"\x11peak_memory_bytes\x18\x0e \x01(\x04R\x0fpeakMemoryBytes*a\n" +
+	"\x11peak_memory_bytes\x18\x0e \x01(\x04R\x0fpeakMemoryBytes\"A\n" +
+	"\x0fAccountLocation\x12.\n" +
+	"\x05cells\x18\x01 \x03(\v2\x18.cellindex.v1.CellStatusR\x05cells*a\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHEALTH_HEALTHY\x10\x01\x12\x13\n" +
@@ -874,7 +921,7 @@ func file_api_cellindex_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_cellindex_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_cellindex_v1_status_proto_goTypes = []any{
 	(Health)(0),               // 0: cellindex.v1.Health
 	(*GetStatusRequest)(nil),  // 1: cellindex.v1.GetStatusRequest
@@ -884,6 +931,7 @@ var file_api_cellindex_v1_status_proto_goTypes = []any{
 	(*CellStatus)(nil),        // 5: cellindex.v1.CellStatus
 	(*CellReplicaStatus)(nil), // 6: cellindex.v1.CellReplicaStatus
 	(*NodeStatus)(nil),        // 7: cellindex.v1.NodeStatus
+	(*AccountLocation)(nil),   // 8: cellindex.v1.AccountLocation
 }
 var file_api_cellindex_v1_status_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.RegionStatus.health:type_name -> cellindex.v1.Health
@@ -896,13 +944,14 @@ var file_api_cellindex_v1_status_proto_depIdxs = []int32{
 	0,  // 7: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
 	0,  // 8: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
 	6,  // 9: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
-	1,  // 10: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
-	2,  // 11: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 10: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
+	1,  // 11: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
+	2,  // 12: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_status_proto_init() }
@@ -916,7 +965,7 @@ func file_api_cellindex_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_status_proto_rawDesc), len(file_api_cellindex_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
