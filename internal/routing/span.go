@@ -3,6 +3,7 @@ package routing
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -97,4 +98,13 @@ func SplitEvenly(spanCount int) []Span {
 		last = spans[i].First.Previous()
 	}
 	return spans
+}
+
+// Fraction returns the part of all account shards that s covers, from 0 to 1.
+func (s Span) Fraction() float64 { return math.Ldexp(float64(s.Last.high()-s.First.high()), -64) }
+
+// TakeLast returns the end of s that covers fraction of all account shards,
+// which must be less than s.Fraction(). It does not start inside a shard.
+func (s Span) TakeLast(fraction float64) Span {
+	return Span{First: joinKey(s.Last.high()-uint64(math.Ldexp(fraction, 64)), 0), Last: s.Last}
 }
