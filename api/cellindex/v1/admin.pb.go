@@ -203,7 +203,7 @@ type Operation struct {
 	State Operation_State        `protobuf:"varint,3,opt,name=state,proto3,enum=cellindex.v1.Operation_State" json:"state,omitempty"`
 	Nodes []string               `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Cells []string               `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
-	// Replicas on nodes, or spans to move for cells.
+	// Replicas to move off nodes, or cells to fill or empty.
 	TotalCount uint32 `protobuf:"varint,6,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	DoneCount  uint32 `protobuf:"varint,7,opt,name=done_count,json=doneCount,proto3" json:"done_count,omitempty"`
 	// Why steps are waiting. At most ten.
@@ -760,9 +760,12 @@ type Automation struct {
 	// No drain, repair, move or leadership transfer starts another step.
 	Paused *bool `protobuf:"varint,1,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
 	// How long a node must be unreachable before its replicas are replaced.
-	RepairDelay   *durationpb.Duration `protobuf:"bytes,2,opt,name=repair_delay,json=repairDelay,proto3" json:"repair_delay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RepairDelay *durationpb.Duration `protobuf:"bytes,2,opt,name=repair_delay,json=repairDelay,proto3" json:"repair_delay,omitempty"`
+	// The balancer moves buckets out of a cell that stays above either limit.
+	MaxCellCallsPerSecond uint64 `protobuf:"varint,3,opt,name=max_cell_calls_per_second,json=maxCellCallsPerSecond,proto3" json:"max_cell_calls_per_second,omitempty"`
+	MaxCellRecordCount    uint64 `protobuf:"varint,4,opt,name=max_cell_record_count,json=maxCellRecordCount,proto3" json:"max_cell_record_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Automation) Reset() {
@@ -807,6 +810,20 @@ func (x *Automation) GetRepairDelay() *durationpb.Duration {
 		return x.RepairDelay
 	}
 	return nil
+}
+
+func (x *Automation) GetMaxCellCallsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxCellCallsPerSecond
+	}
+	return 0
+}
+
+func (x *Automation) GetMaxCellRecordCount() uint64 {
+	if x != nil {
+		return x.MaxCellRecordCount
+	}
+	return 0
 }
 
 type RecoverControlRequest struct {
@@ -1084,11 +1101,13 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x14pending_repair_count\x18\x03 \x01(\rR\x12pendingRepairCount\"\x18\n" +
 	"\x16PlanMaintenanceRequest\"C\n" +
 	"\x0fMaintenancePlan\x120\n" +
-	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\"r\n" +
+	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\"\xdf\x01\n" +
 	"\n" +
 	"Automation\x12\x1b\n" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x12<\n" +
-	"\frepair_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\vrepairDelayB\t\n" +
+	"\frepair_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\vrepairDelay\x128\n" +
+	"\x19max_cell_calls_per_second\x18\x03 \x01(\x04R\x15maxCellCallsPerSecond\x121\n" +
+	"\x15max_cell_record_count\x18\x04 \x01(\x04R\x12maxCellRecordCountB\t\n" +
 	"\a_paused\"0\n" +
 	"\x15RecoverControlRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\x9a\x01\n" +

@@ -301,6 +301,8 @@ func (m *Automation) CloneVT() *Automation {
 	}
 	r := new(Automation)
 	r.RepairDelay = (*durationpb.Duration)((*durationpb1.Duration)(m.RepairDelay).CloneVT())
+	r.MaxCellCallsPerSecond = m.MaxCellCallsPerSecond
+	r.MaxCellRecordCount = m.MaxCellRecordCount
 	if rhs := m.Paused; rhs != nil {
 		tmpVal := *rhs
 		r.Paused = &tmpVal
@@ -761,6 +763,12 @@ func (this *Automation) EqualVT(that *Automation) bool {
 		return false
 	}
 	if !(*durationpb1.Duration)(this.RepairDelay).EqualVT((*durationpb1.Duration)(that.RepairDelay)) {
+		return false
+	}
+	if this.MaxCellCallsPerSecond != that.MaxCellCallsPerSecond {
+		return false
+	}
+	if this.MaxCellRecordCount != that.MaxCellRecordCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1505,6 +1513,16 @@ func (m *Automation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxCellRecordCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCellRecordCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.MaxCellCallsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCellCallsPerSecond))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RepairDelay != nil {
 		size, err := (*durationpb1.Duration)(m.RepairDelay).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1907,6 +1925,12 @@ func (m *Automation) SizeVT() (n int) {
 	if m.RepairDelay != nil {
 		l = (*durationpb1.Duration)(m.RepairDelay).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxCellCallsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCellCallsPerSecond))
+	}
+	if m.MaxCellRecordCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCellRecordCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3606,6 +3630,44 @@ func (m *Automation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCellCallsPerSecond", wireType)
+			}
+			m.MaxCellCallsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCellCallsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCellRecordCount", wireType)
+			}
+			m.MaxCellRecordCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCellRecordCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

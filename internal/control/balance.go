@@ -1,0 +1,112 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/balancer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+const (
+	// overloadPeriod keeps a burst from causing a move. It restarts after each
+	// move of a cell, by when the cell's reports reflect that move.
+	overloadPeriod = time.Minute
+	// bucketCooldown keeps a bucket whose load varies from moving back and forth.
+	bucketCooldown = time.Hour
+	// The balancer starts no move while maxBalancerMoves moves of any origin run.
+	maxBalancerMoves = 2
+)
+
+// balanceBuckets moves buckets out of cells that stay above their limits.
+func balanceBuckets(ctx context.Context, l *leader) (err error) {
+	limits := balancer.Usage{
+		balancer.CallsPerSecond: float64(l.state.Automation.MaxCellCallsPerSecond),
+		balancer.Records:        float64(l.state.Automation.MaxCellRecordCount),
+	}
+	var cells, overloaded []balancer.Cell
+	previous := l.overloadedSince
+	l.overloadedSince = map[routing.CellID]time.Time{}
+	for _, observed := range l.cells[1:] {
+		if !l.canMoveSpans(observed) || observed.Leader.Cell.GetContents() == nil {
+			continue
+		}
+		cell := describeUsage(observed)
+		cells = append(cells, cell)
+		if cell.Usage.Exceeds(limits) {
+			l.overloadedSince[cell.ID] = cmp.Or(previous[cell.ID], time.Now())
+			overloaded = append(overloaded, cell)
+		}
+	}
+	for _, source := range overloaded {
+		if time.Since(l.overloadedSince[source.ID]) < overloadPeriod || l.countRunningMoves() >= maxBalancerMoves || l.countFreeMoveSlots() <= 0 {
+			continue
+		}
+		source.Buckets = slices.DeleteFunc(listBuckets(l.findCell(source.ID).Leader.Cell), l.hasMovedRecently)
+		if move, found := balancer.PlanBucketMove(source, cells, limits); found {
+			cells = slices.DeleteFunc(cells, func(cell balancer.Cell) bool { return cell.ID == move.Destination })
+			delete(l.overloadedSince, source.ID)
+			err = errors.Join(err, l.startMove(ctx, &cellindexv1.Move{
+				Span:        routing.SingleKeySpan(move.Bucket.Key).Proto(),
+				Account:     move.Bucket.Account,
+				Bucket:      move.Bucket.Name,
+				Destination: move.Destination.String(),
+				Reason:      "balancer: " + move.Reason,
+			}))
+		}
+	}
+	return err
+}
+
+// canMoveSpans reports whether automation may start a move into or out of cell.
+func (l *leader) canMoveSpans(cell *status.Cell) bool {
+	return cell != nil && cell.Status.Serving && !hasMoves(cell) && !slices.ContainsFunc(l.state.Moves, func(move *cellindexv1.Move) bool {
+		return isMoveRunning(move) && (move.Source == cell.Status.Id || move.Destination == cell.Status.Id)
+	})
+}
+
+func describeUsage(cell *status.Cell) balancer.Cell {
+	return balancer.Cell{ID: cell.ID, Usage: balancer.Usage{
+		balancer.CallsPerSecond: cell.Status.CallsPerSecond,
+		balancer.Records:        float64(cell.Leader.Cell.Contents.RecordCount),
+	}}
+}
+
+// listBuckets returns the busiest and the largest buckets of a cell.
+func listBuckets(report *peerpb.CellReport) (buckets []balancer.Bucket) {
+	add := func(size *peerpb.BucketSize, callsPerSecond float64) {
+		key, err := routing.ParseKey(size.GetRoutingKey())
+		if err == nil && !slices.ContainsFunc(buckets, func(bucket balancer.Bucket) bool { return bucket.Key == key }) {
+			usage := balancer.Usage{balancer.CallsPerSecond: callsPerSecond, balancer.Records: float64(size.RecordCount)}
+			buckets = append(buckets, balancer.Bucket{Key: key, Account: size.Account, Name: size.Name, Usage: usage})
+		}
+	}
+	for _, load := range report.Load.GetBusiestBuckets() {
+		add(load.Bucket, load.ReadsPerSecond+load.WritesPerSecond)
+	}
+	for _, size := range report.Contents.LargestBuckets {
+		add(size, 0)
+	}
+	return buckets
+}
+
+func (l *leader) hasMovedRecently(bucket balancer.Bucket) bool {
+	return slices.ContainsFunc(l.state.Moves, func(move *cellindexv1.Move) bool {
+		return move.Account == bucket.Account && move.Bucket == bucket.Name && time.Since(move.StartTime.AsTime()) < bucketCooldown
+	})
+}
+
+func (l *leader) countRunningMoves() (moveCount int) {
+	for _, move := range l.state.Moves {
+		if isMoveRunning(move) {
+			moveCount++
+		}
+	}
+	return moveCount
+}

@@ -1,0 +1,91 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// maxCreationsPerRound keeps a large addition from delaying repairs and commands.
+const maxCreationsPerRound = 16
+
+// createPendingCells creates the replicas of new cells, and then adds the cells to the map.
+func createPendingCells(ctx context.Context, l *leader) error {
+	var created []routing.Cell
+	for _, pending := range l.state.PendingCells[:min(len(l.state.PendingCells), maxCreationsPerRound)] {
+		planned := routing.Cell{ID: routing.CellID(pending.Id), Nodes: pending.Nodes}
+		if err := l.createDataCell(ctx, planned); err != nil {
+			l.obstacles[planned.ID.String()] = []string{err.Error()}
+			break
+		}
+		created = append(created, planned)
+	}
+	return l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+		state.PendingCells, change.SetCells = state.PendingCells[len(created):], created
+	})
+}
+
+// createDataCell copies the settings of any serving cell.
+func (l *leader) createDataCell(ctx context.Context, planned routing.Cell) error {
+	for _, existing := range l.cells {
+		if report := existing.Leader.GetCell(); report.GetIsLeader() {
+			effects, err := cell.InitialEffects(planned.ID, time.Duration(report.GarbageGracePeriod))
+			if err != nil {
+				return err
+			}
+			return l.createReplicas(ctx, planned, 1, effects)
+		}
+	}
+	return errors.New("no data cell is serving")
+}
+
+// createReplicas bootstraps a cell that is not yet in the routing map, and so
+// cannot hold data. A majority suffices: the cell rebuilds a missing replica.
+func (l *leader) createReplicas(ctx context.Context, cell routing.Cell, incarnation uint64, effects []byte) error {
+	var nodes []routing.Node
+	var members []*peerpb.Member
+	for _, name := range cell.Nodes {
+		node, _ := l.routingMap.Node(name)
+		nodes, members = append(nodes, node), append(members, &peerpb.Member{Node: name, Rack: node.Rack, Address: node.Address})
+	}
+	request := &peerpb.BootstrapReplicaRequest{RegionId: l.routingMap.RegionID(), Cell: replica.NewDescriptor(cell.ID, members...), InitialEffects: effects}
+	request.Cell.Incarnation = incarnation
+	created := peer.CallAll(ctx, l.Pool, nodes, joinTimeout, func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.BootstrapReplicaResponse, error) {
+		return peerpb.NewNodeServiceClient(connection).BootstrapReplica(ctx, request)
+	})
+	if len(created) <= len(nodes)/2 {
+		return fmt.Errorf("create %s: %d of the nodes %v have created their replica", cell.ID, len(created), cell.Nodes)
+	}
+	return nil
+}
+
+// deleteRemovedCells asks nodes to delete their replicas of cells that have left
+// the map. A node refuses unless its replica owns nothing.
+func deleteRemovedCells(ctx context.Context, l *leader) error {
+	requests := map[string]*peerpb.DeleteCellRequest{}
+	for name, report := range l.reports {
+		for _, hosted := range report.Replicas {
+			_, isInMap := l.routingMap.Cell(routing.CellID(hosted.CellId))
+			isPending := func(pending *cellindexv1.RoutingCell) bool { return pending.Id == hosted.CellId }
+			if !isInMap && !slices.ContainsFunc(l.state.PendingCells, isPending) {
+				requests[name] = &peerpb.DeleteCellRequest{RegionId: l.routingMap.RegionID(), CellId: hosted.CellId}
+			}
+		}
+	}
+	nodes := slices.DeleteFunc(l.routingMap.Nodes(), func(node routing.Node) bool { return requests[node.Name] == nil })
+	peer.CallAll(ctx, l.Pool, nodes, orderTimeout, func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.DeleteCellResponse, error) {
+		return peerpb.NewNodeServiceClient(connection).DeleteCell(ctx, requests[node.Name])
+	})
+	return nil
+}

@@ -1,0 +1,96 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/mapstore"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+// ReplicaCount is the number of voters of the control cell.
+const ReplicaCount = 3
+
+const leadershipPollInterval = 100 * time.Millisecond
+
+// Config holds the parts of a node that a Controller uses.
+type Config struct {
+	Maps   *mapstore.Store
+	Pool   *transport.Pool
+	Logger *slog.Logger
+}
+
+// Controller is a node's entry to the control cell. Every node has one for its
+// gRPC services, and a node that hosts a replica also uses it as state machine.
+type Controller struct {
+	cellindexv1.UnimplementedAdminServiceServer
+	peerpb.UnimplementedControlServiceServer
+	passiveStateMachine
+
+	config Config
+	// leader is nil unless this node leads the control cell.
+	leader atomic.Pointer[leader]
+	// recoveryMutex serializes RecoverControl.
+	recoveryMutex sync.Mutex
+}
+
+// New returns a Controller that does not lead until Serve is called.
+func New(config Config) *Controller { return &Controller{config: config} }
+
+// Serve runs the control cell's leader whenever running leads, until ctx ends.
+func (c *Controller) Serve(ctx context.Context, running *replica.Replica) {
+	defer running.ContainPanic()
+	for wait.Sleep(ctx, leadershipPollInterval) {
+		if running.TermState().Serving {
+			err := c.lead(ctx, running)
+			c.config.Logger.Info("stopped leading the control cell", "cause", err)
+		}
+	}
+}
+
+func (c *Controller) lead(ctx context.Context, log replicatedLog) error {
+	current := newLeader(c.config, log)
+	if err := current.load(ctx); err != nil {
+		return err
+	}
+	c.leader.Store(current)
+	defer c.leader.Store(nil)
+	return current.run(ctx)
+}
+
+// runCommand runs command on the leader, between rounds and on fresh reports.
+// Once started, a command completes even if its caller has gone.
+func runCommand[Response any](ctx context.Context, c *Controller, command func(context.Context, *leader) (*Response, error)) (*Response, error) {
+	var response *Response
+	err := c.leader.Load().submit(ctx, func(ctx context.Context, current *leader) (err error) {
+		response, err = command(ctx, current)
+		return err
+	})
+	if errors.Is(err, errNotLeading) {
+		return nil, newNotLeaderError()
+	}
+	return response, err
+}
+
+func newNotLeaderError() error {
+	return cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "node does not lead the control cell")
+}
+
+// passiveStateMachine is a replica.StateMachine without in-memory state. The
+// leader loads what it needs through its log.
+type passiveStateMachine struct{}
+
+func (passiveStateMachine) Restore(kv.Reader) error          { return nil }
+func (passiveStateMachine) BeginTerm(kv.Reader) error        { return nil }
+func (passiveStateMachine) EndTerm()                         {}
+func (passiveStateMachine) FinishBatch(kv.Transaction) error { return nil }
+func (passiveStateMachine) Applied(uint64, kv.Batch) error   { return nil }

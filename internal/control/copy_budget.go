@@ -1,0 +1,59 @@
+package control
+
+import "github.com/vokara/cellindex/internal/status"
+
+const (
+	// maxCopiesPerNode limits the replicas that a node sends, and those that it receives.
+	maxCopiesPerNode = 2
+	// The region copies one replica per nodesPerCopy nodes, and at least minCopyLimit.
+	nodesPerCopy = 2
+	minCopyLimit = 4
+	// If more than massFailureFraction of the nodes are unreachable, the likely
+	// cause is the network or the power, and their data is intact. Copying it
+	// all would only load the survivors, so the limit drops.
+	massFailureFraction  = 0.25
+	massFailureCopyLimit = 2
+)
+
+// copyBudget counts the running copies, which drains, repairs and moves share.
+type copyBudget struct {
+	runningCount, limit int
+	sendCounts          map[string]int
+	receiveCounts       map[string]int
+}
+
+// countFreeMoveSlots returns how many more moves may start. Moves get what the
+// replacements leave, and never delay one.
+func (l *leader) countFreeMoveSlots() int {
+	if l.isPaused() {
+		return 0
+	}
+	budget := l.newCopyBudget()
+	return budget.limit - budget.runningCount - l.countRunningMoves()
+}
+
+func (l *leader) newCopyBudget() *copyBudget {
+	nodeCount := len(l.routingMap.Nodes())
+	budget := &copyBudget{limit: max(minCopyLimit, nodeCount/nodesPerCopy), sendCounts: map[string]int{}, receiveCounts: map[string]int{}}
+	if float64(nodeCount-len(l.reports)) > massFailureFraction*float64(nodeCount) {
+		budget.limit = massFailureCopyLimit
+	}
+	for _, cell := range l.cells {
+		if replacement := cell.Descriptor.GetReplacement(); replacement != nil && cell.Status.Serving {
+			budget.charge(cell, cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode())
+		}
+	}
+	return budget
+}
+
+func (b *copyBudget) canSend(cell *status.Cell) bool {
+	return b.runningCount < b.limit && b.sendCounts[cell.Status.Leader] < maxCopiesPerNode
+}
+
+func (b *copyBudget) canReceive(node string) bool { return b.receiveCounts[node] < maxCopiesPerNode }
+
+func (b *copyBudget) charge(cell *status.Cell, destination string) {
+	b.runningCount++
+	b.sendCounts[cell.Status.Leader]++
+	b.receiveCounts[destination]++
+}

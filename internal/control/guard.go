@@ -1,0 +1,112 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/placement"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+// explainUnavailable returns why a replica does not count toward a majority, or "".
+func (r reservations) explainUnavailable(replica *cellindexv1.CellReplicaStatus) string {
+	switch {
+	case !replica.Healthy:
+		return replica.State
+	case r[replica.Node] != nil:
+		return "reserved by " + r[replica.Node].Id
+	}
+	return ""
+}
+
+// listUnavailableVoters describes the unavailable voters of cell that are not on the sorted ignoredNodes.
+func (r reservations) listUnavailableVoters(cell *status.Cell, ignoredNodes ...string) (descriptions []string) {
+	for _, replica := range cell.Status.Replicas {
+		if cause := r.explainUnavailable(replica); replica.Voter && cause != "" && !containsSorted(ignoredNodes, replica.Node) {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", replica.Node, cause))
+		}
+	}
+	return descriptions
+}
+
+func (r reservations) describeHealth(cell *status.Cell) placement.CellHealth {
+	health := placement.CellHealth{ID: cell.ID}
+	for _, replica := range cell.Status.Replicas {
+		if replica.Voter {
+			health.Voters = append(health.Voters, placement.Voter{Node: replica.Node, Healthy: r.explainUnavailable(replica) == ""})
+		}
+	}
+	return health
+}
+
+// checkMajorities judges an operation as a whole: with all of its nodes stopped,
+// every cell on them must keep a majority of healthy, unreserved voters.
+//
+// A drain stops nothing and adds each replica before it removes one, so it may
+// hold the majority of a cell whose other voters are all available.
+func (l *leader) checkMajorities(operation *cellindexv1.Operation) error {
+	reserved := newReservations(l.state.Operations...)
+	var judged []placement.CellHealth
+	for _, cell := range l.cells {
+		if operation.Kind != cellindexv1.Operation_DRAIN || !cell.Status.Serving || len(reserved.listUnavailableVoters(cell, operation.Nodes...)) > 0 {
+			judged = append(judged, reserved.describeHealth(cell))
+		}
+	}
+	violations := placement.CheckStop(judged, operation.Nodes)
+	if len(violations) == 0 {
+		return nil
+	}
+	refusal := &cellindexv1.Refusal{SafeNodes: placement.LargestSafeSubset(judged, operation.Nodes)}
+	for _, violation := range violations {
+		cell := l.findCell(violation.Cell)
+		detail := &cellindexv1.Refusal_Cell{
+			Cell:              cell.ID.String(),
+			VoterCount:        uint32(violation.VoterCount),
+			RemainingCount:    uint32(violation.RemainingCount),
+			RequiredCount:     uint32(violation.RequiredCount),
+			UnavailableVoters: reserved.listUnavailableVoters(cell),
+		}
+		for _, voter := range reserved.describeHealth(cell).Voters {
+			if voter.Healthy {
+				detail.HealthyVoters = append(detail.HealthyVoters, voter.Node)
+			}
+		}
+		refusal.Cells = append(refusal.Cells, detail)
+	}
+	return newRefusal(fmt.Sprintf("%d of %d cells would be left without a majority", len(violations), len(l.cells)), refusal)
+}
+
+func newRefusal(message string, detail *cellindexv1.Refusal) error {
+	if detail == nil {
+		detail = &cellindexv1.Refusal{}
+	}
+	refusal, err := grpcstatus.New(codes.FailedPrecondition, message).WithDetails(detail)
+	if err != nil {
+		return err
+	}
+	return refusal.Err()
+}
+
+// PlanMaintenance implements cellindexv1.AdminServiceServer.
+func (c *Controller) PlanMaintenance(ctx context.Context, _ *cellindexv1.PlanMaintenanceRequest) (*cellindexv1.MaintenancePlan, error) {
+	return runCommand(ctx, c, func(_ context.Context, l *leader) (*cellindexv1.MaintenancePlan, error) {
+		reserved := newReservations(l.state.Operations...)
+		var cells []placement.CellHealth
+		for _, cell := range l.cells {
+			cells = append(cells, reserved.describeHealth(cell))
+		}
+		waves, blocked := placement.PlanWaves(cells, l.describeNodes(anyNode))
+		if len(blocked) > 0 {
+			return nil, l.checkMajorities(&cellindexv1.Operation{Kind: cellindexv1.Operation_MAINTENANCE, Nodes: unite(blocked, nil)})
+		}
+		plan := &cellindexv1.MaintenancePlan{}
+		for _, wave := range waves {
+			plan.Waves = append(plan.Waves, &cellindexv1.NodeSelector{Nodes: wave})
+		}
+		return plan, nil
+	})
+}

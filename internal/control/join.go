@@ -1,0 +1,128 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/mapstore"
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+const (
+	minJoinRetryDelay = 250 * time.Millisecond
+	maxJoinRetryDelay = 8 * time.Second
+	joinTimeout       = 10 * time.Second
+)
+
+// KeepRegistered registers self with the control cell whenever the node's map
+// does not list it as it is, until ctx ends. A node without a map finds the
+// control cell through joinAddresses, and receives the map once it is accepted.
+func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, joinAddresses []string) {
+	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
+		routingMap, replaced := c.config.Maps.Watch()
+		if isListed(routingMap, self) {
+			if wait.ForClose(ctx, replaced) != nil {
+				return
+			}
+			continue
+		}
+		// Early failures are normal while a region is starting.
+		if err := c.register(ctx, self, routingMap, joinAddresses); err != nil && delay == maxJoinRetryDelay {
+			c.config.Logger.Warn("node is not registered with the control cell", "error", err)
+		}
+		if !wait.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+func isListed(routingMap *routing.Map, node routing.Node) bool {
+	if routingMap == nil {
+		return false
+	}
+	listed, _ := routingMap.Node(node.Name)
+	return listed == node
+}
+
+func (c *Controller) register(ctx context.Context, self routing.Node, routingMap *routing.Map, joinAddresses []string) (err error) {
+	request := &peerpb.RegisterNodeRequest{
+		Node:  &cellindexv1.RoutingNode{Name: self.Name, Rack: self.Rack, Address: self.Address},
+		IsNew: routingMap == nil,
+	}
+	if routingMap == nil {
+		if routingMap, err = c.fetchMap(ctx, joinAddresses); routingMap == nil {
+			return err
+		}
+		// A listed node that has lost its disk needs no control cell to return.
+		if isListed(routingMap, self) {
+			return c.config.Maps.Set(routingMap)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	target := peer.TargetIn(routingMap, routing.ControlCell)
+	target.AttemptTimeout = joinTimeout
+	_, err = peer.CallLeader(ctx, peer.NewCaller(c.config.Pool), target, func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.RegisterNodeResponse, error) {
+		return peerpb.NewControlServiceClient(connection).RegisterNode(ctx, request)
+	})
+	return err
+}
+
+// fetchMap returns the map of the first address that has one, or nil.
+func (c *Controller) fetchMap(ctx context.Context, addresses []string) (_ *routing.Map, err error) {
+	fetched := mapstore.Open(mapstore.Config{})
+	for i := 0; i < len(addresses) && fetched.Current() == nil; i++ {
+		err = c.refreshFrom(ctx, fetched, addresses[i])
+	}
+	return fetched.Current(), err
+}
+
+func (c *Controller) refreshFrom(ctx context.Context, maps *mapstore.Store, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	connection, err := c.config.Pool.Get(address)
+	if err != nil {
+		return err
+	}
+	return maps.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection))
+}
+
+// RegisterNode implements peerpb.ControlServiceServer.
+func (c *Controller) RegisterNode(ctx context.Context, request *peerpb.RegisterNodeRequest) (*peerpb.RegisterNodeResponse, error) {
+	node := routing.Node{Name: request.Node.GetName(), Rack: request.Node.GetRack(), Address: request.Node.GetAddress()}
+	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*peerpb.RegisterNodeResponse, error) {
+		if isListed(l.routingMap, node) {
+			return &peerpb.RegisterNodeResponse{}, nil
+		}
+		if err := l.checkRegistration(node, request.IsNew); err != nil {
+			return nil, err
+		}
+		l.Logger.Info("registering a node", "name", node.Name, "rack", node.Rack, "address", node.Address)
+		return &peerpb.RegisterNodeResponse{}, l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+			state.RemovedNodes = subtract(state.RemovedNodes, []string{node.Name})
+			change.SetNodes = []routing.Node{node}
+		})
+	})
+}
+
+func (l *leader) checkRegistration(node routing.Node, isNew bool) error {
+	listed, found := l.routingMap.Node(node.Name)
+	switch {
+	case !isNew && slices.Contains(l.state.RemovedNodes, node.Name):
+		return grpcstatus.Errorf(codes.FailedPrecondition, "%s was removed from the region: empty its data directory to join again", node.Name)
+	case found && listed.Address != node.Address && l.reports[node.Name].GetAddress() == listed.Address:
+		return grpcstatus.Errorf(codes.AlreadyExists, "another node named %s is running at %s", node.Name, listed.Address)
+	case found && listed.Rack != node.Rack && l.countReplicas([]string{node.Name}) > 0:
+		return grpcstatus.Errorf(codes.FailedPrecondition, "rack of %s is %q, expected %q: drain the node before changing its rack", node.Name, node.Rack, listed.Rack)
+	}
+	return nil
+}

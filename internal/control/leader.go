@@ -1,0 +1,173 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+// The pause between rounds grows with the region, which bounds the rate of
+// reports at 250 per second.
+const (
+	minRoundInterval     = 500 * time.Millisecond
+	roundIntervalPerNode = 4 * time.Millisecond
+)
+
+// step is a reconciler or a command. It runs on the leader's goroutine.
+type step func(context.Context, *leader) error
+
+// reconcilers run in this order in every round.
+var reconcilers = []step{
+	advanceMoves,
+	fenceCells,
+	reconcilePermits,
+	recordMemberships,
+	replaceReplicas,
+	finishNodeOperations,
+	spreadLeaders,
+	createPendingCells,
+	advanceCellOperations,
+	deleteRemovedCells,
+	balanceBuckets,
+}
+
+// leader is the state of one period of leadership. Only its own goroutine
+// accesses it, except for the channels and published.
+type leader struct {
+	Config
+	store
+	caller *peer.Caller
+
+	// reports and cells are the latest observation. cells is sorted by ID.
+	reports status.Reports
+	cells   []*status.Cell
+	// unhealthySince is lost with leadership, which only delays a repair.
+	unhealthySince  map[memberKey]time.Time
+	leaderChangedAt map[routing.CellID]time.Time
+	overloadedSince map[routing.CellID]time.Time
+	// obstacles says, by node or cell name, why the last round started no step for it.
+	obstacles          map[string][]string
+	pendingRepairCount int
+
+	commands chan submission
+	stopped  chan struct{}
+	// published answers read-only calls, which must not wait for a round.
+	published atomic.Pointer[snapshot]
+}
+
+type submission struct {
+	command step
+	result  chan error
+}
+
+type snapshot struct {
+	state      *peerpb.ControlState
+	operations *cellindexv1.ListOperationsResponse
+}
+
+func newLeader(config Config, log replicatedLog) *leader {
+	return &leader{
+		Config:          config,
+		store:           store{log: log},
+		caller:          peer.NewCaller(config.Pool),
+		leaderChangedAt: map[routing.CellID]time.Time{},
+		commands:        make(chan submission),
+		stopped:         make(chan struct{}),
+	}
+}
+
+// run alternates rounds and commands until leadership is lost or ctx ends.
+func (l *leader) run(ctx context.Context) (err error) {
+	defer close(l.stopped)
+	nextRound := time.NewTimer(0)
+	for !errors.Is(err, errNotLeading) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case submitted := <-l.commands:
+			err = l.runStep(ctx, submitted.command)
+			submitted.result <- err
+		case <-nextRound.C:
+			if err = l.runStep(ctx, runReconcilers); err != nil && ctx.Err() == nil {
+				l.Logger.Warn("control round failed", "error", err)
+			}
+			nextRound.Reset(max(minRoundInterval, time.Duration(len(l.reports))*roundIntervalPerNode))
+		}
+	}
+	return err
+}
+
+// submit runs command on the leader's goroutine. l may be nil.
+func (l *leader) submit(ctx context.Context, command step) error {
+	if l == nil {
+		return errNotLeading
+	}
+	result := make(chan error)
+	select {
+	case l.commands <- submission{command, result}:
+	case <-l.stopped:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-l.stopped:
+		return errNotLeading
+	}
+}
+
+func (l *leader) runStep(ctx context.Context, run step) error {
+	if err := l.observe(ctx); err != nil {
+		return err
+	}
+	err := run(ctx, l)
+	l.published.Store(&snapshot{l.state, l.describeOperations()})
+	return errors.Join(err, l.distributeMap(ctx))
+}
+
+// observe collects the reports, and only then confirms leadership. Whatever they
+// show therefore predates every later leader, whose permits and moves this one
+// would otherwise undo as unknown.
+func (l *leader) observe(ctx context.Context) error {
+	if newest := l.Maps.Current(); newest != nil && newest.Version().ControlEpoch > l.controlEpoch() {
+		return fmt.Errorf("%w: control epoch %d has been replaced by %d", errNotLeading, l.controlEpoch(), newest.Version().ControlEpoch)
+	}
+	l.reports = status.CollectReports(ctx, l.Pool, l.routingMap)
+	l.cells = status.ObserveCells(l.routingMap, l.reports)
+	l.trackUnhealthyMembers()
+	return l.confirm(ctx)
+}
+
+func runReconcilers(ctx context.Context, l *leader) (err error) {
+	l.obstacles = map[string][]string{}
+	for _, reconcile := range reconcilers {
+		if err = errors.Join(err, reconcile(ctx, l)); errors.Is(err, errNotLeading) {
+			break
+		}
+	}
+	return err
+}
+
+func (l *leader) controlEpoch() uint64 { return l.routingMap.Version().ControlEpoch }
+
+func (l *leader) isPaused() bool { return l.state.Automation.GetPaused() }
+
+// findCell returns nil for a cell that was not in the map at the last observation.
+func (l *leader) findCell(id routing.CellID) *status.Cell {
+	index, found := slices.BinarySearchFunc(l.cells, id, func(cell *status.Cell, id routing.CellID) int { return cmp.Compare(cell.ID, id) })
+	if !found {
+		return nil
+	}
+	return l.cells[index]
+}

@@ -1,0 +1,157 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+// moveSpaceFactor allows for the compactions of the copied data.
+const moveSpaceFactor = 1.25
+
+// startMove completes and announces a move. The caller sets Span and Reason, and
+// optionally Account, Bucket, Destination and BytesPerSecond.
+func (l *leader) startMove(ctx context.Context, move *cellindexv1.Move) error {
+	order, err := l.planMove(move.Span)
+	if err != nil {
+		return err
+	}
+	size, err := callSource(ctx, l, order, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
+		return source.MeasureSpan(ctx, order.Proto())
+	})
+	if err != nil {
+		return err
+	}
+	if move.Bucket != "" && size.BucketCount == 0 {
+		return grpcstatus.Errorf(codes.NotFound, "account %q has no bucket %q", move.Account, move.Bucket)
+	}
+	if order.Destination, err = l.chooseDestination(move.Destination, order.Source, size.DiskBytes); err != nil {
+		return err
+	}
+	move.Id, move.State, move.StartTime = order.ID, cellindexv1.Move_ANNOUNCING, timestamppb.Now()
+	move.Source, move.Destination, move.Epoch = order.Source.String(), order.Destination.String(), uint64(order.Epoch)
+	move.RecordCount, move.DiskBytes = size.RecordCount, size.DiskBytes
+	l.Logger.Info("starting move", "move", order, "reason", move.Reason)
+	return l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+		state.Moves, change.SetRoutes = append(state.Moves, move), l.listMoveRoutes(order, move.State)
+	})
+}
+
+func newMoveID() string { return "move-" + strings.ToLower(rand.Text()[:10]) }
+
+// planMove returns the move of a span, without a destination.
+func (l *leader) planMove(message *cellindexv1.Span) (ownership.Move, error) {
+	span, err := routing.ParseSpan(message)
+	if err != nil {
+		return ownership.Move{}, err
+	}
+	if running := findRunningMove(l.state.Moves, span); running != nil {
+		return ownership.Move{}, newRefusal(fmt.Sprintf("%s to %s must finish first", running.Id, running.Destination), nil)
+	}
+	order := ownership.Move{ID: newMoveID(), Span: span, Source: l.routingMap.Lookup(span.First).Cell}
+	for route := range l.routingMap.RoutesIn(span) {
+		order.Epoch = max(order.Epoch, route.Epoch+1)
+	}
+	if !l.findCell(order.Source).Status.Serving {
+		return ownership.Move{}, newRefusal(fmt.Sprintf("the source, %s, is not serving", order.Source), nil)
+	}
+	return order, nil
+}
+
+// chooseDestination checks the requested cell or, if name is empty, returns the
+// least used cell that passes the check.
+func (l *leader) chooseDestination(name string, source routing.CellID, diskBytes uint64) (routing.CellID, error) {
+	if name != "" {
+		id, err := routing.ParseCellID(name)
+		if err != nil || id == routing.ControlCell || l.findCell(id) == nil {
+			return 0, grpcstatus.Errorf(codes.NotFound, "the region has no data cell %q", name)
+		}
+		if id == source {
+			return 0, grpcstatus.Errorf(codes.AlreadyExists, "the bucket is already in %s", id)
+		}
+		return id, l.checkDestination(l.findCell(id), diskBytes)
+	}
+	candidates := slices.DeleteFunc(slices.Clone(l.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source })
+	slices.SortStableFunc(candidates, func(a, b *status.Cell) int { return cmp.Compare(l.estimateUsage(a), l.estimateUsage(b)) })
+	var firstRefusal error
+	for _, candidate := range candidates {
+		refusal := l.checkDestination(candidate, diskBytes)
+		if refusal == nil {
+			return candidate.ID, nil
+		}
+		firstRefusal = cmp.Or(firstRefusal, refusal)
+	}
+	return 0, cmp.Or(firstRefusal, newRefusal("the region has no other data cell", nil))
+}
+
+// estimateUsage adds a cell's load and its future size, as fractions of their limits.
+func (l *leader) estimateUsage(cell *status.Cell) float64 {
+	recordCount := cell.Leader.GetCell().GetContents().GetRecordCount()
+	for _, move := range l.state.Moves {
+		if isMoveRunning(move) && move.Destination == cell.Status.Id {
+			recordCount += move.RecordCount
+		}
+	}
+	limits := l.state.Automation
+	return cell.Status.CallsPerSecond/float64(limits.MaxCellCallsPerSecond) + float64(recordCount)/float64(limits.MaxCellRecordCount)
+}
+
+func (l *leader) checkDestination(cell *status.Cell, diskBytes uint64) error {
+	if !cell.Status.Serving {
+		return newRefusal(fmt.Sprintf("the destination, %s, is not serving", cell.ID), nil)
+	}
+	for _, operation := range l.state.Operations {
+		if isRunning(operation) && operation.Kind == cellindexv1.Operation_REMOVE_CELLS && slices.Contains(operation.Cells, cell.Status.Id) {
+			return newRefusal(fmt.Sprintf("%s is removing %s", operation.Id, cell.ID), nil)
+		}
+	}
+	for _, node := range cell.Status.Voters {
+		disk := l.reports[node].GetDisk()
+		freeBytes := disk.GetAvailableBytes() - min(disk.GetAvailableBytes(), disk.GetReserveBytes())
+		requiredBytes := uint64(float64(diskBytes+l.sumIncomingBytes(node)) * moveSpaceFactor)
+		if disk.GetFull() || (disk.GetTotalBytes() > 0 && freeBytes < requiredBytes) {
+			return newRefusal(fmt.Sprintf("the move does not fit in %s: %s has %s free above its reserve, and needs %s",
+				cell.ID, node, humanize.IBytes(freeBytes), humanize.IBytes(requiredBytes)), nil)
+		}
+	}
+	return nil
+}
+
+// sumIncomingBytes returns the size of the running moves to the cells of node.
+func (l *leader) sumIncomingBytes(node string) (totalBytes uint64) {
+	for _, move := range l.state.Moves {
+		destination, _ := routing.ParseCellID(move.Destination)
+		if cell, _ := l.routingMap.Cell(destination); isMoveRunning(move) && slices.Contains(cell.Nodes, node) {
+			totalBytes += move.DiskBytes
+		}
+	}
+	return totalBytes
+}
+
+// callSource runs call against the leader of the source of order.
+func callSource[Response any](
+	ctx context.Context, l *leader, order ownership.Move,
+	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	return peer.CallLeader(ctx, l.caller, l.findTarget(l.findCell(order.Source)), func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
+		return call(ctx, peerpb.NewTransferServiceClient(connection))
+	})
+}

@@ -1,0 +1,151 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+const (
+	// announcementTimeout keeps a node that cannot store maps from blocking moves.
+	announcementTimeout = 10 * time.Second
+	maxEndedMoveCount   = 64
+)
+
+func isMoveRunning(move *cellindexv1.Move) bool {
+	return move.State != cellindexv1.Move_SUCCEEDED && move.State != cellindexv1.Move_CANCELED
+}
+
+// isMoving reports whether move is running and overlaps span.
+func isMoving(move *cellindexv1.Move, span routing.Span) bool {
+	moved, err := routing.ParseSpan(move.Span)
+	return err == nil && isMoveRunning(move) && moved.Overlaps(span)
+}
+
+// findMove returns nil for an unknown ID.
+func findMove(moves []*cellindexv1.Move, id string) *cellindexv1.Move {
+	for _, move := range moves {
+		if move.Id == id {
+			return move
+		}
+	}
+	return nil
+}
+
+// findRunningMove returns a running move that overlaps span, or nil.
+func findRunningMove(moves []*cellindexv1.Move, span routing.Span) *cellindexv1.Move {
+	for _, move := range moves {
+		if isMoving(move, span) {
+			return move
+		}
+	}
+	return nil
+}
+
+// advanceMoves orders announced moves, and copies their outcomes into the map. The
+// two cells complete a move by themselves, so nothing here is urgent.
+func advanceMoves(ctx context.Context, l *leader) error {
+	moves := adoptReportedMoves(l.state.CloneVT().Moves, l.cells)
+	routes := make([][]routing.Route, len(moves))
+	var calls errgroup.Group
+	for i, move := range moves {
+		if !isMoveRunning(move) || l.isAnnouncing(move) {
+			continue
+		}
+		calls.Go(func() (err error) {
+			routes[i], err = l.reconcileMove(ctx, move)
+			return err
+		})
+	}
+	return errors.Join(calls.Wait(), l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+		state.Moves, change.SetRoutes = forgetOldMoves(moves), slices.Concat(routes...)
+	}))
+}
+
+// isAnnouncing reports whether a reachable node may still lack the map that names the destination.
+func (l *leader) isAnnouncing(move *cellindexv1.Move) bool {
+	if move.State != cellindexv1.Move_ANNOUNCING || time.Since(move.StartTime.AsTime()).Abs() > announcementTimeout {
+		return false
+	}
+	for _, report := range l.reports {
+		if routing.ParseVersion(report.RoutingMapVersion).Compare(l.routingMap.Version()) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// reconcileMove updates move from its source. If that ends it, it returns the new routes.
+func (l *leader) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]routing.Route, error) {
+	order, err := parseMoveOrder(move)
+	if source := l.findCell(order.Source); err != nil || source == nil || !source.Status.Serving {
+		return nil, err
+	}
+	transfer, err := callSource(ctx, l, order, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
+		return source.ReconcileMove(ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto(), CancelReason: move.CancelReason})
+	})
+	if err != nil {
+		return nil, err
+	}
+	switch transfer.State {
+	case peerpb.TransferStatus_FINISHED:
+		move.State, move.CancelReason = cellindexv1.Move_SUCCEEDED, ""
+		move.CopiedRecordCount = max(move.CopiedRecordCount, move.RecordCount)
+	case peerpb.TransferStatus_CANCELED:
+		move.State, move.CancelReason = cellindexv1.Move_CANCELED, transfer.CancelReason
+	default:
+		move.State, move.CopiedRecordCount = cellindexv1.Move_COPYING, cmp.Or(transfer.CopiedKeyCount, move.CopiedRecordCount)
+		if transfer.Phase != ownership.Copying {
+			move.State = cellindexv1.Move_CUTTING_OVER
+		}
+		return nil, nil
+	}
+	move.EndTime = timestamppb.Now()
+	l.Logger.Info("move has ended", "move", order, "state", move.State, "cancel_reason", move.CancelReason)
+	return l.listMoveRoutes(order, move.State), nil
+}
+
+// listMoveRoutes returns the routes of the span of order for a move in state.
+func (l *leader) listMoveRoutes(order ownership.Move, state cellindexv1.Move_State) (routes []routing.Route) {
+	for route := range l.routingMap.RoutesIn(order.Span) {
+		switch {
+		case route.Epoch >= order.Epoch:
+			continue
+		case state == cellindexv1.Move_SUCCEEDED:
+			route = routing.Route{Span: route.Span, Cell: order.Destination, Epoch: order.Epoch}
+		case state == cellindexv1.Move_CANCELED:
+			route.MoveDestination = 0
+		default:
+			route.MoveDestination = order.Destination
+		}
+		routes = append(routes, route)
+	}
+	return routes
+}
+
+// forgetOldMoves drops the moves that ended first, beyond maxEndedMoveCount.
+func forgetOldMoves(moves []*cellindexv1.Move) []*cellindexv1.Move {
+	ended := slices.DeleteFunc(slices.Clone(moves), isMoveRunning)
+	slices.SortFunc(ended, func(a, b *cellindexv1.Move) int { return a.EndTime.AsTime().Compare(b.EndTime.AsTime()) })
+	forgotten := ended[:max(0, len(ended)-maxEndedMoveCount)]
+	return slices.DeleteFunc(moves, func(move *cellindexv1.Move) bool { return slices.Contains(forgotten, move) })
+}
+
+func parseMoveOrder(move *cellindexv1.Move) (ownership.Move, error) {
+	order := ownership.Move{ID: move.Id, Epoch: routing.Epoch(move.Epoch), BytesPerSecond: move.BytesPerSecond}
+	var spanErr, sourceErr, destinationErr error
+	order.Span, spanErr = routing.ParseSpan(move.Span)
+	order.Source, sourceErr = routing.ParseCellID(move.Source)
+	order.Destination, destinationErr = routing.ParseCellID(move.Destination)
+	return order, errors.Join(spanErr, sourceErr, destinationErr)
+}

@@ -1,0 +1,22 @@
+package control
+
+import "slices"
+
+// Sets of names are sorted slices, so that they can be stored as they are.
+
+func containsSorted(sorted []string, name string) bool {
+	_, found := slices.BinarySearch(sorted, name)
+	return found
+}
+
+// unite returns the sorted union of first and second, which need not be sorted.
+func unite(first, second []string) []string {
+	union := slices.Concat(first, second)
+	slices.Sort(union)
+	return slices.Compact(union)
+}
+
+// subtract returns a copy of names without the sorted excluded ones.
+func subtract(names, excluded []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return containsSorted(excluded, name) })
+}

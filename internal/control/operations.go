@@ -1,0 +1,122 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+const (
+	maxOperationIDLength      = 64
+	maxFinishedOperationCount = 32
+	maxObstacleCount          = 10
+	minRepairDelay            = time.Second
+)
+
+func isRunning(operation *cellindexv1.Operation) bool {
+	return operation.State == cellindexv1.Operation_RUNNING
+}
+
+// StartOperation implements cellindexv1.AdminServiceServer.
+func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.StartOperationRequest) (*cellindexv1.Operation, error) {
+	if request.Id == "" || len(request.Id) > maxOperationIDLength {
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "id has %d bytes, expected 1 to %d", len(request.Id), maxOperationIDLength)
+	}
+	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Operation, error) {
+		for _, operation := range l.state.Operations {
+			if operation.Id == request.Id {
+				return operation, nil
+			}
+		}
+		operation := &cellindexv1.Operation{Id: request.Id, Kind: request.Kind, State: cellindexv1.Operation_RUNNING, StartTime: timestamppb.Now()}
+		if request.DryRun {
+			operation.State = cellindexv1.Operation_PLANNED
+		}
+		switch request.Kind {
+		case cellindexv1.Operation_DRAIN, cellindexv1.Operation_REMOVE, cellindexv1.Operation_MAINTENANCE:
+			return operation, l.startNodeOperation(ctx, operation, request.Selector)
+		case cellindexv1.Operation_ADD_CELLS:
+			return operation, l.startCellAddition(ctx, operation, int(request.CellCount))
+		case cellindexv1.Operation_REMOVE_CELLS:
+			return operation, l.startCellRemoval(ctx, operation, request.Cells)
+		default:
+			return nil, grpcstatus.Errorf(codes.InvalidArgument, "kind is %s, expected an operation", request.Kind)
+		}
+	})
+}
+
+// addOperation appends operation and forgets the oldest finished ones.
+func addOperation(state *peerpb.ControlState, operation *cellindexv1.Operation) {
+	finishedCount := 0
+	for i, existing := range slices.Backward(state.Operations) {
+		if !isRunning(existing) {
+			if finishedCount++; finishedCount > maxFinishedOperationCount {
+				state.Operations = slices.Delete(state.Operations, i, i+1)
+			}
+		}
+	}
+	state.Operations = append(state.Operations, operation)
+}
+
+// ListOperations implements cellindexv1.AdminServiceServer.
+func (c *Controller) ListOperations(context.Context, *cellindexv1.ListOperationsRequest) (*cellindexv1.ListOperationsResponse, error) {
+	published, err := c.loadSnapshot()
+	return published.operations, err
+}
+
+// loadSnapshot returns the state as of the leader's last round or command.
+func (c *Controller) loadSnapshot() (snapshot, error) {
+	if current := c.leader.Load(); current != nil && current.published.Load() != nil {
+		return *current.published.Load(), nil
+	}
+	return snapshot{}, newNotLeaderError()
+}
+
+// describeOperations adds the observed progress to the stored operations.
+func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
+	response := &cellindexv1.ListOperationsResponse{Automation: l.state.Automation, PendingRepairCount: uint32(l.pendingRepairCount)}
+	for _, stored := range l.state.Operations {
+		operation := stored.CloneVT()
+		response.Operations = append(response.Operations, operation)
+		if !isRunning(operation) || operation.Kind == cellindexv1.Operation_MAINTENANCE {
+			continue
+		}
+		if len(operation.Nodes) > 0 {
+			operation.DoneCount = operation.TotalCount - min(operation.TotalCount, l.countReplicas(operation.Nodes))
+		}
+		if l.isPaused() {
+			operation.Obstacles = []string{"automation is paused"}
+		}
+		for _, subject := range slices.Concat(operation.Nodes, operation.Cells) {
+			operation.Obstacles = append(operation.Obstacles, l.obstacles[subject]...)
+		}
+		operation.Obstacles = operation.Obstacles[:min(len(operation.Obstacles), maxObstacleCount)]
+	}
+	return response
+}
+
+// UpdateAutomation implements cellindexv1.AdminServiceServer.
+func (c *Controller) UpdateAutomation(ctx context.Context, request *cellindexv1.Automation) (*cellindexv1.Automation, error) {
+	if delay := request.RepairDelay; delay != nil && delay.AsDuration() < minRepairDelay {
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "repair delay is %s, expected at least %s", delay.AsDuration(), minRepairDelay)
+	}
+	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Automation, error) {
+		err := l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+			current := state.Automation
+			current.Paused = cmp.Or(request.Paused, current.Paused)
+			current.RepairDelay = cmp.Or(request.RepairDelay, current.RepairDelay)
+			current.MaxCellCallsPerSecond = cmp.Or(request.MaxCellCallsPerSecond, current.MaxCellCallsPerSecond)
+			current.MaxCellRecordCount = cmp.Or(request.MaxCellRecordCount, current.MaxCellRecordCount)
+		})
+		return l.state.Automation, err
+	})
+}

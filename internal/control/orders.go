@@ -1,0 +1,103 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+const (
+	// orderTimeout outlasts an election.
+	orderTimeout        = 3 * time.Second
+	maxConcurrentOrders = 256
+)
+
+// order is a change that one cell is asked to commit.
+type order struct {
+	cell    *status.Cell
+	request *peerpb.ChangeCellRequest
+}
+
+// sendOrders sends orders concurrently and returns the first failure. A reconciler
+// need not retry, because the next round derives the same order again.
+func (l *leader) sendOrders(ctx context.Context, orders []order) error {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentOrders)
+	for _, next := range orders {
+		request := next.request
+		request.RegionId, request.CellId, request.ControlEpoch = l.routingMap.RegionID(), uint32(next.cell.ID), l.controlEpoch()
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+			defer cancel()
+			_, err := peer.CallLeader(ctx, l.caller, l.findTarget(next.cell), func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.CellDescriptor, error) {
+				return peerpb.NewNodeServiceClient(connection).ChangeCell(ctx, request)
+			})
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// findTarget uses the cell's observed members, which the map may not list yet.
+func (l *leader) findTarget(cell *status.Cell) peer.Target {
+	target := peer.Target{Cell: cell.ID, AttemptTimeout: orderTimeout}
+	for _, name := range cell.Status.Voters {
+		if node, found := l.routingMap.Node(name); found && l.reports[name] != nil {
+			target.Nodes = append(target.Nodes, node)
+		}
+	}
+	return target
+}
+
+// fenceCells makes every cell refuse orders from the control cell that this one replaced.
+func fenceCells(ctx context.Context, l *leader) error {
+	var orders []order
+	for _, cell := range l.cells {
+		if l.controlEpoch() > max(cell.Descriptor.GetControlEpoch(), 1) && cell.Status.Serving {
+			fence := &peerpb.ChangeCellRequest_FenceControlEpoch_{FenceControlEpoch: &peerpb.ChangeCellRequest_FenceControlEpoch{}}
+			orders = append(orders, order{cell, &peerpb.ChangeCellRequest{Change: fence}})
+		}
+	}
+	return l.sendOrders(ctx, orders)
+}
+
+func newReplaceOrder(cell *status.Cell, oldReplicaID uint64, target routing.Node) order {
+	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_ReplaceMember_{
+		ReplaceMember: &peerpb.ChangeCellRequest_ReplaceMember{
+			OldReplicaId: oldReplicaID,
+			Target:       &peerpb.Member{Node: target.Name, Rack: target.Rack, Address: target.Address},
+		},
+	}}}
+}
+
+func newCancelReplacementOrder(cell *status.Cell) order {
+	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_CancelReplacement_{
+		CancelReplacement: &peerpb.ChangeCellRequest_CancelReplacement{},
+	}}}
+}
+
+func newGrantOrder(cell *status.Cell, permit *peerpb.Permit) order {
+	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_GrantPermit{GrantPermit: permit}}}
+}
+
+func newReleaseOrder(cell *status.Cell, operationID string) order {
+	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_ReleasePermit_{
+		ReleasePermit: &peerpb.ChangeCellRequest_ReleasePermit{OperationId: operationID},
+	}}}
+}
+
+func newTransferOrder(cell *status.Cell, node string) order {
+	voters := cell.Descriptor.ListVoters()
+	replicaID := voters[slices.IndexFunc(voters, func(voter *peerpb.Member) bool { return voter.Node == node })].ReplicaId
+	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_TransferLeadership_{
+		TransferLeadership: &peerpb.ChangeCellRequest_TransferLeadership{ReplicaId: replicaID},
+	}}}
+}

@@ -1,0 +1,99 @@
+package control
+
+import (
+	"context"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+// reservations maps each node that may be stopped at any time to the operation
+// that permits it.
+type reservations map[string]*cellindexv1.Operation
+
+func newReservations(operations ...*cellindexv1.Operation) reservations {
+	reserved := reservations{}
+	for _, operation := range operations {
+		if isRunning(operation) && permitsStop(operation.Kind) {
+			for _, node := range operation.Nodes {
+				reserved[node] = operation
+			}
+		}
+	}
+	return reserved
+}
+
+func permitsStop(kind cellindexv1.Operation_Kind) bool {
+	return kind == cellindexv1.Operation_MAINTENANCE || kind == cellindexv1.Operation_REMOVE
+}
+
+// listPermits returns the permits that cell must hold.
+func (r reservations) listPermits(cell *status.Cell) (permits []*peerpb.Permit) {
+	for _, member := range cell.Status.Replicas {
+		operation := r[member.Node]
+		if operation == nil {
+			continue
+		}
+		if permit := findPermit(permits, operation.Id); permit == nil {
+			permits = append(permits, &peerpb.Permit{OperationId: operation.Id, Nodes: []string{member.Node}})
+		} else if !slices.Contains(permit.Nodes, member.Node) {
+			permit.Nodes = append(permit.Nodes, member.Node)
+		}
+	}
+	return permits
+}
+
+func findPermit(permits []*peerpb.Permit, operationID string) *peerpb.Permit {
+	for _, permit := range permits {
+		if permit.OperationId == operationID {
+			return permit
+		}
+	}
+	return nil
+}
+
+// acquirePermits has every affected cell commit a permit for operation. It runs
+// before operation is committed: if it fails or this leader dies, the permits
+// belong to no operation, and reconcilePermits releases them.
+func (l *leader) acquirePermits(ctx context.Context, operation *cellindexv1.Operation) error {
+	var grants, releases []order
+	requested := newReservations(operation)
+	for _, cell := range l.cells {
+		for _, permit := range requested.listPermits(cell) {
+			grants, releases = append(grants, newGrantOrder(cell, permit)), append(releases, newReleaseOrder(cell, operation.Id))
+		}
+	}
+	err := l.sendOrders(ctx, grants)
+	if err != nil {
+		if releaseErr := l.sendOrders(ctx, releases); releaseErr != nil {
+			l.Logger.Warn("a refused operation's permits remain until the next round", "operation", operation.Id, "error", releaseErr)
+		}
+	}
+	return err
+}
+
+// reconcilePermits makes each cell's permits match the running operations, so
+// that a grant that arrives after its release does not last.
+func reconcilePermits(ctx context.Context, l *leader) error {
+	var orders []order
+	reserved := newReservations(l.state.Operations...)
+	for _, cell := range l.cells {
+		if !cell.Status.Serving {
+			continue
+		}
+		expected, actual := reserved.listPermits(cell), cell.Descriptor.Permits
+		for _, permit := range actual {
+			if findPermit(expected, permit.OperationId) == nil {
+				orders = append(orders, newReleaseOrder(cell, permit.OperationId))
+			}
+		}
+		for _, permit := range expected {
+			if !slices.ContainsFunc(actual, permit.EqualVT) {
+				orders = append(orders, newGrantOrder(cell, permit))
+			}
+		}
+	}
+	return l.sendOrders(ctx, orders)
+}

@@ -1,0 +1,110 @@
+package control
+
+import (
+	"math"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/placement"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+type nodeFilter func(*peerpb.NodeReport) bool
+
+func anyNode(*peerpb.NodeReport) bool              { return true }
+func isDataNode(report *peerpb.NodeReport) bool    { return !report.ControlOnly }
+func isControlNode(report *peerpb.NodeReport) bool { return report.ControlOnly }
+
+// describeNodes returns every node. One accepts replicas if it matches filter,
+// is reachable, and is neither reserved, excluded nor among the sorted leavingNodes.
+func (l *leader) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes []placement.Node) {
+	reserved := newReservations(l.state.Operations...)
+	for _, node := range l.routingMap.Nodes() {
+		report := l.reports[node.Name]
+		isLeaving := containsSorted(l.state.ExcludedNodes, node.Name) || containsSorted(leavingNodes, node.Name)
+		nodes = append(nodes, placement.Node{
+			Name:      node.Name,
+			Rack:      node.Rack,
+			Accepting: report != nil && filter(report) && !isLeaving && reserved[node.Name] == nil,
+			FreeBytes: getFreeBytes(report.GetDisk()),
+		})
+	}
+	return nodes
+}
+
+func getFreeBytes(disk *peerpb.DiskReport) int64 {
+	if disk.GetTotalBytes() == 0 {
+		return math.MaxInt64 / 2
+	}
+	return int64(disk.AvailableBytes) - int64(disk.ReserveBytes)
+}
+
+// listFinalNodes returns the nodes of cell once its running replacement has finished.
+func listFinalNodes(cell *status.Cell) (nodes []string) {
+	replacement := cell.Descriptor.GetReplacement()
+	for _, member := range cell.Status.Replicas {
+		if replacement == nil || member.Id != replacement.OldReplicaId {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
+func describePlacement(cell *status.Cell) placement.Cell {
+	return placement.Cell{ID: cell.ID, Nodes: listFinalNodes(cell), SizeBytes: int64(cell.Status.DiskBytes)}
+}
+
+// planner chooses the nodes of new replicas, and accounts for its own choices.
+type planner struct {
+	leader       *leader
+	leavingNodes []string
+	dataLayout   *placement.Layout
+	controlCell  placement.Cell
+}
+
+func (l *leader) newPlanner(leavingNodes ...string) *planner {
+	var cells []placement.Cell
+	for _, cell := range l.cells {
+		cells = append(cells, describePlacement(cell))
+	}
+	layout := placement.NewLayout(l.describeNodes(isDataNode, leavingNodes...), cells[1:], int(l.state.ReplicaCount))
+	return &planner{leader: l, leavingNodes: leavingNodes, dataLayout: layout, controlCell: cells[0]}
+}
+
+// chooseNode returns the node that replaces oldNode in a cell. An empty oldNode
+// adds a replica. The control cell prefers control-only nodes.
+func (p *planner) chooseNode(cell routing.CellID, oldNode string) (newNode string, err error) {
+	if cell != routing.ControlCell {
+		return p.dataLayout.Replace(cell, oldNode)
+	}
+	for _, filter := range []nodeFilter{isControlNode, anyNode} {
+		layout := placement.NewLayout(p.leader.describeNodes(filter, p.leavingNodes...), []placement.Cell{p.controlCell}, ReplicaCount)
+		if newNode, err = layout.Replace(cell, oldNode); err == nil {
+			p.controlCell.Nodes = append(subtract(p.controlCell.Nodes, []string{oldNode}), newNode)
+			break
+		}
+	}
+	return newNode, err
+}
+
+// planEvacuation places every replica of the sorted nodes elsewhere. The replicas
+// of earlier drains are placed too, since they compete for the same space.
+func (l *leader) planEvacuation(nodes []string) (moves []*cellindexv1.ReplicaMove, err error) {
+	planner := l.newPlanner(nodes...)
+	leavingNodes := unite(nodes, l.state.ExcludedNodes)
+	for _, cell := range l.cells {
+		for _, source := range listFinalNodes(cell) {
+			if !containsSorted(leavingNodes, source) {
+				continue
+			}
+			destination, err := planner.chooseNode(cell.ID, source)
+			if err != nil {
+				return nil, err
+			}
+			moves = append(moves, &cellindexv1.ReplicaMove{Cell: cell.ID.String(), Source: source, Destination: destination})
+		}
+	}
+	return slices.DeleteFunc(moves, func(move *cellindexv1.ReplicaMove) bool { return !containsSorted(nodes, move.Source) }), nil
+}
