@@ -15,7 +15,23 @@ import (
 	"github.com/vokara/cellindex/internal/textfile"
 )
 
-const configFlag = "config"
+const (
+	configFlag = "config"
+	// commandLineOnly annotates a flag that no variable or file may set.
+	commandLineOnly = "command-line-only"
+)
+
+// restrictToCommandLine keeps a setting of another command from changing these
+// flags: a node's own "rack" must not add that rack to a drain.
+func restrictToCommandLine(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		command.Flag(name).Annotations = map[string][]string{commandLineOnly: {}}
+	}
+}
+
+func acceptsSetting(flag *pflag.Flag) bool {
+	return flag != nil && !flag.Changed && flag.Annotations[commandLineOnly] == nil
+}
 
 // applySettings fills the flags that the command line left unset, first from
 // environment variables and then from the configuration file.
@@ -39,7 +55,7 @@ func applySettings(command *cobra.Command) error {
 		}
 		// A key that belongs to another command is skipped, so that one file
 		// can serve a node and the commands that inspect it.
-		if flag := flags.Lookup(key); flag != nil && !flag.Changed {
+		if flag := flags.Lookup(key); acceptsSetting(flag) {
 			if err := setFlagFromYAML(flags, flag, &value); err != nil {
 				return fmt.Errorf("%s: line %d: key %q: %w", path, value.Line, key, err)
 			}
@@ -51,7 +67,7 @@ func applySettings(command *cobra.Command) error {
 func applyVariables(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := "CELLINDEX_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed {
+		if value := os.Getenv(variable); value != "" && acceptsSetting(flag) {
 			if setErr := flags.Set(flag.Name, value); setErr != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
 			}

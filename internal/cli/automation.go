@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func newAutomationCommand(env *environment) *cobra.Command {
+	newUpdateCommand := func(name, summary string, request *cellindexv1.Automation) *cobra.Command {
+		return &cobra.Command{
+			Use:     name,
+			Short:   summary,
+			Example: "  cellindex automation " + name,
+			Args:    cobra.NoArgs,
+			RunE: func(command *cobra.Command, _ []string) error {
+				return updateAutomation(command.Context(), env, request)
+			},
+		}
+	}
+	limits := &cellindexv1.Automation{}
+	limitsCommand := newUpdateCommand("cell-limits", "Set the load and size above which the balancer moves buckets out of a cell", limits)
+	limitsCommand.Example += " --calls-per-second 50000"
+	limitsCommand.Flags().Uint64Var(&limits.MaxCellCallsPerSecond, "calls-per-second", 0, "Limit of a cell's rate (default: unchanged)")
+	limitsCommand.Flags().Uint64Var(&limits.MaxCellRecordCount, "records", 0, "Limit of a cell's stored records (default: unchanged)")
+	return newGroupCommand("automation", "Pause, resume and tune repairs, drains and balancing",
+		newUpdateCommand("pause", "Start no further repair, drain step, move or leadership transfer", &cellindexv1.Automation{Paused: new(true)}),
+		newUpdateCommand("resume", "Undo a pause", &cellindexv1.Automation{Paused: new(false)}),
+		limitsCommand,
+		&cobra.Command{
+			Use:     "repair-delay DURATION",
+			Short:   "Set how long a node may be unreachable before its replicas are replaced (initially 1m)",
+			Example: "  cellindex automation repair-delay 10m",
+			Args:    cobra.ExactArgs(1),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				delay, err := time.ParseDuration(arguments[0])
+				if err != nil {
+					return newUsageError("DURATION", arguments[0], "a value such as 90s or 10m")
+				}
+				return updateAutomation(command.Context(), env, &cellindexv1.Automation{RepairDelay: durationpb.New(delay)})
+			},
+		})
+}
+
+func updateAutomation(ctx context.Context, env *environment, request *cellindexv1.Automation) error {
+	return env.withControl(ctx, func(control *controlConnection) error {
+		automation, err := control.admin().UpdateAutomation(ctx, request)
+		if err != nil {
+			return err
+		}
+		return printResult(env, automation, printLine(describeAutomation(automation)))
+	})
+}
+
+func describeAutomation(automation *cellindexv1.Automation) string {
+	state := "running"
+	if automation.GetPaused() {
+		state = "paused"
+	}
+	return fmt.Sprintf("Automation is %s. The repair delay is %s, and cells are limited to %d calls/s and %d records.",
+		state, automation.RepairDelay.AsDuration(), automation.MaxCellCallsPerSecond, automation.MaxCellRecordCount)
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/textfile"
+)
+
+const nodeSelectionUsage = " (NODE... | --rack RACK | --nodes-file FILE)"
+
+// selectNodes adds the flags that select nodes to command, and makes it call run.
+func selectNodes(command *cobra.Command, run func(context.Context, *cellindexv1.NodeSelector) error) *cobra.Command {
+	var racks []string
+	var listPath string
+	command.Use += nodeSelectionUsage
+	command.Flags().StringSliceVar(&racks, "rack", nil, "Select every node in `RACK`")
+	command.Flags().StringVar(&listPath, "nodes-file", "", "Select the nodes that `FILE` names, one per line; # starts a comment")
+	restrictToCommandLine(command, "rack", "nodes-file")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		selector := &cellindexv1.NodeSelector{Nodes: splitNames(strings.Join(arguments, " ")), Racks: racks}
+		if listPath != "" {
+			content, err := textfile.Read(listPath)
+			if err != nil {
+				return err
+			}
+			for line := range strings.FieldsFuncSeq(string(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
+				names, _, _ := strings.Cut(line, "#")
+				selector.Nodes = append(selector.Nodes, splitNames(names)...)
+			}
+		}
+		if len(selector.Nodes)+len(racks) == 0 {
+			return withExitCode(exitUsage, errors.New("no node is selected, expected"+nodeSelectionUsage))
+		}
+		return run(command.Context(), selector)
+	}
+	return command
+}
+
+// splitNames splits at separators and quotes, none of which can occur in a name.
+func splitNames(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
+}
+
+// releaseNodes takes the selected nodes out of their operations of kind.
+func releaseNodes(ctx context.Context, env *environment, request *cellindexv1.ReleaseNodesRequest) (released *cellindexv1.NodeSelector, err error) {
+	err = env.withControl(ctx, func(control *controlConnection) error {
+		if released, err = control.admin().ReleaseNodes(ctx, request); err != nil {
+			return err
+		}
+		verb := "Released"
+		if request.DryRun {
+			verb = "Would release"
+		}
+		return printResult(env, released, printLine(fmt.Sprintf("%s from %s: %s", verb, formatEnum(request.Kind), strings.Join(released.Nodes, " "))))
+	})
+	return released, err
+}
