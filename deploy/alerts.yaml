@@ -57,11 +57,11 @@ groups:
         annotations:
           summary: "Log syncs on {{ $labels.instance }} take over 20 ms on average."
       - alert: CellindexOverloaded
-        expr: rate(cellindex_node_refused_calls_total[5m]) > 1
+        expr: rate(cellindex_cell_refused_calls_total[5m]) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} refuses calls because of overload."
+          summary: "{{ $labels.cell }} refuses calls because of overload."
       - alert: CellindexGarbageNotCollected
         expr: cellindex_cell_oldest_garbage_age_seconds > 86400
         for: 1h

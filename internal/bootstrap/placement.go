@@ -3,12 +3,11 @@ package bootstrap
 import (
 	"fmt"
 
+	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/placement"
 	"github.com/vokara/cellindex/internal/routing"
 )
-
-const controlReplicaCount = 3
 
 // placeCells returns the control cell and cellCount data cells, each with its
 // preferred leader first.
@@ -25,10 +24,10 @@ func placeCells(nodes []*peerpb.NodeReport, cellCount, replicaCount int) ([]rout
 	if err != nil {
 		return nil, fmt.Errorf("place cells of %d replicas on %d data nodes, which must span at least 3 racks: %w", replicaCount, len(dataNodes), err)
 	}
-	controlNodes, err := placement.NewLayout(controlOnlyNodes, nil, controlReplicaCount).PlaceCell(routing.ControlCell, 0)
+	controlNodes, err := placement.NewLayout(controlOnlyNodes, nil, control.ReplicaCount).PlaceCell(routing.ControlCell, 0)
 	if err != nil {
 		// The control-only nodes are too few, or share a rack.
-		controlNodes, err = placement.NewLayout(append(controlOnlyNodes, dataNodes...), dataCells, controlReplicaCount).PlaceCell(routing.ControlCell, 0)
+		controlNodes, err = placement.NewLayout(append(controlOnlyNodes, dataNodes...), dataCells, control.ReplicaCount).PlaceCell(routing.ControlCell, 0)
 	}
 	cells := []routing.Cell{{ID: routing.ControlCell, Nodes: controlNodes}}
 	for _, placed := range dataCells {

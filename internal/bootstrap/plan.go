@@ -10,21 +10,20 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
-const maxCellCount = 16384
-
 // ValidateRequest checks the parameters that do not depend on the nodes.
 func ValidateRequest(request *cellindexv1.InitializeRegionRequest) error {
 	switch {
 	case len(request.Addresses) == 0:
 		return errors.New("the list of node addresses is empty")
-	case request.CellCount < 1 || request.CellCount > maxCellCount:
-		return fmt.Errorf("cell count is %d, expected 1 to %d", request.CellCount, maxCellCount)
+	case request.CellCount < 1 || request.CellCount > control.MaxCellCount:
+		return fmt.Errorf("cell count is %d, expected 1 to %d", request.CellCount, control.MaxCellCount)
 	case request.ReplicaCount != 3 && request.ReplicaCount != 5:
 		return fmt.Errorf("replica count is %d, expected 3 or 5", request.ReplicaCount)
 	case request.ShardsPerAccount < 1 || request.ShardsPerAccount > routing.MaxShardsPerAccount:
@@ -114,6 +113,6 @@ func newInitialEffects(request *cellindexv1.InitializeRegionRequest, routingMap 
 			return nil, err
 		}
 	}
-	effectsByCell[routing.ControlCell], err = cell.InitialEffects(routing.ControlCell, 0)
+	effectsByCell[routing.ControlCell], err = control.InitialEffects(routingMap, int(request.ReplicaCount))
 	return effectsByCell, err
 }

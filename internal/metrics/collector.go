@@ -10,13 +10,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vokara/cellindex/internal/admission"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/security"
 )
 
 // report is a message from which metrics are read.
 type report interface {
-	*peerpb.NodeReport | *peerpb.ReplicaReport | *peerpb.ReplicaStatus | *peerpb.CellReport | *peerpb.CellContents
+	*peerpb.NodeReport | *peerpb.ReplicaReport | *peerpb.ReplicaStatus | *peerpb.CellReport | *peerpb.CellContents |
+		*admission.Stats | *security.Credentials
 }
 
 // definition describes one metric. A name that ends in _total is a counter.
@@ -25,22 +28,26 @@ type definition[R report] struct {
 	read       func(R) float64
 }
 
-// NewNodeCollector returns a collector that calls getReport once per scrape.
-func NewNodeCollector(getReport func() *peerpb.NodeReport) prometheus.Collector {
-	return nodeCollector(getReport)
+// NodeCollector is a prometheus.Collector that calls its functions once per scrape.
+type NodeCollector struct {
+	GetReport         func() *peerpb.NodeReport
+	GetAdmissionStats func() map[routing.CellID]admission.Stats
+	// Credentials is nil without TLS.
+	Credentials *security.Credentials
 }
 
-type nodeCollector func() *peerpb.NodeReport
-
 // Describe sends nothing, because the set of cells changes at run time.
-func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+func (NodeCollector) Describe(chan<- *prometheus.Desc) {}
 
-func (getReport nodeCollector) Collect(output chan<- prometheus.Metric) {
-	node := getReport()
+// Collect implements prometheus.Collector.
+func (c NodeCollector) Collect(output chan<- prometheus.Metric) {
+	node, admissionStats := c.GetReport(), c.GetAdmissionStats()
+	sendMetrics(output, certificateMetrics, c.Credentials, nil)
 	sendMetrics(output, nodeMetrics, node, nil)
 	for _, replica := range node.GetReplicas() {
 		labels := prometheus.Labels{"cell": routing.CellID(replica.CellId).String()}
 		sendMetrics(output, replicaMetrics, replica, labels)
+		sendMetrics(output, admissionMetrics, new(admissionStats[routing.CellID(replica.CellId)]), labels)
 		sendMetrics(output, raftMetrics, replica.Status, labels)
 		sendMetrics(output, cellMetrics, replica.Cell, labels)
 		sendMetrics(output, contentMetrics, replica.Cell.GetContents(), labels)

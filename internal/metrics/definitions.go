@@ -1,6 +1,10 @@
 package metrics
 
-import "github.com/vokara/cellindex/internal/peerpb"
+import (
+	"github.com/vokara/cellindex/internal/admission"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/security"
+)
 
 var nodeMetrics = []definition[*peerpb.NodeReport]{
 	{"node_disk_size_bytes", "Size of the data directory's file system.",
@@ -76,6 +80,18 @@ var contentMetrics = []definition[*peerpb.CellContents]{
 		func(r *peerpb.CellContents) float64 { return float64(r.GarbageBytes) }},
 	{"cell_oldest_garbage_age_seconds", "Age of the oldest of those records.",
 		func(r *peerpb.CellContents) float64 { return float64(r.OldestGarbageAge) / 1e9 }},
+}
+
+var admissionMetrics = []definition[*admission.Stats]{
+	{"cell_queued_calls", "Calls that wait for admission.",
+		func(s *admission.Stats) float64 { return float64(s.QueuedCalls) }},
+	{"cell_refused_calls_total", "Calls refused because of overload.",
+		func(s *admission.Stats) float64 { return float64(s.RefusedCalls) }},
+}
+
+var certificateMetrics = []definition[*security.Credentials]{
+	{"node_certificate_expiry_timestamp_seconds", "Unix time at which the node's certificate expires.",
+		func(c *security.Credentials) float64 { return float64(c.ExpiresAt().Unix()) }},
 }
 
 func toFloat(value bool) float64 {

@@ -11,6 +11,9 @@ import (
 )
 
 func (n *Node) newApplication(environment host.Environment) host.Application {
+	if environment.Cell == routing.ControlCell {
+		return n.control
+	}
 	return dataCell{node: n, id: environment.Cell, Cell: cell.New(cell.Config{
 		ID:         environment.Cell,
 		Store:      environment.Store,

@@ -38,6 +38,7 @@ func (n *Node) newHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", newCheckHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", newCheckHandler(n.checkReadiness))
+	n.handleObservability(mux)
 	return mux
 }
 

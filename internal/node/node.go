@@ -20,6 +20,7 @@ import (
 	"github.com/vokara/cellindex/internal/atomicmap"
 	"github.com/vokara/cellindex/internal/callserver"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/datadir"
 	"github.com/vokara/cellindex/internal/gossip"
 	"github.com/vokara/cellindex/internal/host"
@@ -53,6 +54,7 @@ type Node struct {
 	host      *host.Host
 	gossip    *gossip.Agent
 	calls     *callserver.Server
+	control   *control.Controller
 	moves     *move.Service
 	// cells holds the data cells whose replicas may answer.
 	cells atomicmap.Map[routing.CellID, *cell.Cell]
@@ -83,6 +85,7 @@ func Start(config Config) (*Node, error) {
 	n.server.Serve()
 	n.runInBackground(n.gossip.Run)
 	n.runInBackground(n.bindOnFirstMap)
+	n.runInBackground(func(ctx context.Context) { n.control.KeepRegistered(ctx, n.self, n.config.JoinAddresses) })
 	n.config.Logger.Info("node started", "address", n.self.Address, "rack", n.self.Rack, "region", n.directory.RegionID(),
 		"cache_size_bytes", n.config.CacheSizeBytes)
 	return n, nil
@@ -167,6 +170,7 @@ func (n *Node) openNetwork() error {
 	n.pool = transport.NewPool(n.dialer)
 	n.runOnExit(n.pool.Close)
 	n.caller = peer.NewCaller(n.pool)
+	n.control = control.New(control.Config{Maps: n.maps, Pool: n.pool, Logger: n.config.Logger})
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/vokara/cellindex/internal/bootstrap"
 	"github.com/vokara/cellindex/internal/callpb"
 	"github.com/vokara/cellindex/internal/callserver"
+	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/host"
 	"github.com/vokara/cellindex/internal/indexservice"
 	"github.com/vokara/cellindex/internal/move"
@@ -37,6 +38,9 @@ func (n *Node) registerServices() error {
 	cellindexv1.RegisterStatusServiceServer(server, &status.Service{NodeName: n.self.Name, Maps: n.maps, Pool: n.pool})
 	cellindexv1.RegisterBootstrapServiceServer(server, &bootstrap.Service{Pool: n.pool})
 	cellindexv1.RegisterRecoveryServiceServer(server, &recoveryService{node: n})
+	cellindexv1.RegisterAdminServiceServer(server, n.control)
+	cellindexv1.RegisterMoveServiceServer(server, control.MoveService{Controller: n.control})
+	peerpb.RegisterControlServiceServer(server, n.control)
 	peerpb.RegisterNodeServiceServer(server, &nodeService{node: n})
 	peerpb.RegisterHostServiceServer(server, n.host)
 	peerpb.RegisterGossipServiceServer(server, n.gossip)

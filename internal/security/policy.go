@@ -22,7 +22,9 @@ var policy = map[string][]Permission{
 
 	"/cellindex.v1.BootstrapService": {Administer},
 
-	"/cellindex.v1.AdminService": {Administer},
+	"/cellindex.v1.AdminService":                 {Administer},
+	"/cellindex.v1.AdminService/ListOperations":  {Observe},
+	"/cellindex.v1.AdminService/PlanMaintenance": {Observe},
 
 	"/cellindex.v1.MoveService":           {Administer},
 	"/cellindex.v1.MoveService/GetMove":   {Observe},
