@@ -103,7 +103,7 @@ func createZeroedFile(fs vfs.FS, path string, size int64) error {
 		return err
 	}
 	// Large writes would make Linux cache the file in large folios, and each
-	// later sync would then write a whole folio.
+	// record would then count as hundreds of KiB of dirty memory.
 	zeros := make([]byte, 4<<10)
 	for written := int64(0); written < size && err == nil; written += int64(len(zeros)) {
 		_, err = file.Write(zeros)
