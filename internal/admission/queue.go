@@ -94,6 +94,7 @@ type Queue[C any] struct {
 	// batchStartTime is when a worker was last started or last took a batch.
 	batchStartTime time.Time
 	inline         inlineState[C]
+	processors     processorGauge
 }
 
 type refusal[C any] struct {

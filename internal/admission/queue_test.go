@@ -128,7 +128,7 @@ func TestQueue_RefusesOnlyTheOverloadingAccount(t *testing.T) {
 			time.Sleep(cell.callDuration)
 		}
 		synctest.Wait()
-		require.Empty(t, cell.refusals["quiet"])
+		require.Zero(t, len(cell.refusals["quiet"]))
 		require.Contains(t, cell.refusals["busy"], errAccountBacklog)
 		require.Greater(t, len(cell.executed), roundCount*maxWorkers*9/10)
 	})

@@ -12,14 +12,15 @@ const (
 	// that a stalled disk can block.
 	maxWorkers = 32
 
-	// The time that a yield takes sets the number of workers. A short one shows an
-	// idle processor, because cores are unused or workers wait for the disk, so a
-	// worker is added. A long one shows that all are busy, so the worker exits.
-	idleYieldDuration = batchDuration / 8
+	// A short yield shows that cores are unused or that workers wait for the disk,
+	// and in both cases another worker helps. A long one shows that other work
+	// needs the processors, and the cell falls back to one worker.
+	idleYieldDuration = batchDuration / 16
 	busyYieldDuration = batchDuration
 
-	// After a long yield a worker runs for as long, up to maxSliceDuration, before
-	// it yields again. Otherwise a compaction would starve it on a single core.
+	// A worker runs for one slice between yields. After a long yield the slice is
+	// as long, or else a compaction would starve the worker on a single core.
+	minSliceDuration = batchDuration / 2
 	maxSliceDuration = 5 * time.Millisecond
 
 	// Workers that have taken no batch for blockedTimeout are assumed to be blocked.
@@ -52,18 +53,15 @@ func (q *Queue[C]) runWorker() {
 
 	var batch []C
 	now := time.Now()
-	sliceEndTime := now.Add(batchDuration / 2)
+	sliceEndTime := now.Add(minSliceDuration)
 	for q.canRunLocked() {
 		if now.After(sliceEndTime) {
-			yieldDuration := q.yieldLocked(now)
-			if yieldDuration > busyYieldDuration && q.stats.Workers > 1 {
+			sliceDuration := q.endSliceLocked()
+			if sliceDuration == 0 {
 				return
 			}
-			if yieldDuration < idleYieldDuration && q.waiting.Len() > 1 {
-				q.addWorkerLocked()
-			}
-			now = now.Add(yieldDuration)
-			sliceEndTime = now.Add(min(max(yieldDuration, batchDuration/2), maxSliceDuration))
+			now = time.Now()
+			sliceEndTime = now.Add(sliceDuration)
 		}
 		var cost int
 		batch, cost = q.takeBatchLocked(batch[:0], q.getBatchCostLocked(), now)
@@ -73,10 +71,27 @@ func (q *Queue[C]) runWorker() {
 	}
 }
 
-// yieldLocked releases the mutex until a processor is idle, and returns the time since startTime.
-func (q *Queue[C]) yieldLocked(startTime time.Time) time.Duration {
+// endSliceLocked adapts the number of workers, and yields if no processor is
+// idle. It returns the duration of the calling worker's next slice, or 0 to end it.
+func (q *Queue[C]) endSliceLocked() time.Duration {
+	var yieldDuration time.Duration
+	if !q.processors.hasIdle() {
+		yieldDuration = q.yieldLocked()
+	}
+	switch {
+	case yieldDuration > busyYieldDuration && q.stats.Workers > 1:
+		return 0
+	case yieldDuration < idleYieldDuration && q.waiting.Len() > q.getBatchCostLocked():
+		q.addWorkerLocked()
+	}
+	return min(max(yieldDuration, minSliceDuration), maxSliceDuration)
+}
+
+// yieldLocked releases the mutex until a processor is idle, and returns how long that took.
+func (q *Queue[C]) yieldLocked() time.Duration {
 	q.unlock()
 	defer q.mutex.Lock()
+	startTime := time.Now()
 	q.controller.idle.wait()
 	return time.Since(startTime)
 }
