@@ -1,0 +1,302 @@
+package interfaces
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+const (
+	account   = "benchmark"
+	absentKey = "absent"
+	etag      = "0cc175b9c0f1b6a831c399e269772661"
+	partSize  = 5 << 20
+	// listedKeyCount is the number of keys in the buckets that ordinary reads use.
+	listedKeyCount = 10_000
+)
+
+type (
+	request  = cellindexv1.RequestBody
+	response = *cellindexv1.Response
+)
+
+// formatKey puts 1,000 consecutive keys under each common prefix.
+func formatKey(i int) string { return fmt.Sprintf("%06d/objects/2026/%09d.jpg", i/1000, i) }
+
+func newPut(bucket, key string) *cellindexv1.PutObjectRequest {
+	return &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Size: 52_311, Etag: etag, Location: []byte(rand.Text())}
+}
+
+// newMaximalPut fills the key, location, metadata and tags to their limits.
+func newMaximalPut(bucket string, i int) *cellindexv1.PutObjectRequest {
+	pad := func(size int) string { return fmt.Sprintf("%0*d", size, i) }
+	put := newPut(bucket, pad(1024))
+	put.Location, put.UserMetadata = []byte(pad(1024)), map[string]string{"k": pad(2047)}
+	put.SystemMetadata = &cellindexv1.SystemMetadata{ContentDisposition: pad(2048)}
+	for tag := range 10 {
+		put.Tags = append(put.Tags, &cellindexv1.Tag{Key: fmt.Sprint(tag) + pad(127), Value: pad(256)})
+	}
+	return put
+}
+
+func newGet(bucket, key string) *cellindexv1.GetObjectRequest {
+	return &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key}
+}
+
+func hasObject(actual response, _ error) bool {
+	return actual.GetGetObject().GetObject().GetEtag() == etag
+}
+
+func expectReason(expected cellindexv1.Error_Reason) func(response, error) bool {
+	return func(_ response, err error) bool { return cellindexv1.AsError(err).GetReason() == expected }
+}
+
+func newListShape(name string, bucket func() string, delimiter string, maxKeys int32, expectedCount int) shape {
+	return shape{name, func(int) request {
+		return &cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket(), Delimiter: delimiter, MaxKeys: &maxKeys}
+	}, func(actual response, _ error) bool {
+		return len(actual.GetListObjects().GetObjects())+len(actual.GetListObjects().GetCommonPrefixes()) == expectedCount
+	}, 0}
+}
+
+func newBatchDeletion(bucket string, batchNumber int) request {
+	deletion := &cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket}
+	for i := range 1000 {
+		deletion.Objects = append(deletion.Objects, &cellindexv1.ObjectIdentifier{Key: formatKey(batchNumber*1000 + i)})
+	}
+	return deletion
+}
+
+func (r *region) listObjectShapes() []shape {
+	written := r.declareBucket("written", 0, nil)
+	small := r.declareBucket("small", listedKeyCount, func(bucket string, i int) request { return newPut(bucket, formatKey(i)) })
+	maximal := r.declareBucket("maximal", listedKeyCount, func(bucket string, i int) request { return newMaximalPut(bucket, i) })
+	getSmall := func(i int) request { return newGet(small(), formatKey(i%listedKeyCount)) }
+	putRandom := func(int) request { return newPut(written(), rand.Text()) }
+	return []shape{
+		{"GetObject/small", getSmall, hasObject, 0},
+		{"GetObject/maximal", func(i int) request { return newGet(maximal(), newMaximalPut("", i%listedKeyCount).Key) }, hasObject, 0},
+		{"GetObject/absent", func(int) request { return newGet(small(), absentKey) }, expectReason(cellindexv1.Error_NO_SUCH_KEY), 0},
+		{"GetObject/64-connections", getSmall, hasObject, 64},
+		{"GetObject/4000-connections", getSmall, hasObject, 4000},
+		{"PutObject/sequential", func(i int) request { return newPut(written(), formatKey(i)) }, nil, 0},
+		{"PutObject/random", putRandom, nil, 0},
+		{"PutObject/maximal", func(i int) request { return newMaximalPut(written(), i) }, nil, 0},
+		{"PutObject/64-connections", putRandom, nil, 64},
+		{"PutObject/64-contending", func(i int) request {
+			put := newPut(written(), fmt.Sprint("lock/", i/64))
+			put.IfNoneMatch = "*"
+			return put
+		}, func(actual response, err error) bool {
+			return err == nil || expectReason(cellindexv1.Error_PRECONDITION_FAILED)(actual, err)
+		}, 64},
+		{"DeleteObject/small", func(i int) request {
+			r.execute(newPut(written(), formatKey(i)))
+			return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: written(), Key: formatKey(i)}
+		}, nil, 0},
+		{"DeleteObjects/1000", func(batch int) request {
+			r.load(1000, func(i int) request { return newPut(written(), formatKey(batch*1000+i)) })
+			return newBatchDeletion(written(), batch)
+		}, func(actual response, _ error) bool { return len(actual.GetDeleteObjects().GetResults()) == 1000 }, 0},
+		newListShape("ListObjects/100", small, "", 100, 100),
+		newListShape("ListObjects/1000", small, "", 1000, 1000),
+		newListShape("ListObjects/1000-maximal", maximal, "", 1000, 1000),
+		{"PutObjectTagging/maximal", func(i int) request {
+			put := newMaximalPut(maximal(), i%listedKeyCount)
+			return &cellindexv1.PutObjectTaggingRequest{Account: account, Bucket: put.Bucket, Key: put.Key, Tags: put.Tags}
+		}, nil, 0},
+		{"GetObjectTagging/maximal", func(i int) request {
+			return &cellindexv1.GetObjectTaggingRequest{Account: account, Bucket: maximal(), Key: newMaximalPut("", i%listedKeyCount).Key}
+		}, func(actual response, _ error) bool { return len(actual.GetGetObjectTagging().GetTags()) == 10 }, 0},
+	}
+}
+
+func (r *region) listLargeShapes() []shape {
+	putSequential := func(bucket string, i int) request { return newPut(bucket, formatKey(i)) }
+	large := r.declareBucket("large", *largeCount, putSequential)
+	emptied := sync.OnceValue(func() string {
+		bucket := r.declareBucket("emptied", *largeCount+1, putSequential)()
+		for batch := range *largeCount / 1000 {
+			r.execute(newBatchDeletion(bucket, batch))
+		}
+		return bucket
+	})
+	var oldestVersionID string
+	versioned := sync.OnceValue(func() string {
+		bucket := r.declareBucket("versioned", 0, nil)()
+		r.execute(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: bucket, Enabled: true})
+		oldestVersionID = r.execute(newPut(bucket, "k")).GetPutObject().VersionId
+		r.load(*largeCount, func(int) request { return newPut(bucket, "k") })
+		return bucket
+	})
+	return []shape{
+		newListShape("ListObjects/large-delimited", large, "/", 1000, min(*largeCount/1000, 1000)),
+		{"GetBucketUsage/large", func(int) request { return &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: large()} },
+			func(actual response, _ error) bool {
+				return actual.GetGetBucketUsage().GetObjectCount() == int64(*largeCount)
+			}, 0},
+		newListShape("ListObjects/after-mass-deletion", emptied, "", 1000, *largeCount%1000+1),
+		{"GetObject/many-versions-current", func(int) request { return newGet(versioned(), "k") }, hasObject, 0},
+		{"GetObject/many-versions-oldest", func(int) request {
+			get := newGet(versioned(), "k")
+			get.VersionId = oldestVersionID
+			return get
+		}, hasObject, 0},
+		{"PutObject/many-versions", func(int) request { return newPut(versioned(), "k") }, nil, 0},
+		{"DeleteObject/many-versions-newest", func(int) request {
+			versionID := r.execute(newGet(versioned(), "k")).GetGetObject().Object.VersionId
+			return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: versioned(), Key: "k", VersionId: versionID}
+		}, nil, 0},
+		newListShape("ListObjects/many-versions", versioned, "", 1000, 1),
+		{"ListObjectVersions/many-versions", func(int) request {
+			return &cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: versioned(), MaxKeys: new(int32(1000))}
+		}, func(actual response, _ error) bool { return len(actual.GetListObjectVersions().GetVersions()) == 1000 }, 0},
+	}
+}
+
+func (r *region) listBucketShapes() []shape {
+	formatBucket := func(i int) string { return fmt.Sprint("bucket-", i) }
+	declareAccount := func(name string, bucketCount int) func() string {
+		return sync.OnceValue(func() string {
+			r.load(bucketCount, func(i int) request { return &cellindexv1.CreateBucketRequest{Account: name, Bucket: formatBucket(i)} })
+			return name
+		})
+	}
+	few, many := declareAccount("few-buckets", 100), declareAccount("many-buckets", *largeCount)
+	hasFullPage := func(actual response, _ error) bool { return len(actual.GetListBuckets().GetBuckets()) == 100 }
+	return []shape{
+		{"ListBuckets/100", func(int) request { return &cellindexv1.ListBucketsRequest{Account: few()} }, hasFullPage, 0},
+		{"ListBuckets/100-of-many-buckets", func(int) request { return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 100} }, hasFullPage, 0},
+		{"GetBucket/many-buckets", func(i int) request {
+			return &cellindexv1.GetBucketRequest{Account: many(), Bucket: formatBucket(i % *largeCount)}
+		}, nil, 0},
+		{"PutBucketVersioning/many-buckets", func(i int) request {
+			return &cellindexv1.PutBucketVersioningRequest{Account: many(), Bucket: formatBucket(i % *largeCount)}
+		}, nil, 0},
+		{"CreateBucket/many-buckets", func(i int) request {
+			return &cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)}
+		}, nil, 0},
+		{"DeleteBucket/many-buckets", func(i int) request {
+			r.execute(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
+			return &cellindexv1.DeleteBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)}
+		}, nil, 0},
+	}
+}
+
+// uploadParts returns the request that completes a new upload.
+func (r *region) uploadParts(bucket string, partCount int) *cellindexv1.CompleteMultipartUploadRequest {
+	key := rand.Text()
+	uploadID := r.execute(&cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: key}).GetCreateMultipartUpload().UploadId
+	completion := &cellindexv1.CompleteMultipartUploadRequest{Account: account, Bucket: bucket, Key: key, UploadId: uploadID}
+	r.load(partCount, func(i int) request {
+		completion.Parts = append(completion.Parts, &cellindexv1.CompletedPart{PartNumber: int32(i + 1), Etag: etag})
+		return newPart(completion, i+1)
+	})
+	return completion
+}
+
+func newPart(upload *cellindexv1.CompleteMultipartUploadRequest, number int) request {
+	return &cellindexv1.UploadPartRequest{
+		Account: account, Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId,
+		PartNumber: int32(number), Size: partSize, Etag: etag, Location: []byte(rand.Text()),
+	}
+}
+
+func (r *region) listMultipartShapes() []shape {
+	bucket := r.declareBucket("multipart", 0, nil)
+	shapes := []shape{{"CreateMultipartUpload/small", func(i int) request {
+		return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket(), Key: formatKey(i)}
+	}, nil, 0}}
+	for _, uploadCount := range []int{1, 1000} {
+		uploads := r.declareBucket(fmt.Sprint("uploads-", uploadCount), uploadCount, func(bucket string, i int) request {
+			return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: formatKey(i)}
+		})
+		shapes = append(shapes, shape{fmt.Sprint("ListMultipartUploads/", uploadCount), func(int) request {
+			return &cellindexv1.ListMultipartUploadsRequest{Account: account, Bucket: uploads()}
+		}, func(actual response, _ error) bool {
+			return len(actual.GetListMultipartUploads().GetUploads()) == uploadCount
+		}, 0})
+	}
+	return slices.Concat(shapes, r.listPartShapes(bucket, 1), r.listPartShapes(bucket, 10_000))
+}
+
+func (r *region) listPartShapes(bucket func() string, partCount int) []shape {
+	upload := func() *cellindexv1.CompleteMultipartUploadRequest { return r.uploadParts(bucket(), partCount) }
+	writeObject := func() string {
+		completion := upload()
+		r.execute(completion)
+		return completion.Key
+	}
+	open, completedKey, suffix := sync.OnceValue(upload), sync.OnceValue(writeObject), fmt.Sprintf("/%d-parts", partCount)
+	return []shape{
+		{"UploadPart" + suffix, func(i int) request { return newPart(open(), 1+i%partCount) }, nil, 0},
+		{"ListParts" + suffix, func(int) request {
+			return &cellindexv1.ListPartsRequest{Account: account, Bucket: bucket(), Key: open().Key, UploadId: open().UploadId}
+		}, func(actual response, _ error) bool {
+			return len(actual.GetListParts().GetParts()) == min(partCount, 1000)
+		}, 0},
+		{"CompleteMultipartUpload" + suffix, func(int) request { return upload() }, func(actual response, _ error) bool {
+			return actual.GetCompleteMultipartUpload().GetSize() == int64(partCount)*partSize
+		}, 0},
+		{"AbortMultipartUpload" + suffix, func(int) request {
+			aborted := upload()
+			return &cellindexv1.AbortMultipartUploadRequest{Account: account, Bucket: bucket(), Key: aborted.Key, UploadId: aborted.UploadId}
+		}, nil, 0},
+		{"GetObject" + suffix, func(i int) request {
+			get := newGet(bucket(), completedKey())
+			get.Range = &cellindexv1.ByteRange{Offset: int64(i%partCount) * partSize, Length: 1}
+			return get
+		}, func(actual response, _ error) bool { return len(actual.GetGetObject().GetParts()) == 1 }, 0},
+		{"DeleteObject" + suffix, func(int) request {
+			return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket(), Key: writeObject()}
+		}, nil, 0},
+	}
+}
+
+func (r *region) listGarbageShapes() (shapes []shape) {
+	newFetch := func(bucket string, maxRecords int) request {
+		span := routing.SingleKeySpan(r.client.Map().Hasher().Key(account, bucket))
+		return &cellindexv1.FetchGarbageRequest{Span: span.Proto(), MaxRecords: int32(maxRecords)}
+	}
+	// createGarbage returns a page of records once their grace period has ended.
+	createGarbage := func(bucket string, pageSize int) (records []*cellindexv1.GarbageRecord) {
+		for len(records) < pageSize {
+			r.load(pageSize, func(int) request { return newPut(bucket, "k") })
+			records = r.execute(newFetch(bucket, pageSize)).GetFetchGarbage().Records
+		}
+		return records
+	}
+	for _, count := range []int{1, 1000} {
+		bucket := r.declareBucket(fmt.Sprint("garbage-", count), 0, nil)
+		createOnce := sync.OnceFunc(func() { createGarbage(bucket(), count) })
+		shapes = append(shapes, shape{fmt.Sprint("FetchGarbage/", count), func(int) request {
+			createOnce()
+			return newFetch(bucket(), count)
+		}, func(actual response, _ error) bool { return len(actual.GetFetchGarbage().GetRecords()) == count }, 0,
+		}, shape{fmt.Sprint("AcknowledgeGarbage/", count), func(int) request {
+			acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{}
+			for _, record := range createGarbage(bucket(), count) {
+				acknowledgement.RecordIds = append(acknowledgement.RecordIds, record.RecordId)
+			}
+			return acknowledgement
+		}, func(actual response, _ error) bool {
+			return int(actual.GetAcknowledgeGarbage().GetProcessedCount()) == count
+		}, 0})
+	}
+	for _, count := range []int{1, *largeCount} {
+		name := r.declareBucket(fmt.Sprint("resolve-", count), count, func(bucket string, i int) request { return newPut(bucket, formatKey(i%1000)) })
+		shapes = append(shapes, shape{fmt.Sprintf("ResolveLocation/after-%d-writes", count), func(int) request {
+			bucket := r.execute(&cellindexv1.GetBucketRequest{Account: account, Bucket: name()}).GetGetBucket().Bucket
+			return &cellindexv1.ResolveLocationRequest{
+				Account: account, Bucket: bucket.Name, BucketId: bucket.BucketId, Key: formatKey(0), Location: []byte("unknown"), WriteDeadline: 1,
+			}
+		}, func(actual response, _ error) bool {
+			return actual.GetResolveLocation().GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED
+		}, 0})
+	}
+	return shapes
+}
