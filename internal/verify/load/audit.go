@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -20,10 +21,14 @@ func (b *bucket) audit(ctx context.Context) error {
 	b.result.AuditTime = b.recorder.readClock()
 	usageRequest := &cellindexv1.GetBucketUsageRequest{Account: b.account, Bucket: b.name}
 	before, err := b.execute(ctx, usageRequest)
+	b.result.Cell = b.recorder.config.Clients[0].Locate(b.account, b.name).String()
+	if errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
+		b.result.Usage = &history.Usage{} // The check reports every write as lost.
+		return nil
+	}
 	if err := cmp.Or(err, b.auditVersions(ctx), b.auditUploads(ctx)); err != nil {
 		return err
 	}
-	b.result.Cell = b.recorder.config.Clients[0].Locate(b.account, b.name).String()
 	after, err := b.execute(ctx, usageRequest)
 	if err != nil || b.isShared {
 		return err
