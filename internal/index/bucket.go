@@ -1,6 +1,9 @@
 package index
 
 import (
+	"bytes"
+	"cmp"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/routing"
 )
@@ -24,17 +27,34 @@ func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
 			"bucket %q has %d open uploads, and deletion aborts at most %d", b.name, b.usage.uploadCount, maxUploadsAbortedByDeletion)
 	}
-	if b.usage.uploadCount > 0 {
-		if err := b.abortAllUploads(); err != nil {
-			return nil, err
-		}
+	if err := cmp.Or(b.abortAllUploads(), b.clearKeyspace(completionKeyspace, b.usage.completionCount)); err != nil {
+		return nil, err
 	}
-	if b.usage.completionCount > 0 {
-		b.writer.DeleteRange(encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)))
-		b.usage.completionCount = 0
-	}
+	b.usage.completionCount = 0
 	b.exists, b.modified = false, true
 	return (&cellindexv1.DeleteBucketResponse{}).Envelope(), nil
+}
+
+// maxPointDeletionCount is the number of keys above which a range tombstone is
+// worth its cost to the store's later reads.
+const maxPointDeletionCount = 100
+
+// clearKeyspace deletes the keyCount keys that the bucket has in space.
+func (b *bucketWriter) clearKeyspace(space keyspace, keyCount int64) error {
+	bounds := encodeSpanRange(space, routing.SingleKeySpan(b.routingKey))
+	if keyCount > maxPointDeletionCount {
+		b.writer.DeleteRange(bounds)
+		return nil
+	}
+	var storageKeys [][]byte
+	err := scanRange(b.reader, bounds, func(storageKey, _ []byte) error {
+		storageKeys = append(storageKeys, bytes.Clone(storageKey))
+		return nil
+	})
+	for _, storageKey := range storageKeys {
+		b.writer.Delete(storageKey)
+	}
+	return err
 }
 
 func (b *bucketWriter) putBucketVersioning(request *cellindexv1.PutBucketVersioningRequest) *cellindexv1.Response {

@@ -75,12 +75,17 @@ func TestDeleteBucketRequiresNoVersionAndNoMarker(t *testing.T) {
 }
 
 func TestDeleteBucketAbortsUploads(t *testing.T) {
-	f := newFixture(t)
-	uploadID := f.uploadParts(map[int32]string{1: "A"})
-	f.execute(&pb.DeleteBucketRequest{})
-	require.Equal(t, []string{"A"}, f.listGarbageLocations())
-	f.execute(&pb.CreateBucketRequest{})
-	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, &pb.ListPartsRequest{Key: "k", UploadId: uploadID})
+	for _, emptyUploadCount := range []int{0, maxPointDeletionCount} {
+		f := newFixture(t)
+		f.uploadParts(map[int32]string{1: "A"})
+		for range emptyUploadCount {
+			f.createUpload("k")
+		}
+		f.execute(&pb.DeleteBucketRequest{})
+		require.Equal(t, []string{"A"}, f.listGarbageLocations())
+		f.execute(&pb.CreateBucketRequest{})
+		require.Empty(t, f.execute(&pb.ListMultipartUploadsRequest{}).GetListMultipartUploads().Uploads)
+	}
 }
 
 func TestRecreatedBucketInheritsNothing(t *testing.T) {

@@ -111,9 +111,8 @@ func (b *bucketWriter) abortAllUploads() error {
 	for _, upload := range uploads {
 		b.discardParts(upload.sequence, upload.parts)
 	}
-	b.writer.DeleteRange(bounds)
 	b.usage.uploadCount, b.usage.parts = 0, tally{}
-	return nil
+	return b.clearKeyspace(uploadKeyspace, int64(len(uploads)))
 }
 
 func (b *bucketReader) listParts(request *cellindexv1.ListPartsRequest) (*cellindexv1.Response, error) {
