@@ -29,7 +29,11 @@ func (l *Leader) Checkpoint(move ownership.Move, progress ownership.Progress) *P
 		if err := e.state.CheckRunning(move); err != nil {
 			return err
 		}
-		transaction.DeleteRange(kv.Range{Start: encodeJournalKey(move, 0), End: encodeJournalKey(move, progress.Sequence+1)})
+		previous, err := readReceipt(transaction, move)
+		if err != nil || progress.Sequence < previous.Sequence {
+			return err
+		}
+		transaction.DeleteRange(kv.Range{Start: encodeJournalKey(move, previous.Sequence+1), End: encodeJournalKey(move, progress.Sequence+1)})
 		return writeReceipt(transaction, move, ownership.Receipt{Progress: progress})
 	})
 }

@@ -22,6 +22,8 @@ type Results struct {
 	slotCounts map[slot]int
 	// deletionSlot is when expired pages are next deleted, or 0 if there are none.
 	deletionSlot slot
+	// firstStoredSlot is where the next deletion starts. Overlapping ones cost more.
+	firstStoredSlot slot
 
 	// sequence and pending belong to the entry being evaluated. Elements of
 	// pending beyond its length are kept for their buffers.
@@ -117,8 +119,8 @@ func (r *Results) Flush(writer kv.Writer) {
 	}
 	r.pending = r.pending[:0]
 	if r.deletionSlot != 0 && r.deletionSlot <= r.table.firstSlot {
-		writer.DeleteRange(kv.Range{Start: []byte{Keyspace}, End: pageID{slot: r.table.firstSlot}.appendKey(nil)})
-		r.deletionSlot = 0
+		writer.DeleteRange(kv.Range{Start: pageID{slot: r.firstStoredSlot}.appendKey(nil), End: pageID{slot: r.table.firstSlot}.appendKey(nil)})
+		r.deletionSlot, r.firstStoredSlot = 0, r.table.firstSlot
 	}
 }
 
