@@ -58,7 +58,3 @@ func (f *replicaFiles) closeOrLog(logger *slog.Logger) {
 		logger.Warn("failed to close the replica's files", "error", err)
 	}
 }
-
-func isCorruption(err error) bool {
-	return errors.Is(err, kv.ErrCorruption) || storage.IsCorruption(err)
-}

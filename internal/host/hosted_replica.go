@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vokara/cellindex/internal/datadir"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
@@ -238,8 +239,8 @@ func (r *hostedReplica) handleFailure(err error) {
 	case errors.Is(err, replica.ErrRemoved):
 		r.stopRunning()
 		r.requestInspection()
-	case isCorruption(err) || errors.Is(err, replica.ErrLogBehind):
-		r.markSuspectOrLog(&peerpb.Suspicion{Reason: err.Error(), Corrupt: isCorruption(err)})
+	case errors.Is(err, kv.ErrCorruption) || errors.Is(err, replica.ErrLogBehind):
+		r.markSuspectOrLog(&peerpb.Suspicion{Reason: err.Error(), Corrupt: errors.Is(err, kv.ErrCorruption)})
 	default:
 		r.logger.Error("replica is quarantined", "error", err, "restart_in", quarantine)
 		wait.Sleep(r.runContext, quarantine)

@@ -12,7 +12,11 @@ import (
 	"github.com/vokara/cellindex/internal/wait"
 )
 
-const inspectionInterval = 500 * time.Millisecond
+const (
+	inspectionInterval = 500 * time.Millisecond
+	// voteFloorInterval applies while the vote floor may be delaying an election.
+	voteFloorInterval = 100 * time.Millisecond
+)
 
 // disposition is what must happen to a replica's directory.
 type disposition int
@@ -37,15 +41,22 @@ func (r *hostedReplica) monitor() {
 			}
 			r.logger.Error("failed to remove the replica's directory", "error", err)
 		}
-		// All monitors wake together, which costs an idle process one wake-up.
-		nextTick := inspectionInterval - time.Duration(time.Now().UnixNano())%inspectionInterval
 		select {
-		case <-time.After(nextTick):
+		case <-time.After(r.getInspectionDelay()):
 		case <-r.inspectionDue:
 		case <-r.host.ctx.Done():
 			return
 		}
 	}
+}
+
+// getInspectionDelay aligns all monitors, so that an idle process wakes once for them.
+func (r *hostedReplica) getInspectionDelay() time.Duration {
+	interval := inspectionInterval
+	if r.voteFloor.isSet() && r.getInstance() != nil {
+		interval = voteFloorInterval
+	}
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 func (r *hostedReplica) requestInspection() {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -85,11 +86,14 @@ func (n *network) Closed(stream *transport.Stream, _ error) {
 	}
 }
 
-func (r *hostedReplica) allowsIncoming(message *peerpb.RaftMessage) bool {
-	if message.Type == peerpb.RaftMessage_TIMEOUT_NOW {
-		return !r.host.isShuttingDown.Load()
+func (i *instance) allowsIncoming(message *peerpb.RaftMessage) bool {
+	if i.voteFloor.isSet() {
+		i.voteFloor.liftIfCurrent(i.replica.Status(), time.Since(i.startTime))
 	}
-	return !isVoteRequest(message) || r.voteFloor.allowsCandidate(message)
+	if message.Type == peerpb.RaftMessage_TIMEOUT_NOW {
+		return !i.host.isShuttingDown.Load()
+	}
+	return !isVoteRequest(message) || i.voteFloor.allowsCandidate(message)
 }
 
 func (r *hostedReplica) allowsOutgoing(message *peerpb.RaftMessage) bool {

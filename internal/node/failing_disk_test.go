@@ -60,7 +60,7 @@ func TestDiskReserveOfAFollowerRefusesOnlyNewData(t *testing.T) {
 		r.waitUntilHealthy()
 		time.Sleep(2 * time.Second)
 
-		require.Equal(t, "disk_full", r.getStatus().Problems[0].Code)
+		require.Contains(t, r.listProblemCodes(), "disk_full")
 		require.ErrorIs(t, r.putObject(testCell, "refused"), cellindexv1.Error_DISK_FULL)
 		_, err := r.client.DeleteObject(t.Context(), &cellindexv1.DeleteObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "deleted"})
 		require.NoError(t, err)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -34,6 +35,7 @@ const (
 // w, where it never runs: these tests recover without it, and w is only a witness.
 type testRegion struct {
 	t          *testing.T
+	id         string
 	network    *testNetwork
 	a, b, c, w *testMachine
 	routingMap *routing.Map
@@ -63,7 +65,7 @@ func runInRegion(t *testing.T, cellCount int, test func(*testing.T, *testRegion)
 }
 
 func newTestRegion(t *testing.T) *testRegion {
-	r := &testRegion{t: t, network: newTestNetwork()}
+	r := &testRegion{t: t, id: "test-region", network: newTestNetwork()}
 	newMachine := func(name string) *testMachine {
 		machine := &testMachine{region: r, name: name, address: name + ":1"}
 		machine.wipeDisk()
@@ -140,7 +142,7 @@ func (r *testRegion) initialize(cellCount int) {
 		cells = append(cells, routing.Cell{ID: id + 1, Nodes: []string{"a", "b", "c"}})
 	}
 	r.routingMap, err = routing.NewMap(routing.MapConfig{
-		RegionID: "test-region", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher,
+		RegionID: r.id, Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher,
 		Nodes: r.describeNodes(), Cells: cells, Routes: routing.InitialRoutes(cellCount),
 	})
 	require.NoError(r.t, err)
@@ -203,7 +205,7 @@ func (r *testRegion) findBucket(id routing.CellID) string {
 func (r *testRegion) putObject(id routing.CellID, key string) error {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 10*time.Second)
 	defer cancel()
-	_, err := r.client.PutObject(ctx, &cellindexv1.PutObjectRequest{Account: testAccount, Bucket: r.findBucket(id), Key: key, Size: 1, Etag: "etag", Location: []byte(key)})
+	_, err := r.client.PutObject(ctx, &cellindexv1.PutObjectRequest{Account: testAccount, Bucket: r.findBucket(id), Key: key, Size: 1, Etag: "etag", Location: []byte(rand.Text())})
 	return err
 }
 
@@ -260,4 +262,17 @@ func (r *testRegion) scrubCell(id routing.CellID) *cellindexv1.ScrubCellResponse
 	response, err := (&recoveryService{node: r.w.node}).ScrubCell(r.t.Context(), &cellindexv1.ScrubCellRequest{Cell: id.String()})
 	require.NoError(r.t, err)
 	return response
+}
+
+func (r *testRegion) findLeader(id routing.CellID) *replica.Replica {
+	name := r.getStatus().Cells[id-1].Leader
+	index := slices.IndexFunc(r.listMachines(), func(machine *testMachine) bool { return machine.name == name })
+	return r.listMachines()[index].node.host.FindReplica(id)
+}
+
+func (r *testRegion) listProblemCodes() (codes []string) {
+	for _, problem := range r.getStatus().Problems {
+		codes = append(codes, problem.Code)
+	}
+	return codes
 }

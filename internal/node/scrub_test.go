@@ -1,0 +1,63 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// divergeStore restarts the machine with one extra key in the test cell's store,
+// under valid checksums.
+func (m *testMachine) divergeStore() {
+	t := m.region.t
+	m.powerOff()
+	defer m.start()
+	engine := storage.NewEngine(storage.EngineConfig{FS: m.disk})
+	defer engine.Close()
+	store, err := engine.Open(testReplicaPath + "/store")
+	require.NoError(t, err)
+	var effects kv.Batch
+	effects.Set([]byte("\x1fextra"), []byte(m.name))
+	index, term := store.Applied()
+	require.NoError(t, store.Apply(index, term, effects))
+	require.NoError(t, store.Flush())
+	require.NoError(t, store.Close())
+}
+
+func TestScheduledScrubRebuildsADivergentReplica(t *testing.T) {
+	for role, leaderID := range map[string]uint64{"leader": 2, "follower": 1} {
+		t.Run(role, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				for _, machine := range []*testMachine{r.a, r.b} {
+					machine.powerOff()
+					machine.config.ScrubInterval = 20 * time.Second
+					machine.start()
+				}
+				r.b.divergeStore()
+				r.waitUntilHealthy()
+				require.NoError(t, r.findLeader(testCell).TransferLeadership(t.Context(), leaderID))
+
+				r.waitForRebuild(r.b, testCell)
+			})
+		})
+	}
+}
+
+func TestScrubWithoutAnAgreeingMajorityDiscardsNothing(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.b.divergeStore()
+		r.c.divergeStore()
+		r.waitUntilHealthy()
+
+		require.False(t, r.scrubCell(testCell).Consistent)
+		time.Sleep(5 * time.Second)
+		for i, machine := range []*testMachine{r.a, r.b, r.c} {
+			require.EqualValues(t, i+1, machine.findReplica(testCell).Status.GetReplicaId())
+		}
+		require.Contains(t, r.listProblemCodes(), "cell_diverged")
+	})
+}
