@@ -98,18 +98,20 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	target, dataset, err := o.open(ctx, env)
+	if config.Dataset, err = o.buildDataset(); err != nil {
+		return err
+	}
+	if !o.skipPreload {
+		if err := o.runJob(ctx, env, bench.Preload, "loaded"); err != nil {
+			return err
+		}
+	}
+	target, err := connectGenerator(ctx, env.clientConfig())
 	if err != nil {
 		return err
 	}
 	defer target.Close()
-	if !o.skipPreload {
-		if err := bench.Preload(ctx, target, dataset, o.share, newProgressPrinter(env, "loaded")); err != nil {
-			return err
-		}
-	}
 
-	config.Dataset = dataset
 	echoBefore := target.MeasureEcho(ctx, o.echoDuration)
 	result, err := bench.Run(ctx, target, config)
 	if err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/bench"
 	"github.com/vokara/cellindex/internal/bench/workload"
 )
@@ -33,28 +35,39 @@ func (o *datasetOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.share.Count, "generator-count", 1, "Number of generators that share the work")
 }
 
-// open builds the data set and connects to the region. The caller closes the target.
-func (o *datasetOptions) open(ctx context.Context, env *environment) (bench.RegionTarget, *workload.Dataset, error) {
-	dataset, err := o.buildDataset()
-	if err != nil {
-		return bench.RegionTarget{}, nil, withExitCode(exitUsage, err)
+func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
+	spec, err := workload.LoadSpec(o.workload)
+	if err := errors.Join(err, o.share.Validate()); err != nil {
+		return nil, withExitCode(exitUsage, err)
 	}
+	dataset, err := workload.NewDataset(spec, o.objectCount)
+	return dataset, withExitCode(exitUsage, err)
+}
+
+// connectGenerator returns the target of a generator. The caller closes it.
+func connectGenerator(ctx context.Context, config client.Config) (bench.RegionTarget, error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(generatorGCPercent)
 	}
-	regionClient, err := env.newClient(ctx)
-	return bench.RegionTarget{Client: regionClient}, dataset, err
+	regionClient, err := client.New(ctx, config)
+	return bench.RegionTarget{Client: regionClient}, err
 }
 
-func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
-	if err := o.share.Validate(); err != nil {
-		return nil, err
-	}
-	spec, err := workload.LoadSpec(o.workload)
+// runJob runs job on this generator's share. Its calls wait for a busy cell
+// instead of being refused, since the job limits its own concurrency.
+func (o *datasetOptions) runJob(ctx context.Context, env *environment, job datasetJob, verb string) error {
+	dataset, err := o.buildDataset()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return workload.NewDataset(spec, o.objectCount)
+	config := env.clientConfig()
+	config.MaxQueueDelay = bench.BulkTimeout
+	target, err := connectGenerator(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	return job(ctx, target, dataset, o.share, newProgressPrinter(env, verb))
 }
 
 func newBenchPreloadCommand(env *environment) *cobra.Command {
@@ -76,13 +89,8 @@ func newDatasetCommand(env *environment, name, summary, verb string, job dataset
 		Example: fmt.Sprintf("  cellindex bench %s --objects 10000000 --generator-index 0 --generator-count 4", name),
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			target, dataset, err := options.open(command.Context(), env)
-			if err != nil {
-				return err
-			}
-			defer target.Close()
 			startedAt := time.Now()
-			if err := job(command.Context(), target, dataset, options.share, newProgressPrinter(env, verb)); err != nil {
+			if err := options.runJob(command.Context(), env, job, verb); err != nil {
 				return err
 			}
 			seconds := time.Since(startedAt).Seconds()
