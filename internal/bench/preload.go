@@ -125,6 +125,7 @@ func runObjectCalls(ctx context.Context, target Target, chunks []chunk, progress
 
 // runCalls runs calls concurrently and stops at the first failure.
 func runCalls(ctx context.Context, target Target, calls iter.Seq[workload.Call]) error {
+	target = bulkTarget{target}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	limiter := make(callLimiter, bulkConcurrency)
