@@ -4,7 +4,7 @@ export PATH := $(TOOLS):$(PATH)
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: build test test-long lint generate
+.PHONY: bench-etcd build test test-long lint generate
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
@@ -43,3 +43,8 @@ dist:
 	cp -r README.md CHANGELOG.md deploy docs dist/$(RELEASE)
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
 	cd dist && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
+
+# ARGS takes the flags that "bin/bench-etcd -help" lists. -mod=mod follows this module's dependencies.
+bench-etcd: build
+	go -C benchmarks/etcd build -mod=mod -o ../../bin/bench-etcd .
+	@bin/bench-etcd $(ARGS)

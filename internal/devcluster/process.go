@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -75,7 +76,7 @@ func (p *Process) Start() error {
 	go func() {
 		defer close(started.exited)
 		if err := command.Wait(); !started.exitExpected.Load() {
-			p.logger.Warn("process exited and is not restarted", "name", p.Name, "error", err, "log", p.LogFile)
+			cmp.Or(p.logger, slog.Default()).Warn("process exited and is not restarted", "name", p.Name, "error", err, "log", p.LogFile)
 		}
 	}()
 	return nil
