@@ -6,15 +6,16 @@
 package datadir
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vokara/cellindex/internal/atomicfile"
 )
@@ -39,14 +40,15 @@ type Directory struct {
 	path string
 	lock io.Closer
 
-	bindMutex sync.Mutex
-	identity  atomic.Pointer[identity]
+	// bindSlot serializes writes of the identity.
+	bindSlot *semaphore.Weighted
+	identity atomic.Pointer[identity]
 }
 
 // Open locks the directory at path, creating it if necessary. It fails if
 // another process uses it, another node owns it, or its format is newer.
 func Open(fs vfs.FS, path, nodeName string) (*Directory, error) {
-	directory := &Directory{fs: fs, path: path}
+	directory := &Directory{fs: fs, path: path, bindSlot: semaphore.NewWeighted(1)}
 	if err := makeDurableDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
@@ -137,12 +139,14 @@ func (d *Directory) RegionID() string { return d.identity.Load().RegionID }
 
 // BindRegion durably binds an unbound directory to regionID. It is idempotent,
 // and fails if the directory is bound to another region.
-func (d *Directory) BindRegion(regionID string) error {
+func (d *Directory) BindRegion(ctx context.Context, regionID string) error {
 	if regionID == "" {
 		return errors.New("region ID is empty")
 	}
-	d.bindMutex.Lock()
-	defer d.bindMutex.Unlock()
+	if err := d.bindSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer d.bindSlot.Release(1)
 	next := *d.identity.Load()
 	switch next.RegionID {
 	case regionID:

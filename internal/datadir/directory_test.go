@@ -62,17 +62,17 @@ func TestOpenRefusesANewerFormat(t *testing.T) {
 
 func TestRegionBindingIsDurable(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	require.NoError(t, openDirectory(t, fs).BindRegion("east"))
+	require.NoError(t, openDirectory(t, fs).BindRegion(t.Context(), "east"))
 
 	directory := reopenAfterPowerLoss(t, fs)
-	require.NoError(t, directory.BindRegion("east"))
-	require.EqualError(t, directory.BindRegion("west"), `node node-1 belongs to region "east", not to region "west"`)
+	require.NoError(t, directory.BindRegion(t.Context(), "east"))
+	require.EqualError(t, directory.BindRegion(t.Context(), "west"), `node node-1 belongs to region "east", not to region "west"`)
 }
 
 func TestCorruptIdentityIsRepairedFromItsCopy(t *testing.T) {
 	fs := vfs.NewMem()
 	directory := openDirectory(t, fs)
-	require.NoError(t, directory.BindRegion("east"))
+	require.NoError(t, directory.BindRegion(t.Context(), "east"))
 	corruptFile := func(name string) {
 		require.NoError(t, atomicfile.Write(fs, directory.Path(name), []byte("not an identity")))
 	}

@@ -98,11 +98,11 @@ func (a *Agent) Close() error { return a.ledger.Close() }
 
 // Exchange implements peerpb.GossipServiceServer. A node with an empty data
 // directory binds itself to the region of the first peer that calls it by name.
-func (a *Agent) Exchange(_ context.Context, request *peerpb.GossipRequest) (*peerpb.GossipResponse, error) {
+func (a *Agent) Exchange(ctx context.Context, request *peerpb.GossipRequest) (*peerpb.GossipResponse, error) {
 	if request.Recipient != a.config.Self.Name {
 		return nil, status.Errorf(codes.FailedPrecondition, "recipient is %q, but this node is %q", request.Recipient, a.config.Self.Name)
 	}
-	if err := a.config.Directory.BindRegion(request.Sender.GetRegionId()); err != nil {
+	if err := a.config.Directory.BindRegion(ctx, request.Sender.GetRegionId()); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	a.observeState(request.Sender)

@@ -65,7 +65,7 @@ func (r testRegion) startNode(fs vfs.FS, name string, peerNames ...string) *test
 	directory, err := datadir.Open(fs, "/data", name)
 	require.NoError(r.t, err)
 	isNew := directory.RegionID() == ""
-	require.NoError(r.t, directory.BindRegion(r.id))
+	require.NoError(r.t, directory.BindRegion(r.t.Context(), r.id))
 	pool, maps := transport.NewPool(transport.Dialer{Network: r.network}), mapstore.Open(mapstore.Config{})
 	node.Agent, err = Open(Config{
 		Self: routing.Node{Name: name, Address: name}, Directory: directory, Host: node, Maps: maps, Pool: pool,

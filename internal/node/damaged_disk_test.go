@@ -34,11 +34,11 @@ func TestWipedLeaderIsRebuiltInPlace(t *testing.T) {
 
 // writeOnlyToAAndB has a and b acknowledge a write that c lacks, and powers both off.
 func (r *testRegion) writeOnlyToAAndB(key string) {
-	r.network.isolate(r.c.address)
+	reconnect := r.c.isolate()
 	require.NoError(r.t, r.putObject(testCell, key))
 	r.a.powerOff()
 	r.b.powerOff()
-	r.network.reconnect(r.c.address)
+	reconnect()
 }
 
 func (r *testRegion) requireNoLeaderFor(duration time.Duration) {
@@ -63,7 +63,7 @@ func TestWipedReplicaDoesNotElectALaggingOne(t *testing.T) {
 
 func TestOldCopyDoesNotElectALaggingReplicaWhileAWitnessIsReachable(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		r.network.isolate(r.c.address)
+		r.c.isolate()
 		oldCopy := r.b.disk.copySyncedData()
 		time.Sleep(3 * time.Second)
 		r.writeOnlyToAAndB("key")

@@ -136,7 +136,7 @@ func (n *Node) openDirectory() (err error) {
 	n.closeOnExit(n.directory)
 	n.maps = mapstore.Open(mapstore.Config{Path: n.directory.Path("routing-map"), FS: n.config.FS, Logger: n.config.Logger})
 	if routingMap := n.maps.Current(); routingMap != nil {
-		return n.directory.BindRegion(routingMap.RegionID())
+		return n.directory.BindRegion(n.ctx, routingMap.RegionID())
 	}
 	return nil
 }
@@ -146,7 +146,7 @@ func (n *Node) bindOnFirstMap(ctx context.Context) {
 	if routingMap, replaced := n.maps.Watch(); routingMap == nil && wait.ForClose(ctx, replaced) != nil {
 		return
 	}
-	if err := n.directory.BindRegion(n.maps.Current().RegionID()); err != nil {
+	if err := n.directory.BindRegion(ctx, n.maps.Current().RegionID()); err != nil {
 		n.config.Logger.Error("failed to bind the data directory to the region", "error", err)
 	}
 }

@@ -60,14 +60,14 @@ func (s *nodeService) GetNodeReport(context.Context, *peerpb.GetNodeReportReques
 	return s.node.Report(), nil
 }
 
-func (s *nodeService) PushRoutingMap(_ context.Context, update *cellindexv1.RoutingMapUpdate) (*peerpb.PushRoutingMapResponse, error) {
-	if err := s.applyMapUpdate(update); err != nil {
+func (s *nodeService) PushRoutingMap(ctx context.Context, update *cellindexv1.RoutingMapUpdate) (*peerpb.PushRoutingMapResponse, error) {
+	if err := s.applyMapUpdate(ctx, update); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &peerpb.PushRoutingMapResponse{Version: s.node.getMapVersion()}, nil
 }
 
-func (s *nodeService) applyMapUpdate(update *cellindexv1.RoutingMapUpdate) error {
+func (s *nodeService) applyMapUpdate(ctx context.Context, update *cellindexv1.RoutingMapUpdate) error {
 	if update.Full == nil {
 		return s.node.maps.Apply(update)
 	}
@@ -75,14 +75,14 @@ func (s *nodeService) applyMapUpdate(update *cellindexv1.RoutingMapUpdate) error
 	if err != nil {
 		return err
 	}
-	if err := s.node.directory.BindRegion(routingMap.RegionID()); err != nil {
+	if err := s.node.directory.BindRegion(ctx, routingMap.RegionID()); err != nil {
 		return err
 	}
 	return s.node.maps.Set(routingMap)
 }
 
 func (s *nodeService) BootstrapReplica(ctx context.Context, request *peerpb.BootstrapReplicaRequest) (*peerpb.BootstrapReplicaResponse, error) {
-	if err := s.node.directory.BindRegion(request.RegionId); err != nil {
+	if err := s.node.directory.BindRegion(ctx, request.RegionId); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &peerpb.BootstrapReplicaResponse{}, s.node.host.BootstrapReplica(ctx, request.Cell, request.InitialEffects)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/faultnet"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/routing"
@@ -36,7 +38,7 @@ const (
 type testRegion struct {
 	t          *testing.T
 	id         string
-	network    *testNetwork
+	network    *faultnet.Network
 	a, b, c, w *testMachine
 	routingMap *routing.Map
 	client     *client.Client
@@ -51,7 +53,8 @@ type testMachine struct {
 	// config holds optional settings for the next start.
 	config Config
 	// node is nil while the machine is off.
-	node *Node
+	node     *Node
+	endpoint *faultnet.Endpoint
 }
 
 func runInRegion(t *testing.T, cellCount int, test func(*testing.T, *testRegion)) {
@@ -65,7 +68,7 @@ func runInRegion(t *testing.T, cellCount int, test func(*testing.T, *testRegion)
 }
 
 func newTestRegion(t *testing.T) *testRegion {
-	r := &testRegion{t: t, id: "test-region", network: newTestNetwork()}
+	r := &testRegion{t: t, id: "test-region", network: faultnet.New(1, 100*time.Microsecond)}
 	newMachine := func(name string) *testMachine {
 		machine := &testMachine{region: r, name: name, address: name + ":1"}
 		machine.wipeDisk()
@@ -88,9 +91,10 @@ func (m *testMachine) start() {
 	config := m.config
 	config.Name, config.Rack, config.DataDirectory = m.name, m.describe().Rack, "/data"
 	config.ListenAddress, config.AdvertiseAddress = m.address, m.address
-	config.FS, config.Network = m.disk, networkEndpoint{m.region.network, m.address}
+	host, _, _ := strings.Cut(m.address, ":")
+	m.endpoint = m.region.network.NewEndpoint(host)
+	config.FS, config.Network = m.disk, m.endpoint
 	config.CacheSizeBytes, config.Logger = 8<<20, slog.New(slog.NewTextHandler(m.region.t.Output(), nil))
-	m.region.network.reconnect(m.address)
 	var err error
 	m.node, err = Start(config)
 	require.NoError(m.region.t, err)
@@ -102,10 +106,24 @@ func (m *testMachine) powerOff() {
 	if m.node == nil {
 		return
 	}
-	m.region.network.isolate(m.address)
+	m.endpoint.PowerOff()
 	m.disk = m.disk.copySyncedData()
 	require.NoError(m.region.t, m.node.Close())
 	m.node = nil
+}
+
+// isolate discards everything that the machine sends or is sent, until reconnect is called.
+func (m *testMachine) isolate() (reconnect func()) {
+	network := m.region.network
+	for _, other := range m.region.listMachines() {
+		link := faultnet.Link{From: m.name, To: other.name}
+		network.SetConditions(link, faultnet.Conditions{Blocked: true})
+		network.SetConditions(link.Reverse(), faultnet.Conditions{Blocked: true})
+	}
+	return func() {
+		network.ResetConnections(m.name)
+		network.Heal()
+	}
 }
 
 func (m *testMachine) wipeDisk() { m.disk = newTestDisk(vfs.NewCrashableMem()) }
@@ -188,7 +206,7 @@ func (r *testRegion) bootstrapCell(route routing.Route) {
 
 func (r *testRegion) connectClient() {
 	var err error
-	r.client, err = client.New(r.t.Context(), client.Config{Endpoints: []string{r.w.address}, Network: networkEndpoint{r.network, "client"}})
+	r.client, err = client.New(r.t.Context(), client.Config{Endpoints: []string{r.w.address}, Network: r.network.NewEndpoint("client")})
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { require.NoError(r.t, r.client.Close()) })
 }

@@ -92,7 +92,7 @@ func TestCellReturnsWithAllAddressesChanged(t *testing.T) {
 			machine.powerOff()
 			machine.config.JoinAddresses = []string{r.w.address}
 		}
-		r.a.address, r.b.address, r.c.address = r.b.address, "b:2", "c:2"
+		r.a.address, r.b.address, r.c.address = r.b.address, "d:1", "c:2"
 		r.startAll()
 		for _, machine := range []*testMachine{r.a, r.b, r.c} {
 			r.waitForCommittedAddress(machine)
