@@ -82,7 +82,7 @@ func (r *Region) RequireEqualReplicas() {
 func (r *Region) ScrubCells() []check.Violation {
 	ctx, cancel := context.WithTimeout(r.t.Context(), RecoveryTimeout)
 	defer cancel()
-	return verify.CheckReplicas(ctx, r.initialMap, transport.Dialer{Network: r.newEndpoint("scrubber")})
+	return verify.CheckReplicas(ctx, r.NewClient("map-reader").Map(), transport.Dialer{Network: r.newEndpoint("scrubber")})
 }
 
 func (r *Region) requireNoViolation(violations []check.Violation) {

@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -48,7 +50,7 @@ func (m *Machine) getAddress() string { return m.Name + ":7001" }
 // IsRunning reports whether the node has been started and not stopped.
 func (m *Machine) IsRunning() bool { return m.process != nil }
 
-// Start starts the node, unless it is running.
+// Start starts the node, unless it is running or an injected disk error prevents it.
 func (m *Machine) Start() {
 	if m.IsRunning() {
 		return
@@ -67,6 +69,10 @@ func (m *Machine) Start() {
 		Network:        endpoint,
 		WallClock:      func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 	})
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+		m.region.logger.Warn("node failed to start", "node", m.Name, "error", err)
+		return
+	}
 	require.NoError(m.region.t, err, "start %s", m.Name)
 	m.process = &process{node: started, endpoint: endpoint, resumeDisk: func() {}}
 	m.process.losePower = sync.OnceValue(func() *faultfs.FS {

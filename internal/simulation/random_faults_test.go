@@ -1,17 +1,14 @@
 package simulation
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/faultnet"
 )
 
@@ -37,6 +34,8 @@ func TestRandomFaults(t *testing.T) {
 func runRandomFaults(t *testing.T, region *Region) {
 	load := region.StartLoad(region.DataMachines()...)
 	i := &injector{Region: region, buckets: load.Buckets(), writer: newBulkWriter(region), dataLossMachine: choose(region.Random, region.Machines)}
+	// A move takes milliseconds, so only continuous moves are often interrupted.
+	stopMoves := i.moveBucket(nil)
 	for range stepCount {
 		if region.Random.IntN(maxActiveFaultCount) < len(i.active) {
 			i.endFault(region.Random.IntN(len(i.active)))
@@ -46,6 +45,8 @@ func runRandomFaults(t *testing.T, region *Region) {
 		time.Sleep(time.Duration(region.Random.ExpFloat64() * float64(meanStepInterval)))
 	}
 	i.endAllFaults()
+	stopMoves()
+	i.waitForOperations()
 
 	load.RequireProgress()
 	report := load.RequireValidHistory()
@@ -92,7 +93,9 @@ var faultKinds = []struct {
 	{"corruption", func(i *injector, _ *Machine) func() { i.dataLossMachine.CorruptDisk(); return i.dataLossMachine.Start }},
 	{"rollback", (*injector).rollBackDisk},
 	{"write burst", func(i *injector, _ *Machine) func() { return i.writer.startBurst() }},
-	{"moves", (*injector).moveBuckets},
+	{"moves", (*injector).moveBucket},
+	{"drain", (*injector).drainNode},
+	{"new cell", (*injector).addCell},
 }
 
 func (i *injector) startFault() {
@@ -113,6 +116,7 @@ func (i *injector) endAllFaults() {
 	for len(i.active) > 0 {
 		i.endFault(0)
 	}
+	i.StartAll()
 }
 
 func (i *injector) listHosts() []string { return append(ListHosts(i.Machines...), ClientHosts...) }
@@ -170,21 +174,6 @@ func (i *injector) rollBackDisk(*Machine) (restore func()) {
 		i.dataLossMachine.Start()
 		time.Sleep(witnessPeriod)
 	}
-}
-
-// moveBuckets keeps asking each control node to move a bucket. Most calls fail.
-func (i *injector) moveBuckets(*Machine) (stop func()) {
-	account, bucket, _ := strings.Cut(choose(i.Random, i.buckets), "/")
-	ctx, stop := context.WithCancel(i.t.Context())
-	for _, machine := range i.ControlMachines() {
-		moves := cellindexv1.NewMoveServiceClient(i.Connect(machine))
-		go func() {
-			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-				_, _ = moves.MoveBucket(ctx, &cellindexv1.MoveBucketRequest{Account: account, Bucket: bucket})
-			}
-		}()
-	}
-	return stop
 }
 
 func choose[T any](random *rand.Rand, candidates []T) T {

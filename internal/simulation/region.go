@@ -59,8 +59,7 @@ type Region struct {
 	config Config
 	logger *slog.Logger
 	// pool belongs to the operator, whose host is never partitioned.
-	pool       *transport.Pool
-	initialMap *routing.Map
+	pool *transport.Pool
 }
 
 // Run calls test with a healthy region. A goroutine that outlives the region
@@ -112,7 +111,6 @@ func (r *Region) initialize() {
 		GarbageGracePeriodNanoseconds: int64(time.Millisecond),
 	})
 	require.NoError(r.t, err)
-	r.initialMap = r.NewClient("initializer").Map()
 	r.WaitUntilHealthy()
 }
 
@@ -195,7 +193,7 @@ func (r *Region) WaitUntilHealthy() {
 	r.t.Helper()
 	r.WaitUntil("every cell is fully replicated", func(status *cellindexv1.RegionStatus) bool {
 		return !slices.ContainsFunc(append(status.Cells, status.Control), func(cell *cellindexv1.CellStatus) bool {
-			return !cell.Serving || int(cell.HealthyVoterCount) != r.config.ReplicaCount || len(cell.Replicas) != r.config.ReplicaCount
+			return !cell.GetServing() || int(cell.HealthyVoterCount) != r.config.ReplicaCount || len(cell.Replicas) != r.config.ReplicaCount
 		})
 	})
 }

@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+// repeatOnEveryNode keeps making an idempotent call, which only the control cell's leader accepts.
+func (i *injector) repeatOnEveryNode(call func(context.Context, *grpc.ClientConn)) (stop func()) {
+	ctx, stop := context.WithCancel(i.t.Context())
+	for _, machine := range i.Machines {
+		connection := i.Connect(machine)
+		go func() {
+			for wait.Sleep(ctx, pollInterval) {
+				call(ctx, connection)
+			}
+		}()
+	}
+	return stop
+}
+
+func (i *injector) moveBucket(*Machine) (stop func()) {
+	account, bucket, _ := strings.Cut(choose(i.Random, i.buckets), "/")
+	return i.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
+		_, _ = cellindexv1.NewMoveServiceClient(connection).MoveBucket(ctx, &cellindexv1.MoveBucketRequest{Account: account, Bucket: bucket})
+	})
+}
+
+func (i *injector) startOperation(request *cellindexv1.StartOperationRequest) (stopRequesting func()) {
+	request.Id = fmt.Sprintf("%x", i.Random.Uint64())
+	return i.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
+		_, _ = cellindexv1.NewAdminServiceClient(connection).StartOperation(ctx, request)
+	})
+}
+
+func (i *injector) drainNode(target *Machine) (stopRequesting func()) {
+	return i.startOperation(&cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_DRAIN, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(target)}})
+}
+
+func (i *injector) addCell(*Machine) (stopRequesting func()) {
+	return i.startOperation(&cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_ADD_CELLS, CellCount: 1})
+}
+
+// waitForOperations requires every accepted operation and move to end unattended.
+func (i *injector) waitForOperations() {
+	var running []string
+	defer func() { require.Empty(i.t, running) }()
+	i.WaitUntil("no operation or move is running", func(status *cellindexv1.RegionStatus) bool {
+		if !status.Control.Serving {
+			return false
+		}
+		running = i.listRunningOperations(i.Connect(i.FindMachine(status.Control.Leader)))
+		return len(running) == 0
+	})
+}
+
+// listRunningOperations lists a failed call like an operation.
+func (i *injector) listRunningOperations(leader *grpc.ClientConn) (running []string) {
+	operations, err := cellindexv1.NewAdminServiceClient(leader).ListOperations(i.t.Context(), &cellindexv1.ListOperationsRequest{})
+	if err != nil {
+		return []string{err.Error()}
+	}
+	moves, err := cellindexv1.NewMoveServiceClient(leader).ListMoves(i.t.Context(), &cellindexv1.ListMovesRequest{})
+	if err != nil {
+		return []string{err.Error()}
+	}
+	for _, operation := range operations.Operations {
+		if operation.State == cellindexv1.Operation_RUNNING {
+			running = append(running, operation.String())
+		}
+	}
+	for _, move := range moves.Moves {
+		if move.EndTime == nil {
+			running = append(running, move.String())
+		}
+	}
+	return running
+}
