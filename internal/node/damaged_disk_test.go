@@ -104,21 +104,21 @@ func TestCopyOfTheSameGenerationDoesNotOutvoteAReachableReplica(t *testing.T) {
 	})
 }
 
-func (m *testMachine) rewriteFile(filePath string, change func([]byte) []byte) {
-	t := m.region.t
+func (m *testMachine) readFile(filePath string) []byte {
 	file, err := m.disk.Open(filePath)
-	require.NoError(t, err)
+	require.NoError(m.region.t, err)
 	defer file.Close()
 	content, err := io.ReadAll(file)
-	require.NoError(t, err)
-	require.NoError(t, atomicfile.Write(m.disk, filePath, change(content)))
+	require.NoError(m.region.t, err)
+	return content
 }
 
 // rewriteFiles changes each file with suffix in a subdirectory of the test cell's replica.
 func (m *testMachine) rewriteFiles(subdirectory, suffix string, change func([]byte) []byte) {
 	for _, name := range m.listDirectory(path.Join(testReplicaPath, subdirectory)) {
 		if strings.HasSuffix(name, suffix) {
-			m.rewriteFile(path.Join(testReplicaPath, subdirectory, name), change)
+			filePath := path.Join(testReplicaPath, subdirectory, name)
+			require.NoError(m.region.t, atomicfile.Write(m.disk, filePath, change(m.readFile(filePath))))
 		}
 	}
 }

@@ -282,10 +282,13 @@ func (r *testRegion) scrubCell(id routing.CellID) *cellindexv1.ScrubCellResponse
 	return response
 }
 
+func (r *testRegion) findMachine(name string) *testMachine {
+	machines := r.listMachines()
+	return machines[slices.IndexFunc(machines, func(machine *testMachine) bool { return machine.name == name })]
+}
+
 func (r *testRegion) findLeader(id routing.CellID) *replica.Replica {
-	name := r.getStatus().Cells[id-1].Leader
-	index := slices.IndexFunc(r.listMachines(), func(machine *testMachine) bool { return machine.name == name })
-	return r.listMachines()[index].node.host.FindReplica(id)
+	return r.findMachine(r.getStatus().Cells[id-1].Leader).node.host.FindReplica(id)
 }
 
 func (r *testRegion) listProblemCodes() (codes []string) {

@@ -1,0 +1,77 @@
+// Package recovery_test runs the procedures of docs/recovery.md on real processes.
+package recovery_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/verify/verifytest"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+func TestOperatorRecoversACellWithThePrintedCommand(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{CellCount: 1}, TLS: true})
+	region.RequireCLI("bucket", "create", "acme/photos")
+	region.RequireCLI("cell", "scrub", "cell-001")
+	refusal := region.RunCLI("cell", "recover", "cell-001", "--discard", "node-2,node-3")
+	require.Equal(t, 3, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, "cell-001 needs no recovery")
+
+	destroyed := region.Nodes[1:3]
+	for _, node := range destroyed {
+		node.Kill()
+	}
+	for _, node := range destroyed {
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, node.Start())
+	}
+	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
+		return !slices.ContainsFunc(status.Nodes, func(node *cellindexv1.NodeStatus) bool { return node.RoutingMapVersion == "" })
+	})
+	require.Contains(t, region.RequireCLI("status"), "UNAVAILABLE: 0 of 1 cells serve")
+
+	plan := region.RunCLI("cell", "recover", "cell-001")
+	require.Equal(t, 3, plan.ExitCode)
+	_, command, _ := strings.Cut(plan.Stdout, "  cellindex ")
+	require.Equal(t, "cell recover cell-001 --from node-1 --discard=node-2,node-3\n", command)
+	region.RequireCLI(strings.Fields(command)...)
+
+	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Cells[0].HealthyVoterCount == 3 })
+	require.Contains(t, region.RequireCLI("bucket", "list", "acme"), "photos")
+	var auditLogs []byte
+	for _, node := range region.Nodes {
+		content, err := os.ReadFile(filepath.Join(node.DataDirectory, "audit.log"))
+		require.NoError(t, err)
+		auditLogs = append(auditLogs, content...)
+	}
+	require.Contains(t, string(auditLogs), "discardedNodes")
+}
+
+func TestLeaderReturnsOnAnotherAddressWithoutAFailedCall(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{})
+	load := verifytest.StartLoad(t, region)
+	node := region.FindNode(region.WaitForCell(1).Leader)
+
+	duplicate := region.RunCLI(node.Command[1:]...)
+	require.Equal(t, 1, duplicate.ExitCode)
+	require.Contains(t, duplicate.Stderr, "which another process may be using")
+
+	node.Stop()
+	node.Command = append(node.Command, "--listen", "127.0.0.1:0")
+	require.NoError(t, node.Start())
+	region.WaitUntil(devcluster.IsFullyReplicated)
+
+	load.RequireProgress()
+	require.Zero(t, load.RequireValidHistory().Total.FailedCallCount)
+}
