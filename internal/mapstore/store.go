@@ -43,8 +43,9 @@ type Store struct {
 
 	config  Config
 	current atomic.Pointer[state]
-	// updateMutex serializes updates, including their file writes.
-	updateMutex sync.Mutex
+	// updateSlot serializes updates, including their file writes. Waiting for a
+	// mutex behind a stalled disk would stop the clock of testing/synctest.
+	updateSlot chan struct{}
 }
 
 // state is one immutable version of a Store's content.
@@ -70,7 +71,7 @@ func Open(config Config) *Store {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	store := &Store{config: config}
+	store := &Store{config: config, updateSlot: make(chan struct{}, 1)}
 	routingMap, err := store.readFile()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		config.Logger.Warn("ignoring unreadable routing map", "path", config.Path, "error", err)
@@ -92,8 +93,8 @@ func (s *Store) Watch() (*routing.Map, <-chan struct{}) {
 // otherwise. A failure to persist it is logged, so that a full disk does not
 // stop routing.
 func (s *Store) Set(next *routing.Map) error {
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
+	s.updateSlot <- struct{}{}
+	defer func() { <-s.updateSlot }()
 	var deltas []*cellindexv1.RoutingMapDelta
 	if current := s.Current(); current != nil {
 		if next.RegionID() != current.RegionID() || next.Hasher() != current.Hasher() {
@@ -121,8 +122,8 @@ func (s *Store) Apply(update *cellindexv1.RoutingMapUpdate) error {
 }
 
 func (s *Store) applyDeltas(deltas []*cellindexv1.RoutingMapDelta) (err error) {
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
+	s.updateSlot <- struct{}{}
+	defer func() { <-s.updateSlot }()
 	next := s.Current()
 	var applied []*cellindexv1.RoutingMapDelta
 	for _, delta := range deltas {

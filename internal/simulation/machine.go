@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -65,6 +66,7 @@ func (m *Machine) Start() {
 		ControlOnly:    m.isControlOnly,
 		CacheSizeBytes: cacheSizeBytes,
 		Logger:         m.region.logger,
+		AuditOutput:    io.Discard,
 		FS:             disk,
 		Network:        endpoint,
 		WallClock:      func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
