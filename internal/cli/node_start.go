@@ -16,7 +16,7 @@ import (
 const leadershipTransferTimeout = 5 * time.Second
 
 func newNodeStartCommand(env *environment) *cobra.Command {
-	config := node.Config{SnapshotBytesPerSecond: host.DefaultSnapshotBytesPerSecond}
+	config := node.Config{SnapshotBytesPerSecond: host.DefaultSnapshotBytesPerSecond, ScrubBytesPerSecond: host.DefaultScrubBytesPerSecond}
 	var faultRuleFile string
 	command := &cobra.Command{
 		Use:   "start",
@@ -48,6 +48,7 @@ its leaderships before it exits.`,
 	flags.Var((*byteSize)(&config.CacheSizeBytes), "cache-size", "Block cache shared by all replicas (default: a quarter of the memory)")
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "Free space below which writes that add data are refused (default: 2% of the disk)")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "Snapshot bytes sent per second, and received per second")
+	flags.Var((*byteSize)(&config.ScrubBytesPerSecond), "scrub-rate", "Bytes read per second to compare replicas")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", host.DefaultScrubInterval, "Time between two comparisons of a cell's replicas")
 	flags.StringVar(&faultRuleFile, "inject-faults", "", "For \"cellindex verify\": obey the partitions in `FILE`, and simulate power loss on a signal")
 	flags.Lookup("inject-faults").Hidden = true

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,15 +30,12 @@ type ReplicaName struct {
 
 func (n ReplicaName) String() string { return fmt.Sprintf("%s.%d", n.Cell, n.Sequence) }
 
-func parseReplicaName(text string) (ReplicaName, error) {
+func parseReplicaName(text string) (name ReplicaName, isValid bool) {
 	cellText, sequenceText, _ := strings.Cut(text, ".")
 	cell, cellErr := routing.ParseCellID(cellText)
 	sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 64)
-	name := ReplicaName{cell, sequence}
-	if cellErr != nil || sequenceErr != nil || name.String() != text {
-		return ReplicaName{}, fmt.Errorf("replica directory is named %q, expected a name such as cell-001.1", text)
-	}
-	return name, nil
+	name = ReplicaName{cell, sequence}
+	return name, cellErr == nil && sequenceErr == nil && name.String() == text
 }
 
 // prepareReplicaDirectories removes what an interrupted creation or deletion left.
@@ -55,16 +53,17 @@ func (d *Directory) prepareReplicaDirectories() error {
 	return errors.Join(err, atomicfile.SyncDirectory(d.fs, d.Path(replicasName)))
 }
 
-// ListReplicas returns the replica directories, sorted by cell and sequence.
+// ListReplicas returns the replica directories, sorted by cell and sequence. It
+// ignores entries with other names.
 func (d *Directory) ListReplicas() ([]ReplicaName, error) {
 	entries, err := d.fs.List(d.Path(replicasName))
 	if err != nil {
 		return nil, err
 	}
-	names := make([]ReplicaName, len(entries))
-	for i, entry := range entries {
-		if names[i], err = parseReplicaName(entry); err != nil {
-			return nil, fmt.Errorf("list %s: %w", d.Path(replicasName), err)
+	names := make([]ReplicaName, 0, len(entries))
+	for _, entry := range entries {
+		if name, isValid := parseReplicaName(entry); isValid {
+			names = append(names, name)
 		}
 	}
 	slices.SortFunc(names, func(a, b ReplicaName) int {
@@ -80,7 +79,8 @@ func (d *Directory) ReplicaPath(name ReplicaName) string { return d.Path(replica
 // directory its name if populate succeeds. populate must sync what it writes.
 func (d *Directory) CreateReplica(name ReplicaName, populate func(path string) error) error {
 	temporaryPath := d.ReplicaPath(name) + temporarySuffix
-	if err := d.fs.RemoveAll(temporaryPath); err != nil {
+	// A failed attempt may have left either name, for a replica that never ran.
+	if err := errors.Join(d.fs.RemoveAll(temporaryPath), d.DeleteReplica(name)); err != nil {
 		return err
 	}
 	if err := d.fs.MkdirAll(temporaryPath, 0o750); err != nil {
@@ -92,10 +92,11 @@ func (d *Directory) CreateReplica(name ReplicaName, populate func(path string) e
 	return d.renameDurably(temporaryPath, d.ReplicaPath(name))
 }
 
-// DeleteReplica deletes a replica's directory. A crash leaves all of it or none.
+// DeleteReplica deletes a replica's directory, if it exists. A crash leaves all
+// of it or none.
 func (d *Directory) DeleteReplica(name ReplicaName) error {
 	temporaryPath := d.ReplicaPath(name) + temporarySuffix
-	if err := d.renameDurably(d.ReplicaPath(name), temporaryPath); err != nil {
+	if err := d.renameDurably(d.ReplicaPath(name), temporaryPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return d.fs.RemoveAll(temporaryPath)

@@ -3,6 +3,7 @@ package gossip
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +15,11 @@ const (
 	// witnessTimeout bounds the wait for the remaining witnesses once the first
 	// has answered. Until then the node is cut off and has nobody to vote for,
 	// so it keeps trying. A restart beside a dead peer takes this long.
-	witnessTimeout    = 2 * time.Second
-	witnessRetryDelay = 50 * time.Millisecond
+	witnessTimeout = 2 * time.Second
+	// controlWitnessTimeout applies once every peer has answered. The peers then
+	// hold every write that this node helped to commit.
+	controlWitnessTimeout = 250 * time.Millisecond
+	witnessRetryDelay     = 50 * time.Millisecond
 )
 
 var errNoWitness = errors.New("no witness answers")
@@ -81,7 +85,9 @@ func (a *Agent) consultWitnesses(ctx context.Context) (reachable []routing.Node,
 			}
 			reachable = append(reachable, answer.node)
 			delete(silentNames, answer.node.Name)
-			if len(reachable) == 1 {
+			if !slices.ContainsFunc(peers, func(peer routing.Node) bool { return silentNames[peer.Name] }) {
+				timeout.Reset(controlWitnessTimeout)
+			} else if len(reachable) == 1 {
 				timeout.Reset(witnessTimeout)
 			}
 		case <-timeout.C:

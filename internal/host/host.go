@@ -70,6 +70,7 @@ type Config struct {
 	// Zero selects a default for each of the following.
 	DiskReserveBytes       int64
 	SnapshotBytesPerSecond int64
+	ScrubBytesPerSecond    int64
 	ScrubInterval          time.Duration
 }
 
@@ -220,6 +221,10 @@ func (h *Host) forgetReplica(r *hostedReplica) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.replicas[r.name.Cell] = slices.DeleteFunc(h.replicas[r.name.Cell], func(listed *hostedReplica) bool { return listed == r })
+}
+
+func (r *hostedReplica) isListed() bool {
+	return slices.Contains(r.host.listCellReplicas(r.name.Cell), r)
 }
 
 func (h *Host) listCellReplicas(cell routing.CellID) []*hostedReplica {

@@ -52,7 +52,8 @@ type hostedReplica struct {
 
 	voteFloor      voteFloor
 	isPeerDiskFull atomic.Bool
-	// manifestSlot serializes writes of the manifest.
+	// manifestSlot serializes writes of the manifest. It is also held while the
+	// host forgets the replica, after which another may have the same directory name.
 	manifestSlot *semaphore.Weighted
 
 	mutex sync.Mutex

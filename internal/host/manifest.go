@@ -72,6 +72,9 @@ func (r *hostedReplica) updateManifest(change func(*peerpb.ReplicaManifest)) err
 		return err
 	}
 	defer r.manifestSlot.Release(1)
+	if !r.isListed() {
+		return nil
+	}
 	directory := r.host.config.Directory
 	if err := writeManifest(directory.FS(), directory.ReplicaPath(r.name), r.getManifest()); err != nil {
 		return fmt.Errorf("write manifest of %s: %w", r.name, err)

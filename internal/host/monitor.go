@@ -71,7 +71,7 @@ func (r *hostedReplica) inspectCell() disposition {
 	running, failure := r.instance, r.failure
 	r.mutex.Unlock()
 	switch {
-	case errors.Is(failure, replica.ErrRemoved) || !slices.Contains(r.host.listCellReplicas(r.name.Cell), r):
+	case errors.Is(failure, replica.ErrRemoved) || !r.isListed():
 		return deleteDirectory
 	case running != nil:
 		return running.inspectCell()
@@ -176,9 +176,13 @@ func (r *hostedReplica) stop(ctx context.Context) error {
 // removeDirectory requires a stopped replica and directorySlot. It does nothing
 // if the host no longer lists the replica.
 func (r *hostedReplica) removeDirectory(outcome disposition) error {
-	if !slices.Contains(r.host.listCellReplicas(r.name.Cell), r) {
+	if !r.isListed() {
 		return nil
 	}
+	if err := r.manifestSlot.Acquire(r.host.ctx, 1); err != nil {
+		return err
+	}
+	defer r.manifestSlot.Release(1)
 	directory := r.host.config.Directory
 	if outcome == archiveDirectory {
 		path, err := directory.ArchiveReplica(r.name)

@@ -92,6 +92,10 @@ func (h *Host) restartAsIncarnation(source *hostedReplica, descriptor *peerpb.Ce
 	if err := source.stop(h.ctx); err != nil {
 		return err
 	}
+	if err := source.manifestSlot.Acquire(h.ctx, 1); err != nil {
+		return err
+	}
+	defer source.manifestSlot.Release(1)
 	manifest := source.getManifest()
 	recovered := &peerpb.ReplicaManifest{Owner: manifest.Owner, ReplicaId: manifest.ReplicaId, Cell: descriptor}
 	err := source.rewriteFiles(recovered)
@@ -112,10 +116,6 @@ func (r *hostedReplica) rewriteFiles(manifest *peerpb.ReplicaManifest) error {
 		return err
 	}
 	if err := errors.Join(replica.Recover(files.log, files.store, manifest.Cell), files.close()); err != nil {
-		return err
-	}
-	// The slot is never released: the directory passes to another hostedReplica.
-	if err := r.manifestSlot.Acquire(r.host.ctx, 1); err != nil {
 		return err
 	}
 	directory := r.host.config.Directory

@@ -20,11 +20,10 @@ import (
 )
 
 const (
-	// DefaultScrubInterval and scrubBytesPerSecond let a node with 25 replicas
-	// of 12 GiB finish in less than half of the interval.
-	DefaultScrubInterval = 24 * time.Hour
-	scrubBytesPerSecond  = 8 << 20
-	scrubBurstBytes      = 1 << 20
+	// With these defaults, a node can scrub 675 GiB of keys and values per interval.
+	DefaultScrubInterval       = 24 * time.Hour
+	DefaultScrubBytesPerSecond = 8 << 20
+	scrubBurstBytes            = 1 << 20
 )
 
 // scrubLimits is the node-wide budget for scrubs.
@@ -38,7 +37,7 @@ type scrubLimits struct {
 func newScrubLimits(config Config) *scrubLimits {
 	return &scrubLimits{
 		interval:    cmp.Or(config.ScrubInterval, DefaultScrubInterval),
-		readLimiter: rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes),
+		readLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)), scrubBurstBytes),
 		slot:        semaphore.NewWeighted(1),
 	}
 }

@@ -41,6 +41,8 @@ type Config struct {
 	// SnapshotBytesPerSecond limits snapshot transfers in each direction. Zero
 	// selects the default.
 	SnapshotBytesPerSecond int64
+	// ScrubBytesPerSecond limits the reads of all scrubs. Zero selects the default.
+	ScrubBytesPerSecond int64
 	// ScrubInterval is the time between two comparisons of a cell's replicas.
 	// Zero selects the default.
 	ScrubInterval time.Duration

@@ -206,6 +206,7 @@ func (n *Node) openHost() (err error) {
 		Logger:                 n.config.Logger,
 		DiskReserveBytes:       n.config.DiskReserveBytes,
 		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond,
+		ScrubBytesPerSecond:    n.config.ScrubBytesPerSecond,
 		ScrubInterval:          n.config.ScrubInterval,
 	})
 	if err != nil {

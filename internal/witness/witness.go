@@ -126,8 +126,7 @@ func (l *Ledger) Renew() error {
 func (l *Ledger) Witness(claim Claim) (refutingGeneration uint64, err error) {
 	l.mutex.Lock()
 	known, sequence := l.records[claim.DirectoryID], l.sequence
-	isNewProcess := known.BootID != claim.BootID
-	isRefuted := isNewProcess && known.Generation > claim.StartGeneration
+	isRefuted := known.BootID != claim.BootID && known.Generation > claim.StartGeneration
 	isRecorded := !isRefuted && claim.Generation > known.Generation
 	if isRecorded {
 		l.records[claim.DirectoryID] = record{claim.DirectoryID, claim.BootID, claim.Generation, sequence}
@@ -137,7 +136,7 @@ func (l *Ledger) Witness(claim Claim) (refutingGeneration uint64, err error) {
 	switch {
 	case isRefuted:
 		return known.Generation, nil
-	case isRecorded && isNewProcess:
+	case isRecorded && claim.Generation == claim.StartGeneration+1:
 		return 0, l.syncUpdate(sequence)
 	}
 	return 0, nil

@@ -66,8 +66,10 @@ func TestOldCopyIsRefuted(t *testing.T) {
 func TestFirstGenerationOfAProcessSurvivesPowerLossOfTheWitness(t *testing.T) {
 	disk, witnessDisk := vfs.NewCrashableMem(), vfs.NewCrashableMem()
 	witness := openLedger(t, witnessDisk)
-	advanceAndPresent(t, openLedger(t, disk), witness)
-	advanceAndPresent(t, openLedger(t, copySyncedData(disk)), witness)
+	require.NoError(t, openLedger(t, disk).Advance())
+	subject := openLedger(t, copySyncedData(disk))
+	require.Zero(t, presentClaim(t, witness, subject.Claim()))
+	advanceAndPresent(t, subject, witness)
 
 	restartedWitness := openLedger(t, copySyncedData(witnessDisk))
 	require.EqualValues(t, 2, presentClaim(t, restartedWitness, openLedger(t, copySyncedData(disk)).Claim()))
