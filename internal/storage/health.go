@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/wait"
@@ -19,12 +19,12 @@ import (
 // which Pebble repeats at once.
 const backgroundRetryDelay = 500 * time.Millisecond
 
-// IsCorruption reports whether err shows that a store's files are damaged.
-func IsCorruption(err error) bool { return errors.Is(err, kv.ErrCorruption) }
-
-// classifyError makes Pebble's reports of damaged files a kv.ErrCorruption.
+// classifyError makes Pebble's reports of damaged or missing files a kv.ErrCorruption.
 func classifyError(err error) error {
-	if err != nil && pebble.IsCorruptionError(err) && !errors.Is(err, kv.ErrCorruption) {
+	if err == nil || errors.Is(err, kv.ErrCorruption) {
+		return err
+	}
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", kv.ErrCorruption, err)
 	}
 	return err
@@ -32,10 +32,10 @@ func classifyError(err error) error {
 
 // health carries faults from Pebble's background goroutines to a store's callers.
 //
-// Corruption and errors that Pebble considers fatal fail the store for good:
-// it opens no view, applies nothing, and creates and deletes no file. Other
-// errors, such as a full disk, are retried, and reach only a caller that waits
-// for a flush.
+// Corruption and failed writes of metadata fail the store until it is opened
+// again: it opens no view, applies nothing and changes no file. A failed write
+// of a table, as on a full disk, is retried, and reaches only a caller that
+// waits for a flush.
 type health struct {
 	// failed ends with the first permanent fault as its cause.
 	failed context.Context
@@ -45,8 +45,8 @@ type health struct {
 	beginClose context.CancelFunc
 
 	// flushErrors holds the error of the last flush, if that failed.
-	flushErrors       chan error
-	isNextFileDelayed atomic.Bool
+	flushErrors    chan error
+	isRetryDelayed atomic.Bool
 }
 
 func newHealth() *health {
@@ -63,7 +63,13 @@ func (h *health) getFailure() error {
 	return context.Cause(h.failed)
 }
 
-func (h *health) delayNextFile() { h.isNextFileDelayed.Store(true) }
+func (h *health) delayRetry() { h.isRetryDelayed.Store(true) }
+
+func (h *health) waitForRetry() {
+	if h.isRetryDelayed.Swap(false) {
+		wait.Sleep(h.closing, backgroundRetryDelay)
+	}
+}
 
 // recordFlush is called by one flush at a time. Pebble also reports an error
 // for a flush that succeeds without output, so only I/O errors count.
@@ -92,30 +98,3 @@ func (h *health) waitForFlush(flushed <-chan struct{}) error {
 	}
 	return h.getFailure()
 }
-
-// guardedFS is the file system of one store's Pebble database.
-type guardedFS struct {
-	vfs.FS
-	health *health
-}
-
-func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if fs.health.isNextFileDelayed.Swap(false) {
-		wait.Sleep(fs.health.closing, backgroundRetryDelay)
-	}
-	if err := fs.health.getFailure(); err != nil {
-		return nil, err
-	}
-	return fs.FS.Create(path, category)
-}
-
-// Remove keeps the tables of a failed store, because a manifest record whose
-// sync failed may yet be durable and refer to them.
-func (fs guardedFS) Remove(path string) error {
-	if err := fs.health.getFailure(); err != nil {
-		return err
-	}
-	return fs.FS.Remove(path)
-}
-
-func (fs guardedFS) Unwrap() vfs.FS { return fs.FS }

@@ -35,7 +35,7 @@ func (s *Store) newOptions(scheduler pebble.CompactionScheduler) *pebble.Options
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
 			FlushEnd:       func(info pebble.FlushInfo) { s.health.recordFlush(info.Err) },
 			BackgroundError: func(err error) {
-				s.health.delayNextFile()
+				s.health.delayRetry()
 				s.logger.Error("background operation failed", "error", err)
 			},
 		},

@@ -23,7 +23,7 @@ const (
 	chunkHeaderSize = 8
 	targetChunkSize = 128 << 10
 	maxChunkSize    = 64 << 20
-	targetTableSize = 64 << 20
+	targetTableSize = 16 << 20
 )
 
 // Snapshot is a View that knows its position in the log.
@@ -102,12 +102,14 @@ type ReceivedSnapshot struct {
 	paths []string
 }
 
-func (s *Store) getIncomingDirectory() string { return s.options.FS.PathJoin(s.directory, "incoming") }
+func (s *Store) getIncomingDirectory() string {
+	return s.engine.config.FS.PathJoin(s.directory, "incoming")
+}
 
 // ReceiveSnapshot stores the output of Snapshot.Export. The caller must close the result.
 func (s *Store) ReceiveSnapshot(input io.Reader) (*ReceivedSnapshot, error) {
 	received := &ReceivedSnapshot{store: s}
-	err := s.options.FS.MkdirAll(s.getIncomingDirectory(), 0o700)
+	err := s.engine.config.FS.MkdirAll(s.getIncomingDirectory(), 0o700)
 	for isComplete := false; err == nil && !isComplete; {
 		isComplete, err = received.writeTable(input)
 	}
@@ -119,9 +121,9 @@ func (s *Store) ReceiveSnapshot(input io.Reader) (*ReceivedSnapshot, error) {
 }
 
 func (r *ReceivedSnapshot) writeTable(input io.Reader) (isLast bool, err error) {
-	options := r.store.options
-	path := options.FS.PathJoin(r.store.getIncomingDirectory(), rand.Text())
-	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	fs, options := r.store.engine.config.FS, r.store.options
+	path := fs.PathJoin(r.store.getIncomingDirectory(), rand.Text())
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false, err
 	}
@@ -163,6 +165,6 @@ func (r *ReceivedSnapshot) Ingest() error {
 // Close deletes the tables unless they were ingested. The next Open deletes any that remain.
 func (r *ReceivedSnapshot) Close() {
 	for _, path := range r.paths {
-		_ = r.store.options.FS.Remove(path)
+		_ = r.store.engine.config.FS.Remove(path)
 	}
 }

@@ -61,7 +61,7 @@ func (s *Store) open() (err error) {
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadState(), s.options.FS.RemoveAll(s.getIncomingDirectory())); err != nil {
+	if err := errors.Join(s.loadState(), s.engine.config.FS.RemoveAll(s.getIncomingDirectory())); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
 	s.sweeper = newSweeper(s)

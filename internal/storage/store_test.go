@@ -2,101 +2,156 @@ package storage
 
 import (
 	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
 	"testing"
+	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/kv/kvtest"
 )
 
-type testingT interface {
-	require.TestingT
-	Cleanup(func())
-}
-
-func openStore(t testingT, fs vfs.FS) *Store {
-	engine := NewEngine(EngineConfig{FS: fs})
-	t.Cleanup(engine.Close)
-	store, err := engine.Open("/store")
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	return store
-}
-
-func readAll(t testingT, reader kv.Reader, bounds kv.Range) (contents kv.Batch) {
-	require.NoError(t, kv.Scan(reader, bounds, func(key, value []byte) error {
-		contents.Set(key, value)
+// Each entry sets all keys to its index, so a view must see one number, and no
+// lower one than the applied index before its creation.
+func TestViewsAreAtomicAndFreshDuringApply(t *testing.T) {
+	const keyCount, entryCount = 8, 3000
+	store := openStore(t, vfs.NewMem())
+	checkView := func() error {
+		minIndex, _ := store.Applied()
+		snapshot := store.NewSnapshot()
+		defer snapshot.Close()
+		expected, _ := snapshot.Applied()
+		for number := range keyCount {
+			value, _, err := snapshot.Get(makeKey(number))
+			if actual, _ := binary.Uvarint(value); err != nil || actual != expected || actual < minIndex {
+				return fmt.Errorf("key %d has value %d, expected %d and at least %d: %w", number, actual, expected, minIndex, err)
+			}
+		}
 		return nil
-	}))
-	return contents
+	}
+	writing, finishWriting := context.WithCancel(t.Context())
+	var readers errgroup.Group
+	for range 2 {
+		readers.Go(func() (err error) {
+			for err == nil && writing.Err() == nil {
+				err = checkView()
+			}
+			return err
+		})
+	}
+	for index := range uint64(entryCount) {
+		applyNext(t, store, func(effects *kv.Batch) {
+			if index%16 == 0 {
+				effects.DeleteRange(testKeys) // Makes the readers fill the cache again.
+			}
+			for number := range keyCount {
+				effects.Set(makeKey(number), binary.AppendUvarint(nil, index+1))
+			}
+		})
+	}
+	finishWriting()
+	require.NoError(t, readers.Wait())
 }
 
-func TestOverlayEqualsModel(t *testing.T) {
-	keys := rapid.SliceOfN(rapid.ByteRange(1, 4), 1, 2)
-	ranges := rapid.Custom(func(t *rapid.T) kv.Range { return kv.Range{Start: keys.Draw(t, "start"), End: keys.Draw(t, "end")} })
-	rapid.Check(t, func(t *rapid.T) {
-		store, model := openStore(t, vfs.NewMem()), kvtest.NewStore()
-		overlay := store.NewOverlay()
-		transaction := overlay.Begin()
-		defer func() { transaction.Discard() }()
-		var unapplied []kv.Batch
-		t.Repeat(map[string]func(*rapid.T){
-			"write": func(t *rapid.T) {
-				bounds := ranges.Draw(t, "bounds")
-				write := kv.Operation{Kind: kv.OperationKind(rapid.ByteRange(1, 3).Draw(t, "kind")), Key: bounds.Start, Value: bounds.End, End: bounds.End}
-				write.ApplyTo(model)
-				write.ApplyTo(transaction)
-			},
-			"commit": func(t *rapid.T) {
-				if effects := transaction.Commit(); len(effects) > 0 {
-					unapplied = append(unapplied, effects)
-				}
-				for ; len(unapplied) > 0 && rapid.Bool().Draw(t, "apply"); unapplied = unapplied[1:] {
-					require.NoError(t, store.Apply(1, 1, unapplied[0]))
-					overlay.ReleaseOldest()
-				}
-				transaction = overlay.Begin()
-			},
-			"": func(t *rapid.T) {
-				bounds := ranges.Draw(t, "bounds")
-				require.Equal(t, readAll(t, model, bounds), readAll(t, transaction, bounds))
-				expected, _, _ := model.Get(bounds.Start)
-				actual, _, err := transaction.Get(bounds.Start)
-				require.NoError(t, err)
-				require.Equal(t, expected, actual)
-			},
-		})
+func TestRepeatedReadsDoNotReachPebble(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	for round := range byte(3) {
+		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), []byte{round}) })
+		view := openView(t, store)
+		actual, _, err := view.Get(makeKey(1))
+		require.NoError(t, err)
+		require.Equal(t, []byte{round}, actual)
+		require.Equal(t, round == 0, view.iterator.Stats().ForwardSeekCount[pebble.InterfaceCall] > 0)
+	}
+}
+
+func TestUnflushedEffectsAreBoundedPerStoreAndNode(t *testing.T) {
+	const entrySize = 256 << 10
+	for storeCount, threshold := range map[int]int{1: maxStoreUnflushedSize, 64: maxNodeUnflushedSize / 64} {
+		engine := newEngine(t, vfs.NewMem())
+		for number := range storeCount - 1 {
+			openStoreIn(t, engine, fmt.Sprint("/idle-", number))
+		}
+		store := openStoreIn(t, engine, storeDirectory)
+		for number := range 3 * threshold / entrySize {
+			applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), make([]byte, entrySize)) })
+			require.LessOrEqual(t, (number+1-int(store.FlushedIndex()))*entrySize, 2*threshold)
+		}
+	}
+}
+
+func TestCompactionsWaitUntilReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, vfs.NewMem())
+		release := store.engine.WithholdCompactions()
+		for range 10 {
+			applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), nil) })
+			require.NoError(t, store.Flush())
+		}
+		synctest.Wait()
+		require.Zero(t, store.db.Metrics().Compact.Count)
+		release()
+		synctest.Wait()
+		require.Zero(t, store.db.Metrics().Levels[0].TablesCount)
 	})
 }
 
-func TestIngestedSnapshotReplacesTheStoreAndSurvivesACrash(t *testing.T) {
-	var expected, obsolete kv.Batch
-	expected.Set([]byte("a"), make([]byte, 2*targetChunkSize))
-	expected.Set([]byte("b"), []byte("value"))
-	obsolete.Set([]byte("c"), nil)
-	fs := vfs.NewCrashableMem()
-	source, destination := openStore(t, vfs.NewMem()), openStore(t, fs)
-	require.NoError(t, source.Apply(7, 2, expected))
-	require.NoError(t, destination.Apply(3, 1, obsolete))
-	require.Zero(t, destination.FlushedIndex())
+func TestScanAcrossTombstonesHasThemCompacted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const deletedCount = 2 * minTombstoneRunLength
+		store := openStore(t, vfs.NewMem())
+		applyNext(t, store, func(effects *kv.Batch) {
+			for number := range deletedCount + 1 {
+				effects.Set(makeKey(number), nil)
+			}
+		})
+		require.NoError(t, store.Flush())
+		for number := range deletedCount {
+			applyNext(t, store, func(effects *kv.Batch) { effects.Delete(makeKey(number)) })
+		}
+		countSteps := func() int {
+			synctest.Wait()
+			iterator, err := openView(t, store).NewIterator(testKeys)
+			require.NoError(t, err)
+			defer func() { require.NoError(t, iterator.Close()) }()
+			require.True(t, iterator.SeekGE(testKeys.Start))
+			require.Equal(t, makeKey(deletedCount), iterator.Key())
+			return iterator.(*rangeIterator).Stats().ForwardStepCount[pebble.InternalIterCall]
+		}
+		require.Greater(t, countSteps(), minTombstoneRunLength)
+		require.Zero(t, countSteps())
+	})
+}
 
-	var exported bytes.Buffer
-	snapshot := source.NewSnapshot()
-	defer snapshot.Close()
-	require.NoError(t, snapshot.Export(&exported))
-	_, err := destination.ReceiveSnapshot(bytes.NewReader(exported.Bytes()[:exported.Len()-chunkHeaderSize]))
-	require.Error(t, err)
-	received, err := destination.ReceiveSnapshot(&exported)
+func TestDamagedOrIncompleteSnapshotIsRejected(t *testing.T) {
+	disk := vfs.NewMem()
+	source, destination := openStore(t, vfs.NewMem()), openStore(t, disk)
+	applyNext(t, source, func(effects *kv.Batch) { effects.Set(makeKey(1), []byte("value")) })
+	exported := exportSnapshot(t, source)
+	for offset := range exported {
+		require.Error(t, ingestSnapshot(destination, exported[:offset]))
+		damaged := bytes.Clone(exported)
+		damaged[offset] ^= 0x10
+		require.Error(t, ingestSnapshot(destination, damaged))
+	}
+	require.Empty(t, readAll(t, openView(t, destination), kv.AllKeys()))
+	leftovers, err := disk.List(destination.getIncomingDirectory())
 	require.NoError(t, err)
-	defer received.Close()
-	require.NoError(t, received.Ingest())
+	require.Empty(t, leftovers)
+}
 
-	restarted := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-	require.EqualValues(t, 7, restarted.FlushedIndex())
-	view := restarted.NewView()
-	defer view.Close()
-	require.Equal(t, expected, readAll(t, view, kv.Range{Start: []byte("a"), End: []byte("z")}))
+func TestSnapshotOfSeveralTables(t *testing.T) {
+	const valueSize = 8 * targetChunkSize
+	source, destination := openStore(t, vfs.NewMem()), openStore(t, vfs.NewMem())
+	for number := range targetTableSize/valueSize + 1 {
+		applyNext(t, source, func(effects *kv.Batch) { effects.Set(makeKey(number), make([]byte, valueSize)) })
+	}
+	exported := exportSnapshot(t, source)
+	require.NoError(t, ingestSnapshot(destination, exported))
+	require.True(t, bytes.Equal(exported, exportSnapshot(t, destination)))
 }

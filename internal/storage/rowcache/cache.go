@@ -56,15 +56,15 @@ type Row struct {
 // Partition caches the rows of a store whose states have increasing versions.
 //
 // Invariant: a cached row is the state of its key at every readable version
-// from the row's own on, unless rangeDeletions has a later version for the key.
+// from its stamp on, unless rangeDeletions has a later stamp for the key.
 // Update maintains it for cached keys, and Fill refuses a row that a write may
 // have overtaken.
 type Partition struct {
 	cache *Cache
 	id    uint32
-	// lastWrites holds the version of the last Update of any key in each stripe.
+	// lastWrites holds the stamp of the last Update of any key in each stripe.
 	lastWrites     [writeStripeCount]atomic.Uint64
-	rangeDeletions rangeVersions
+	rangeDeletions rangeStamps
 }
 
 // NewPartition returns an empty partition. The rows of an abandoned one age out.
@@ -78,12 +78,12 @@ func (p *Partition) Get(key []byte, version uint64) (row Row, isCached bool) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	cached := shard.findRecord(id)
-	if cached.record == nil || cached.version() > version || cached.version() < p.rangeDeletions.findLastVersion(key) {
+	if cached.record == nil || cached.stamp() > stampEnd(version) || cached.stamp() < p.rangeDeletions.findLastStamp(key) {
 		return Row{}, false
 	}
 	row = cached.copyRow()
 	if shard.isNearEviction(cached) {
-		shard.appendRecord(cached.slot, id, cached.version(), row)
+		shard.appendRecord(cached.slot, id, cached.stamp(), row)
 	}
 	return row, true
 }
@@ -93,7 +93,7 @@ func (p *Partition) Fill(key []byte, version uint64, row Row) {
 	id, shard, lastWrite := p.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastVersion(key)); unchangedSince <= version {
+	if unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key)); unchangedSince <= stampEnd(version) {
 		shard.appendRecord(shard.findRecord(id).slot, id, unchangedSince, row)
 	}
 }
@@ -104,25 +104,32 @@ func (p *Partition) Update(key []byte, version uint64, row Row) {
 	id, shard, lastWrite := p.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	lastWrite.Store(version)
-	if cached := shard.findRecord(id); cached.record != nil && !cached.overwrite(version, row) {
-		shard.appendRecord(cached.slot, id, version, row)
+	stamp := stampStart(version)
+	lastWrite.Store(stamp)
+	if cached := shard.findRecord(id); cached.record != nil && !cached.overwrite(stamp, row) {
+		shard.appendRecord(cached.slot, id, stamp, row)
 	}
 }
 
 // DeleteRange records a range deletion, under the same rule as Update.
 func (p *Partition) DeleteRange(bounds kv.Range, version uint64) {
 	for keyspace := getKeyspace(bounds.Start); keyspace <= getKeyspace(bounds.End); keyspace++ {
-		p.rangeDeletions[keyspace].Store(version)
+		p.rangeDeletions[keyspace].Store(stampEnd(version))
 	}
 }
 
-// rangeVersions holds the version of the last range deletion in each keyspace.
+// A stamp orders events within a version: its updates have the start stamp, and
+// its range deletions and reads the end stamp. A range deletion therefore also
+// invalidates the rows that its own version has updated.
+func stampStart(version uint64) uint64 { return 2 * version }
+func stampEnd(version uint64) uint64   { return 2*version + 1 }
+
+// rangeStamps holds the stamp of the last range deletion in each keyspace.
 // That granularity is enough, because the keyspaces of buckets and objects have
 // range deletions only when a span moves.
-type rangeVersions [256]atomic.Uint64
+type rangeStamps [256]atomic.Uint64
 
-func (r *rangeVersions) findLastVersion(key []byte) uint64 { return r[getKeyspace(key)].Load() }
+func (r *rangeStamps) findLastStamp(key []byte) uint64 { return r[getKeyspace(key)].Load() }
 
 func getKeyspace(key []byte) int {
 	if len(key) == 0 {

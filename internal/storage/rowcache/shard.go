@@ -82,7 +82,7 @@ func (s *shard) findRecord(id rowID) (oldest match) {
 func (s *shard) isNearEviction(found match) bool { return found.age > uint64(len(s.ring))/4*3 }
 
 // appendRecord points slot at a new record, or empties it if the row is too large.
-func (s *shard) appendRecord(slot []byte, id rowID, version uint64, row Row) {
+func (s *shard) appendRecord(slot []byte, id rowID, stamp uint64, row Row) {
 	size, ringSize := uint64(recordHeaderSize+len(id.key)+len(row.Value)), uint64(len(s.ring))
 	if size > maxRecordSize {
 		binary.LittleEndian.PutUint64(slot, 0)
@@ -95,7 +95,7 @@ func (s *shard) appendRecord(slot []byte, id rowID, version uint64, row Row) {
 		clear(s.index)
 		s.resetHead()
 	}
-	record(s.ring[s.head%ringSize:][:size]).initialize(id, version, row)
+	record(s.ring[s.head%ringSize:][:size]).initialize(id, stamp, row)
 	binary.LittleEndian.PutUint64(slot, id.tag()|s.head)
 	s.head += size
 }
@@ -104,7 +104,7 @@ func (s *shard) appendRecord(slot []byte, id rowID, version uint64, row Row) {
 type record []byte
 
 const (
-	versionOffset       = 0
+	stampOffset       = 0
 	partitionOffset     = 8
 	keySizeOffset       = 12
 	valueCapacityOffset = 14
@@ -115,20 +115,20 @@ const (
 	absentValueSize = 0xffff
 )
 
-func (r record) initialize(id rowID, version uint64, row Row) {
+func (r record) initialize(id rowID, stamp uint64, row Row) {
 	binary.LittleEndian.PutUint32(r[partitionOffset:], id.partitionID)
 	r.putSize(keySizeOffset, len(id.key))
 	r.putSize(valueCapacityOffset, len(row.Value))
 	copy(r[recordHeaderSize:], id.key)
-	r.overwrite(version, row)
+	r.overwrite(stamp, row)
 }
 
 // overwrite replaces the row in place, and reports whether it fits.
-func (r record) overwrite(version uint64, row Row) bool {
+func (r record) overwrite(stamp uint64, row Row) bool {
 	if len(row.Value) > r.getSize(valueCapacityOffset) {
 		return false
 	}
-	binary.LittleEndian.PutUint64(r[versionOffset:], version)
+	binary.LittleEndian.PutUint64(r[stampOffset:], stamp)
 	valueSize := absentValueSize
 	if row.Exists {
 		valueSize = copy(r.valueSpace(), row.Value)
@@ -152,7 +152,7 @@ func (r record) hasID(id rowID) bool {
 		bytes.Equal(r[recordHeaderSize:][:r.getSize(keySizeOffset)], id.key)
 }
 
-func (r record) version() uint64          { return binary.LittleEndian.Uint64(r[versionOffset:]) }
+func (r record) stamp() uint64          { return binary.LittleEndian.Uint64(r[stampOffset:]) }
 func (r record) valueSpace() []byte       { return r[recordHeaderSize+r.getSize(keySizeOffset):] }
 func (r record) getSize(offset int) int   { return int(binary.LittleEndian.Uint16(r[offset:])) }
 func (r record) putSize(offset, size int) { binary.LittleEndian.PutUint16(r[offset:], uint16(size)) }

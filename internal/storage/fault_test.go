@@ -1,0 +1,200 @@
+package storage
+
+import (
+	"encoding/binary"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/faultfs"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/kv/kvtest"
+)
+
+func makeEntryEffects(index uint64) (effects kv.Batch) {
+	effects.Set(makeKey(int(index)), binary.BigEndian.AppendUint64(nil, index))
+	effects.Delete(makeKey(int(index / 2)))
+	return effects
+}
+
+// requireStateAtAppliedIndex checks a store whose entries come from makeEntryEffects.
+func requireStateAtAppliedIndex(t *testing.T, store *Store, minIndex uint64) {
+	appliedIndex, _ := store.Applied()
+	require.GreaterOrEqual(t, appliedIndex, minIndex)
+	expected := kvtest.NewStore()
+	for index := range appliedIndex {
+		require.NoError(t, makeEntryEffects(index+1).ApplyTo(expected))
+	}
+	require.Equal(t, readAll(t, expected, testKeys), readAll(t, openView(t, store), testKeys))
+}
+
+// lifecycle opens a store three times, and applies, flushes and ingests until the first error.
+type lifecycle struct {
+	exported     []byte
+	durableIndex atomic.Uint64
+}
+
+const lifecycleSnapshotIndex = 20
+
+func newLifecycle(t *testing.T) *lifecycle {
+	source := openStore(t, vfs.NewMem())
+	for index := range uint64(lifecycleSnapshotIndex) {
+		require.NoError(t, source.Apply(index+1, 1, makeEntryEffects(index+1)))
+	}
+	return &lifecycle{exported: exportSnapshot(t, source)}
+}
+
+func (l *lifecycle) run(engine *Engine) error {
+	for _, step := range []func(*Store) error{l.applyEntries, l.ingestSnapshot, l.applyEntries} {
+		store, err := engine.Open(storeDirectory)
+		if err != nil {
+			return err
+		}
+		err = step(store)
+		_ = store.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyEntries leaves its last entry unflushed.
+func (l *lifecycle) applyEntries(store *Store) error {
+	for range 3 {
+		index, _ := store.Applied()
+		if err := store.Flush(); err != nil {
+			return err
+		}
+		l.durableIndex.Store(index)
+		if err := store.Apply(index+1, 1, makeEntryEffects(index+1)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lifecycle) ingestSnapshot(store *Store) error {
+	if err := l.applyEntries(store); err != nil {
+		return err
+	}
+	if err := ingestSnapshot(store, l.exported); err != nil {
+		return err
+	}
+	l.durableIndex.Store(lifecycleSnapshotIndex)
+	return nil
+}
+
+func TestPowerLossBetweenEveryTwoOperations(t *testing.T) {
+	type crash struct {
+		disk         *faultfs.FS
+		durableIndex uint64
+	}
+	var mutex sync.Mutex
+	var crashes []crash
+	disk, steps := faultfs.New(1), newLifecycle(t)
+	disk.SetHook(func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		durableIndex := steps.durableIndex.Load()
+		crashes = append(crashes, crash{disk.LosePower(), durableIndex})
+		return nil
+	})
+	engine := newEngine(t, disk)
+	require.NoError(t, steps.run(engine))
+	require.Greater(t, len(crashes), 50)
+	for _, crashed := range crashes {
+		t.Run("", func(t *testing.T) { requireStateAtAppliedIndex(t, openStore(t, crashed.disk), crashed.durableIndex) })
+	}
+}
+
+// An error must neither hang the store nor end the process, and must not be
+// followed by a false report of durability.
+func TestErrorInEachOperation(t *testing.T) {
+	exported := newLifecycle(t).exported
+	for _, errorCount := range []int64{1, 1 << 40} {
+		for firstError, isReached := int64(1), true; isReached; firstError++ {
+			synctest.Test(t, func(t *testing.T) {
+				var operationCount atomic.Int64
+				disk, steps := faultfs.New(uint64(firstError)), &lifecycle{exported: exported}
+				disk.SetHook(func() error {
+					if number := operationCount.Add(1); number >= firstError && number < firstError+errorCount {
+						return syscall.EIO
+					}
+					return nil
+				})
+				err := steps.run(newEngine(t, disk))
+				require.NotErrorIs(t, err, kv.ErrCorruption)
+				isReached = operationCount.Load() >= firstError
+				requireStateAtAppliedIndex(t, openStore(t, disk.LosePower()), steps.durableIndex.Load())
+				disk.SetHook(nil)
+				requireStateAtAppliedIndex(t, openStore(t, disk), steps.durableIndex.Load())
+			})
+		}
+	}
+}
+
+func TestFlushOnFullDiskFailsAndIsRetriedWithoutSpinning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.New(1)
+		store := openStore(t, disk)
+		require.NoError(t, store.Apply(1, 1, makeEntryEffects(1)))
+		disk.SetFull(true)
+		require.ErrorIs(t, store.Flush(), syscall.ENOSPC)
+		require.NoError(t, store.Apply(2, 1, makeEntryEffects(2)))
+		time.Sleep(time.Minute) // The simulated clock stops while a goroutine spins.
+		requireStateAtAppliedIndex(t, store, 2)
+		require.Zero(t, store.FlushedIndex())
+
+		disk.SetFull(false)
+		time.Sleep(2 * backgroundRetryDelay)
+		require.EqualValues(t, 1, store.FlushedIndex())
+	})
+}
+
+func TestDamagedFilesAreCorruption(t *testing.T) {
+	overwrite := func(disk vfs.FS, path string) error {
+		file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = file.WriteAt([]byte("damage"), 20)
+		return err
+	}
+	for name, test := range map[string]struct {
+		fileName string
+		damage   func(disk vfs.FS, path string) error
+	}{
+		"overwritten table":    {".sst", overwrite},
+		"missing table":        {".sst", vfs.FS.Remove},
+		"overwritten manifest": {"MANIFEST", overwrite},
+		"missing manifest":     {"MANIFEST", vfs.FS.Remove},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			require.NoError(t, newLifecycle(t).run(newEngine(t, disk)))
+			fileNames, err := disk.List(storeDirectory)
+			require.NoError(t, err)
+			for _, fileName := range fileNames {
+				if strings.Contains(fileName, test.fileName) && !strings.HasPrefix(fileName, "marker") {
+					require.NoError(t, test.damage(disk, disk.PathJoin(storeDirectory, fileName)))
+				}
+			}
+			store, err := newEngine(t, disk).Open(storeDirectory)
+			if err == nil {
+				t.Cleanup(func() { _ = store.Close() })
+				err = kv.Scan(openView(t, store), kv.AllKeys(), func(_, _ []byte) error { return nil })
+				require.ErrorIs(t, store.Apply(100, 1), kv.ErrCorruption)
+			}
+			require.ErrorIs(t, err, kv.ErrCorruption)
+		})
+	}
+}

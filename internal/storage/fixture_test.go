@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/kv"
+)
+
+const storeDirectory = "/store"
+
+// testKeys holds every result of makeKey.
+var testKeys = kv.PrefixRange([]byte("k"))
+
+func makeKey(number int) []byte { return fmt.Appendf(nil, "k%08d", number) }
+
+type testingT interface {
+	require.TestingT
+	Cleanup(func())
+}
+
+func newEngine(t testingT, fs vfs.FS) *Engine {
+	engine := NewEngine(EngineConfig{FS: fs, CacheSize: 4 << 20, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(engine.Close)
+	return engine
+}
+
+func openStore(t testingT, fs vfs.FS) *Store { return openStoreIn(t, newEngine(t, fs), storeDirectory) }
+
+func openStoreIn(t testingT, engine *Engine, directory string) *Store {
+	store, err := engine.Open(directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
+}
+
+func openView(t testingT, store *Store) *View {
+	view := store.NewView()
+	t.Cleanup(view.Close)
+	return view
+}
+
+// applyNext applies what write adds to a batch, as the next entry.
+func applyNext(t testingT, store *Store, write func(*kv.Batch)) {
+	var effects kv.Batch
+	write(&effects)
+	index, _ := store.Applied()
+	require.NoError(t, store.Apply(index+1, 1, effects))
+}
+
+func readAll(t testingT, reader kv.Reader, bounds kv.Range) (contents kv.Batch) {
+	require.NoError(t, kv.Scan(reader, bounds, func(key, value []byte) error {
+		contents.Set(key, value)
+		return nil
+	}))
+	return contents
+}
+
+func requireEqualValue(t testingT, expected, actual kv.Reader, key []byte) {
+	expectedValue, expectedFound, err := expected.Get(key)
+	require.NoError(t, err)
+	actualValue, actualFound, err := actual.Get(key)
+	require.NoError(t, err)
+	require.Equal(t, expectedFound, actualFound, "key %q", key)
+	require.Equal(t, string(expectedValue), string(actualValue), "key %q", key)
+}
+
+func exportSnapshot(t testingT, store *Store) []byte {
+	var exported bytes.Buffer
+	snapshot := store.NewSnapshot()
+	defer snapshot.Close()
+	require.NoError(t, snapshot.Export(&exported))
+	return exported.Bytes()
+}
+
+func ingestSnapshot(store *Store, exported []byte) error {
+	received, err := store.ReceiveSnapshot(bytes.NewReader(exported))
+	if err != nil {
+		return err
+	}
+	defer received.Close()
+	return received.Ingest()
+}

@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// guardedFS is the file system of one store's Pebble database.
+//
+// Pebble recovers from a failed write of a table. After a failed write of
+// metadata (the manifest, a marker, a directory) it panics on its own goroutine
+// or retries forever. guardedFS therefore reports such a write as successful,
+// fails the store, and discards every later change. The files then look as if
+// the process had crashed at that write, and Pebble can still be closed. Callers
+// cannot be misled, because each operation of a Store checks its health.
+type guardedFS struct {
+	vfs.FS
+	health *health
+}
+
+// guardChange runs change unless the store has failed, and never returns an error.
+func (fs guardedFS) guardChange(change func() error) error {
+	if fs.health.getFailure() == nil {
+		if err := change(); err != nil {
+			fs.health.fail(err)
+		}
+	}
+	return nil
+}
+
+func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	isTable := strings.HasSuffix(path, ".sst")
+	if isTable {
+		fs.health.waitForRetry()
+	}
+	var file vfs.File
+	err := fs.health.getFailure()
+	if err == nil {
+		file, err = fs.FS.Create(path, category)
+	}
+	switch {
+	case isTable:
+		return file, err
+	case err != nil:
+		fs.health.fail(err)
+		return vfs.NewMem().Create("discarded", category)
+	default:
+		return metadataFile{file, fs}, nil
+	}
+}
+
+func (fs guardedFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return metadataFile{directory, fs}, nil
+}
+
+func (fs guardedFS) Rename(oldPath, newPath string) error {
+	return fs.guardChange(func() error { return fs.FS.Rename(oldPath, newPath) })
+}
+
+// Remove returns its error, which Pebble tolerates.
+func (fs guardedFS) Remove(path string) error {
+	if fs.health.getFailure() != nil {
+		return nil
+	}
+	return fs.FS.Remove(path)
+}
+
+func (fs guardedFS) Unwrap() vfs.FS { return fs.FS }
+
+type metadataFile struct {
+	vfs.File
+	fs guardedFS
+}
+
+func (f metadataFile) Write(data []byte) (int, error) {
+	return len(data), f.fs.guardChange(func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+}
+
+func (f metadataFile) Sync() error     { return f.fs.guardChange(f.File.Sync) }
+func (f metadataFile) SyncData() error { return f.fs.guardChange(f.File.SyncData) }

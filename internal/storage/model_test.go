@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/kv/kvtest"
+)
+
+var (
+	keyGenerator   = rapid.SliceOfN(rapid.ByteRange(1, 3), 1, 2)
+	rangeGenerator = rapid.Custom(func(t *rapid.T) kv.Range {
+		return kv.Range{Start: keyGenerator.Draw(t, "start"), End: keyGenerator.Draw(t, "end")}
+	})
+	writeGenerator = rapid.Custom(func(t *rapid.T) kv.Operation {
+		kind := rapid.SampledFrom([]kv.OperationKind{kv.OperationSet, kv.OperationDelete, kv.OperationDeleteRange}).Draw(t, "kind")
+		bounds, value := rangeGenerator.Draw(t, "bounds"), rapid.SliceOfN(rapid.Byte(), 0, 3).Draw(t, "value")
+		return kv.Operation{Kind: kind, Key: bounds.Start, Value: value, End: bounds.End}
+	})
+)
+
+func requireEqualReads(t *rapid.T, expected, actual kv.Reader) {
+	bounds := rangeGenerator.Draw(t, "bounds")
+	require.Equal(t, readAll(t, expected, bounds), readAll(t, actual, bounds))
+	requireEqualValue(t, expected, actual, bounds.Start)
+	requireEqualValue(t, expected, actual, bounds.End)
+}
+
+// Old and new views read, and so fill, the same row cache.
+func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store, model := openStore(t, vfs.NewMem()), kvtest.NewStore()
+		require.NoError(t, store.Apply(1, 1))
+		exported, exportedModel := exportSnapshot(t, store), model.Clone()
+		var views, expected []kv.Reader
+		t.Repeat(map[string]func(*rapid.T){
+			"apply": func(t *rapid.T) {
+				var effects kv.Batch
+				for _, write := range rapid.SliceOfN(writeGenerator, 0, 6).Draw(t, "writes") {
+					write.ApplyTo(model)
+					write.ApplyTo(&effects)
+				}
+				index, _ := store.Applied()
+				require.NoError(t, store.Apply(index+rapid.SampledFrom([]uint64{1, 2, 3, 0}).Draw(t, "entry count"), 1, effects))
+			},
+			"flush":  func(t *rapid.T) { require.NoError(t, store.Flush()) },
+			"export": func(t *rapid.T) { exported, exportedModel = exportSnapshot(t, store), model.Clone() },
+			"ingest": func(t *rapid.T) {
+				require.NoError(t, ingestSnapshot(store, exported))
+				model = exportedModel.Clone()
+			},
+			"": func(t *rapid.T) {
+				views, expected = append(views, openView(t, store)), append(expected, model.Clone())
+				for i := max(0, len(views)-4); i < len(views); i++ {
+					requireEqualReads(t, expected[i], views[i])
+				}
+			},
+		})
+	})
+}
+
+func TestOverlayEqualsModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store, model := openStore(t, vfs.NewMem()), kvtest.NewStore()
+		overlay := store.NewOverlay()
+		transaction := overlay.Begin()
+		defer func() { transaction.Discard() }()
+		var unapplied []kv.Batch
+		t.Repeat(map[string]func(*rapid.T){
+			"write": func(t *rapid.T) {
+				write := writeGenerator.Draw(t, "write")
+				write.ApplyTo(model)
+				write.ApplyTo(transaction)
+			},
+			"commit": func(t *rapid.T) {
+				if effects := transaction.Commit(); len(effects) > 0 {
+					unapplied = append(unapplied, effects)
+				}
+				for ; len(unapplied) > 0 && rapid.Bool().Draw(t, "apply"); unapplied = unapplied[1:] {
+					applyNext(t, store, func(effects *kv.Batch) { *effects = unapplied[0] })
+					overlay.ReleaseOldest()
+				}
+				transaction = overlay.Begin()
+			},
+			"": func(t *rapid.T) { requireEqualReads(t, model, transaction) },
+		})
+	})
+}
