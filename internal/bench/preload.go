@@ -16,8 +16,7 @@ const (
 	// calls in flight span several cells.
 	chunkSize       = 256
 	bulkConcurrency = 4096
-	// BulkTimeout is the deadline of each call of Preload and Audit.
-	BulkTimeout = 30 * time.Second
+	bulkTimeout     = 30 * time.Second
 )
 
 // ProgressFunc receives the number of objects done, about once a second and at the end.
@@ -134,7 +133,7 @@ func runCalls(ctx context.Context, target Target, calls iter.Seq[workload.Call])
 			break
 		}
 		limiter.acquire()
-		target.Submit(call.Request, time.Now().Add(BulkTimeout), func(response *cellindexv1.Response, err error) {
+		target.Submit(call.Request, time.Now().Add(bulkTimeout), func(response *cellindexv1.Response, err error) {
 			if err := call.Check(response, err); err != nil {
 				cancel(err)
 			}

@@ -106,7 +106,7 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 			return err
 		}
 	}
-	target, err := connectGenerator(ctx, env.clientConfig())
+	target, err := connectGenerator(ctx, env)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/bench"
 	"github.com/vokara/cellindex/internal/bench/workload"
 )
@@ -45,24 +44,21 @@ func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
 }
 
 // connectGenerator returns the target of a generator. The caller closes it.
-func connectGenerator(ctx context.Context, config client.Config) (bench.RegionTarget, error) {
+func connectGenerator(ctx context.Context, env *environment) (bench.RegionTarget, error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(generatorGCPercent)
 	}
-	regionClient, err := client.New(ctx, config)
+	regionClient, err := env.newClient(ctx)
 	return bench.RegionTarget{Client: regionClient}, err
 }
 
-// runJob runs job on this generator's share. Its calls wait for a busy cell
-// instead of being refused, since the job limits its own concurrency.
+// runJob runs job on this generator's share.
 func (o *datasetOptions) runJob(ctx context.Context, env *environment, job datasetJob, verb string) error {
 	dataset, err := o.buildDataset()
 	if err != nil {
 		return err
 	}
-	config := env.clientConfig()
-	config.MaxQueueDelay = bench.BulkTimeout
-	target, err := connectGenerator(ctx, config)
+	target, err := connectGenerator(ctx, env)
 	if err != nil {
 		return err
 	}
