@@ -54,6 +54,7 @@ type leader struct {
 	// unhealthySince is lost with leadership, which only delays a repair.
 	unhealthySince  map[memberKey]time.Time
 	leaderChangedAt map[routing.CellID]time.Time
+	loadAverages    map[routing.CellID]loadAverage
 	overloadedSince map[routing.CellID]time.Time
 	// obstacles says, by node or cell name, why the last round started no step for it.
 	obstacles          map[string][]string
@@ -81,6 +82,7 @@ func newLeader(config Config, log replicatedLog) *leader {
 		store:           store{log: log},
 		caller:          peer.NewCaller(config.Pool),
 		leaderChangedAt: map[routing.CellID]time.Time{},
+		loadAverages:    map[routing.CellID]loadAverage{},
 		commands:        make(chan submission),
 		stopped:         make(chan struct{}),
 	}

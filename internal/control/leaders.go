@@ -15,7 +15,10 @@ const (
 	// transferCooldown is the minimum time between two transfers of one cell for balance.
 	transferCooldown = time.Minute
 	// minLeaderUptime keeps leaders off a node that restarts repeatedly.
-	minLeaderUptime      = 10 * time.Second
+	minLeaderUptime = 10 * time.Second
+	// loadTimeConstant smooths a cell's load. A new leader reports none at first,
+	// so instantaneous loads make each transfer cause the next.
+	loadTimeConstant     = time.Minute
 	maxTransfersPerRound = 8
 )
 
@@ -40,7 +43,7 @@ func spreadLeaders(ctx context.Context, l *leader) error {
 			candidates = nil
 		}
 		leaderships = append(leaderships, placement.CellLeadership{
-			ID: cell.ID, Leader: cell.Status.Leader, HealthyVoters: candidates, Weight: idleCellWeight + cell.Status.CallsPerSecond,
+			ID: cell.ID, Leader: cell.Status.Leader, HealthyVoters: candidates, Weight: idleCellWeight + l.averageLoad(cell),
 		})
 	}
 	transfers := placement.PlanLeaderTransfers(leaderships)
@@ -50,6 +53,23 @@ func spreadLeaders(ctx context.Context, l *leader) error {
 		orders = append(orders, newTransferOrder(l.findCell(transfer.Cell), transfer.To))
 	}
 	return l.sendOrders(ctx, orders)
+}
+
+// loadAverage is an exponential moving average of a cell's calls per second.
+type loadAverage struct {
+	callsPerSecond float64
+	updatedAt      time.Time
+}
+
+// averageLoad adds the latest report of cell to its average, and returns that.
+func (l *leader) averageLoad(cell *status.Cell) float64 {
+	average, found := l.loadAverages[cell.ID]
+	if found {
+		weight := min(1, float64(time.Since(average.updatedAt))/float64(loadTimeConstant))
+		average.callsPerSecond += weight * (cell.Status.CallsPerSecond - average.callsPerSecond)
+	}
+	l.loadAverages[cell.ID] = loadAverage{average.callsPerSecond, time.Now()}
+	return average.callsPerSecond
 }
 
 func (l *leader) listLeaderCandidates(cell *status.Cell, reserved reservations) (nodes []string) {
