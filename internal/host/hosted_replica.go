@@ -52,6 +52,7 @@ type hostedReplica struct {
 
 	voteFloor      voteFloor
 	isPeerDiskFull atomic.Bool
+	diskBytes      atomic.Uint64
 	// manifestSlot serializes writes of the manifest. It is also held while the
 	// host forgets the replica, after which another may have the same directory name.
 	manifestSlot *semaphore.Weighted
@@ -178,6 +179,7 @@ func (r *hostedReplica) serve(application Application, started *replica.Replica,
 	running := &instance{r, ctx, started, store, time.Now(), semaphore.NewWeighted(maxStoreUserCount)}
 	r.publishInstance(running)
 	helpers.Go(running.runScrubs)
+	helpers.Go(running.sampleDiskUsage)
 	helpers.Go(func() {
 		_ = wait.ForClose(ctx, started.Done())
 		cancel()

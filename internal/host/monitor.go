@@ -50,12 +50,16 @@ func (r *hostedReplica) monitor() {
 	}
 }
 
-// getInspectionDelay aligns all monitors, so that an idle process wakes once for them.
 func (r *hostedReplica) getInspectionDelay() time.Duration {
-	interval := inspectionInterval
 	if r.voteFloor.isSet() && r.getInstance() != nil {
-		interval = voteFloorInterval
+		return getDelayUntilTick(voteFloorInterval)
 	}
+	return getDelayUntilTick(inspectionInterval)
+}
+
+// getDelayUntilTick aligns the periodic work of all replicas, so that an idle
+// process wakes once for it.
+func getDelayUntilTick(interval time.Duration) time.Duration {
 	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 

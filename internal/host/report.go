@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/wait"
 )
+
+const diskUsageInterval = 2 * time.Second
 
 // ReportReplicas describes the current replica of each cell, sorted by cell.
 func (h *Host) ReportReplicas() []*peerpb.ReplicaReport {
@@ -59,7 +62,7 @@ func (r *hostedReplica) describe() *peerpb.ReplicaReport {
 		report.State, report.Detail = peerpb.ReplicaReport_SUSPECT, manifest.Suspicion.Reason
 	case running != nil:
 		report.State, report.Status = peerpb.ReplicaReport_RUNNING, running.replica.Status()
-		running.useStore(func(store *storage.Store) { report.DiskBytes = store.DiskUsage() })
+		report.DiskBytes = r.diskBytes.Load()
 	case failure != nil:
 		report.State, report.Detail = peerpb.ReplicaReport_QUARANTINED, failure.Error()
 	default:
@@ -74,5 +77,13 @@ func (r *hostedReplica) describeStartup() string {
 		return "waiting for witnesses"
 	default:
 		return "replaying its log"
+	}
+}
+
+// sampleDiskUsage runs on its own goroutine, because the store answers only
+// between writes of its metadata.
+func (i *instance) sampleDiskUsage() {
+	for ; i.ctx.Err() == nil; wait.Sleep(i.ctx, getDelayUntilTick(diskUsageInterval)) {
+		i.diskBytes.Store(i.store.DiskUsage())
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/devcluster"
 	"github.com/vokara/cellindex/internal/devcluster/devtest"
 )
