@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -30,9 +31,8 @@ type bucketListing struct {
 	client  *Client
 	request *cellindexv1.ListBucketsRequest
 
-	mutex       sync.Mutex
-	merged      cellindexv1.ListBucketsResponse
-	isTruncated bool
+	mutex  sync.Mutex
+	merged cellindexv1.ListBucketsResponse
 }
 
 func (c *Client) listAccountBuckets(ctx context.Context, request *cellindexv1.ListBucketsRequest) (*cellindexv1.Response, error) {
@@ -54,16 +54,14 @@ func (c *Client) listAccountBuckets(ctx context.Context, request *cellindexv1.Li
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return listing.buildPage().Envelope(), nil
+	return listing.merged.Envelope(), nil
 }
 
 // listSpan continues until the owners' answers cover span, so a stale map
 // cannot make it omit a bucket.
 func (l *bucketListing) listSpan(ctx context.Context, span routing.Span) error {
 	for {
-		request := l.request.CloneVT()
-		request.Span = span.Proto()
-		page, err := l.client.ListBuckets(ctx, request)
+		page, err := l.client.ListBuckets(ctx, l.buildRequest(span))
 		if err != nil {
 			return err
 		}
@@ -79,11 +77,24 @@ func (l *bucketListing) listSpan(ctx context.Context, span routing.Span) error {
 	}
 }
 
+func (l *bucketListing) buildRequest(span routing.Span) *cellindexv1.ListBucketsRequest {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	request := l.request.CloneVT()
+	request.Span, request.LastName = span.Proto(), cmp.Or(l.merged.NextContinuationToken, request.LastName)
+	return request
+}
+
 func (l *bucketListing) addPage(page *cellindexv1.ListBucketsResponse) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.merged.Buckets = append(l.merged.Buckets, page.Buckets...)
-	l.isTruncated = l.isTruncated || page.NextContinuationToken != ""
+	merged := &l.merged
+	merged.Buckets = append(merged.Buckets, page.Buckets...)
+	slices.SortFunc(merged.Buckets, cellindexv1.CompareBuckets)
+	if size := l.request.PageSize(); len(merged.Buckets) > size || page.NextContinuationToken != "" {
+		merged.Buckets = merged.Buckets[:size]
+		merged.NextContinuationToken = merged.Buckets[size-1].Name
+	}
 }
 
 // handleFailure returns err unless the caller accepts a partial result in its place.
@@ -95,16 +106,4 @@ func (l *bucketListing) handleFailure(err error) error {
 	defer l.mutex.Unlock()
 	l.merged.Partial = true
 	return nil
-}
-
-func (l *bucketListing) buildPage() *cellindexv1.ListBucketsResponse {
-	page := &l.merged
-	slices.SortFunc(page.Buckets, cellindexv1.CompareBuckets)
-	if size := l.request.PageSize(); len(page.Buckets) > size {
-		page.Buckets, l.isTruncated = page.Buckets[:size], true
-	}
-	if l.isTruncated {
-		page.NextContinuationToken = page.Buckets[len(page.Buckets)-1].Name
-	}
-	return page
 }

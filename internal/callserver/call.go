@@ -125,7 +125,7 @@ func estimateCost(request *cellindexv1.Request) int {
 	case *cellindexv1.Request_ListObjectVersions:
 		pageSize = cmp.Or(body.ListObjectVersions.GetMaxKeys(), fullPageSize)
 	case *cellindexv1.Request_ListBuckets, *cellindexv1.Request_ListParts,
-		*cellindexv1.Request_ListMultipartUploads, *cellindexv1.Request_FetchGarbage:
+		*cellindexv1.Request_ListMultipartUploads, *cellindexv1.Request_FetchGarbage, *cellindexv1.Request_ResolveLocation:
 		pageSize = fullPageSize
 	}
 	return 1 + int(min(pageSize, fullPageSize))/listedEntriesPerLookup

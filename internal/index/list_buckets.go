@@ -9,8 +9,12 @@ import (
 	"github.com/vokara/cellindex/internal/routing"
 )
 
-// listBuckets answers for the owned part of the request's span. Records are in
-// hash order, so it scans all of them and keeps the lowest names.
+// maxScannedBucketCount bounds the work of one call, so that an account with
+// millions of buckets takes turns with the cell's other accounts.
+const maxScannedBucketCount = 16_384
+
+// listBuckets answers for a leading part of the request's span. Records are in
+// hash order, so it scans all of that part and keeps the lowest names.
 func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRequest) (*cellindexv1.Response, error) {
 	span, err := parseOptionalSpan(request.Span)
 	if err != nil {
@@ -18,9 +22,10 @@ func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRe
 	}
 	span, _ = span.Intersect(scope.Span)
 	limit := request.PageSize()
-	lowest := lowestBuckets{limit: limit + 1}
+	lowest := lowestBuckets{limit: limit + 1, cutoff: request.LastName}
 	prefix := []byte(request.Prefix)
 	var bucket bucketReader
+	scannedCount := 0
 	err = scanRange(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil {
 			return err
@@ -28,6 +33,10 @@ func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRe
 		if bucket.exists && string(bucket.account) == request.Account &&
 			bytes.HasPrefix(bucket.name, prefix) && string(bucket.name) > request.ContinuationToken {
 			lowest.offer(&bucket)
+		}
+		if scannedCount++; scannedCount == maxScannedBucketCount {
+			span.Last = bucket.routingKey
+			return errStopScan
 		}
 		return nil
 	})
@@ -47,7 +56,7 @@ func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRe
 type lowestBuckets struct {
 	limit   int
 	buckets []*cellindexv1.Bucket
-	// cutoff is empty, or a name with limit buckets at or below it.
+	// cutoff, unless it is empty, is the highest name that can still be selected.
 	cutoff string
 }
 

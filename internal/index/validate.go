@@ -208,7 +208,7 @@ func checkListBuckets(request *cellindexv1.ListBucketsRequest) error {
 	}
 	_, err := parseOptionalSpan(request.Span)
 	return cmp.Or(checkAccount(request.Account), checkText("prefix", request.Prefix, maxKeySize),
-		checkNotNegative("max_buckets", int64(request.MaxBuckets)), err)
+		checkText("last_name", request.LastName, maxBucketNameSize), checkNotNegative("max_buckets", int64(request.MaxBuckets)), err)
 }
 
 func parseOptionalSpan(message *cellindexv1.Span) (routing.Span, error) {

@@ -19,6 +19,9 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
+// concurrentRoundSize is the number of calls in one iteration over many connections.
+const concurrentRoundSize = 40_000
+
 var largeCount = flag.Int("large-count", 1_000_000, "number of keys, versions or buckets in the large shapes")
 
 // A shape is one kind of call on one kind of data.
@@ -77,7 +80,7 @@ func (r *region) measureShape(b *testing.B, measured shape, connect func(*testin
 		require.NoError(b, err)
 	}
 	if len(callers) > 1 {
-		roundSize = 50
+		roundSize = concurrentRoundSize / len(callers)
 	}
 	latencies := make([][]time.Duration, len(callers))
 	for b.Loop() {

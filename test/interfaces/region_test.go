@@ -28,8 +28,8 @@ type region struct {
 	callCount atomic.Int64
 }
 
-func startRegion(b *testing.B) *region {
-	started := devtest.Start(b, devcluster.Config{Layout: devcluster.Layout{CellCount: 4}})
+func startRegion(t testing.TB) *region {
+	started := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{CellCount: 4}})
 	return &region{Region: started, client: started.NewClient()}
 }
 

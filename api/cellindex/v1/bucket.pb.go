@@ -784,7 +784,9 @@ type ListBucketsRequest struct {
 	AllowPartial bool `protobuf:"varint,5,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	// Restricts the call to the cell that owns span.first. The Go client and the
 	// router set it to collect a page from the account's cells.
-	Span          *Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
+	Span *Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
+	// If set, omits the names above it. The Go client sets it once it holds a full page.
+	LastName      string `protobuf:"bytes,7,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +863,13 @@ func (x *ListBucketsRequest) GetSpan() *Span {
 	return nil
 }
 
+func (x *ListBucketsRequest) GetLastName() string {
+	if x != nil {
+		return x.LastName
+	}
+	return ""
+}
+
 type ListBucketsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by name.
@@ -869,7 +878,8 @@ type ListBucketsResponse struct {
 	NextContinuationToken string `protobuf:"bytes,2,opt,name=next_continuation_token,json=nextContinuationToken,proto3" json:"next_continuation_token,omitempty"`
 	// Whether buckets may be missing because a cell did not answer.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
-	// If the request has a span, the leading part of it that this page covers.
+	// If the request has a span, the leading part of it that this page covers. That
+	// part ends where the cell's ownership or the work limit of one call ends.
 	Span          *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -998,7 +1008,7 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"part_bytes\x18\b \x01(\x03R\tpartBytes\x120\n" +
 	"\x14garbage_record_count\x18\t \x01(\x03R\x12garbageRecordCount\x12#\n" +
 	"\rgarbage_bytes\x18\n" +
-	" \x01(\x03R\fgarbageBytes\"\xe3\x01\n" +
+	" \x01(\x03R\fgarbageBytes\"\x80\x02\n" +
 	"\x12ListBucketsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12-\n" +
@@ -1006,7 +1016,8 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\vmax_buckets\x18\x04 \x01(\x05R\n" +
 	"maxBuckets\x12#\n" +
 	"\rallow_partial\x18\x05 \x01(\bR\fallowPartial\x12&\n" +
-	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\"\xbf\x01\n" +
+	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x1b\n" +
+	"\tlast_name\x18\a \x01(\tR\blastName\"\xbf\x01\n" +
 	"\x13ListBucketsResponse\x12.\n" +
 	"\abuckets\x18\x01 \x03(\v2\x14.cellindex.v1.BucketR\abuckets\x126\n" +
 	"\x17next_continuation_token\x18\x02 \x01(\tR\x15nextContinuationToken\x12\x18\n" +
