@@ -19,6 +19,7 @@ type system struct {
 	target  bench.Target
 	// waitUntilServing returns once every member is healthy.
 	waitUntilServing func(context.Context) error
+	results          series
 }
 
 type experiment struct {
@@ -33,9 +34,9 @@ type experiment struct {
 type comparison struct {
 	Workload             string  `json:"workload"`
 	Cellindex            series  `json:"cellindex"`
-	Etcd                 series  `json:"etcd"`
-	ThroughputRatio      float64 `json:"throughput_ratio"`
-	CPUPerOperationRatio float64 `json:"cpu_per_operation_ratio"`
+	Etcd                 series  `json:"etcd,omitzero"`
+	ThroughputRatio      float64 `json:"throughput_ratio,omitzero"`
+	CPUPerOperationRatio float64 `json:"cpu_per_operation_ratio,omitzero"`
 }
 
 // series has one element per round.
@@ -49,25 +50,36 @@ func (e *experiment) run(ctx context.Context) (*comparison, error) {
 	if err != nil {
 		return nil, fmt.Errorf("prepare cellindex: %w", err)
 	}
+	if e.skipEtcd {
+		err := e.measureAlternately(ctx, cell)
+		return &comparison{Workload: e.workload, Cellindex: cell.results}, err
+	}
 	etcd, err := e.prepareSystem(ctx, e.startEtcd)
 	if err != nil {
 		return nil, fmt.Errorf("prepare etcd: %w", err)
 	}
-	if err := e.cores.pinGenerator(); err != nil {
+	if err := e.measureAlternately(ctx, cell, etcd); err != nil {
 		return nil, err
 	}
-	result := &comparison{Workload: e.workload}
-	for range e.roundCount {
-		if err := e.measureRound(ctx, cell, &result.Cellindex); err != nil {
-			return nil, err
-		}
-		if err := e.measureRound(ctx, etcd, &result.Etcd); err != nil {
-			return nil, err
+	return &comparison{
+		Workload:             e.workload,
+		Cellindex:            cell.results,
+		Etcd:                 etcd.results,
+		ThroughputRatio:      divideMedians(cell.results.Rates, etcd.results.Rates),
+		CPUPerOperationRatio: divideMedians(etcd.results.CPUMicroseconds, cell.results.CPUMicroseconds),
+	}, nil
+}
+
+func (e *experiment) measureAlternately(ctx context.Context, systems ...*system) error {
+	if err := e.cores.pinGenerator(); err != nil {
+		return err
+	}
+	for _, measured := range slices.Repeat(systems, e.roundCount) {
+		if err := e.measureRound(ctx, measured); err != nil {
+			return err
 		}
 	}
-	result.ThroughputRatio = divideMedians(result.Cellindex.Rates, result.Etcd.Rates)
-	result.CPUPerOperationRatio = divideMedians(result.Etcd.CPUMicroseconds, result.Cellindex.CPUMicroseconds)
-	return result, nil
+	return nil
 }
 
 // prepareSystem starts, preloads and restarts a system. etcd is much slower

@@ -31,6 +31,7 @@ type options struct {
 	objectCount, coresPerMember     int
 	roundCount, concurrency         int
 	warmup, duration, p99Limit      time.Duration
+	skipEtcd                        bool
 }
 
 func parseOptions() (o options) {
@@ -44,6 +45,7 @@ func parseOptions() (o options) {
 	flag.DurationVar(&o.warmup, "warmup", 2*time.Second, "Unmeasured load before each run")
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "Measured time of each run")
 	flag.DurationVar(&o.p99Limit, "p99-limit", 0, "Find the highest open-loop rate with this p99, instead of the maximum rate")
+	flag.BoolVar(&o.skipEtcd, "skip-etcd", false, "Measure only cellindex, to compare two of its versions")
 	flag.Parse()
 	return o
 }

@@ -21,7 +21,7 @@ const (
 	searchStepCount                  = 6
 )
 
-func (e *experiment) measureRound(ctx context.Context, measured *system, results *series) (err error) {
+func (e *experiment) measureRound(ctx context.Context, measured *system) (err error) {
 	var summary bench.Summary
 	if e.p99Limit > 0 {
 		summary, err = e.findHighestRate(ctx, measured)
@@ -34,6 +34,7 @@ func (e *experiment) measureRound(ctx context.Context, measured *system, results
 	if err != nil {
 		return fmt.Errorf("measure %s: %w", measured.name, err)
 	}
+	results := &measured.results
 	results.Rates = append(results.Rates, math.Round(summary.AchievedRate))
 	results.CPUMicroseconds = append(results.CPUMicroseconds, roundToHundredths(summary.CPUMicrosecondsPerCall))
 	return nil

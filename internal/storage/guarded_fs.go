@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/atomicfile"
 )
 
 // guardedFS is the file system of one store's Pebble database.
@@ -33,6 +35,11 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	isTable := strings.HasSuffix(path, ".sst")
 	if isTable {
 		fs.health.waitForRetry()
+	}
+	if strings.HasPrefix(fs.PathBase(path), "marker.manifest") {
+		// Pebble syncs the directory only after it has created both a manifest
+		// and its marker, so a crash could keep the marker alone.
+		_ = fs.guardChange(func() error { return atomicfile.SyncDirectory(fs.FS, fs.PathDir(path)) })
 	}
 	var file vfs.File
 	err := fs.health.getFailure()
