@@ -83,7 +83,7 @@ func ignoreError(err, ignored error) error {
 func newRouter(address net.Addr, config Config) *router {
 	service := indexservice.New(config.Execute)
 	r := &router{
-		grpc:   transport.NewAdoptingServer(address, append(security.ServerOptions(nil), grpc.MaxRecvMsgSize(maxRequestSize))...),
+		grpc:   transport.NewAdoptingServer(address, buildGRPCOptions()...),
 		health: health.NewServer(),
 		mux:    http.NewServeMux(),
 	}
