@@ -166,11 +166,11 @@ func TestRecoveredControlCellFinishesTheMove(t *testing.T) {
 
 // startWriteProbe repeats a mutation that passes through the log and changes
 // nothing: the abort of an upload that does not exist.
-func (r faultyRegion) startWriteProbe(bucket string) (stop func() (longestDelay time.Duration)) {
+func (r region) startWriteProbe(bucket string) (stop func() (longestDelay time.Duration)) {
 	connected := r.NewClient()
 	account, name, _ := strings.Cut(bucket, "/")
 	request := &cellindexv1.AbortMultipartUploadRequest{Account: account, Bucket: name, Key: "probe", UploadId: "0fffffffffffffff"}
-	ctx, cancel := context.WithTimeout(r.t.Context(), 2*devtest.Timeout)
+	ctx, cancel := context.WithTimeout(r.t.Context(), time.Hour)
 	var probe errgroup.Group
 	var longestDelay time.Duration
 	probe.Go(func() error {

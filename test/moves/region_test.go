@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 
 type region struct {
 	*devtest.Region
-	t *testing.T
+	t testing.TB
 }
 
 // locate returns the cell of ACCOUNT/BUCKET in the map of a new client.
