@@ -1,0 +1,88 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+// newMoveLeader returns a leader that observes cells 0 to 3. Cell N is on node-N,
+// has N GiB free above the reserve, and serves N thousand calls/s.
+func newMoveLeader(t *testing.T) *leader {
+	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
+	require.NoError(t, err)
+	config := routing.MapConfig{RegionID: "test", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher, Routes: routing.InitialRoutes(3)}
+	l := &leader{reports: status.Reports{}}
+	for id := range routing.CellID(4) {
+		node := fmt.Sprintf("node-%d", id)
+		config.Nodes = append(config.Nodes, routing.Node{Name: node, Rack: node, Address: node + ":1"})
+		config.Cells = append(config.Cells, routing.Cell{ID: id, Nodes: []string{node}})
+		l.reports[node] = &peerpb.NodeReport{Disk: &peerpb.DiskReport{TotalBytes: 100 << 30, ReserveBytes: 1 << 30, AvailableBytes: uint64(id+1) << 30}}
+		l.cells = append(l.cells, &status.Cell{ID: id, Status: &cellindexv1.CellStatus{
+			Id: id.String(), Serving: true, Voters: []string{node}, CallsPerSecond: 1000 * float64(id),
+		}})
+	}
+	l.routingMap, err = routing.NewMap(config)
+	require.NoError(t, err)
+	l.state = newState(l.routingMap, 1)
+	return l
+}
+
+func TestChooseDestinationTakesTheLeastUsedCellThatFits(t *testing.T) {
+	l := newMoveLeader(t)
+	for diskBytes, expected := range map[uint64]routing.CellID{1 << 30: 2, 2 << 30: 3} {
+		actual, err := l.chooseDestination("", 1, diskBytes)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+
+	_, err := l.chooseDestination("cell-002", 1, 2<<30)
+	require.Equal(t, codes.FailedPrecondition, grpcstatus.Code(err))
+	require.ErrorContains(t, err, "node-2 has 2.0 GiB free above its reserve, and needs 2.5 GiB")
+
+	l.state.Moves = []*cellindexv1.Move{{State: cellindexv1.Move_COPYING, Destination: "cell-003", DiskBytes: 1 << 30}}
+	_, err = l.chooseDestination("", 1, 2<<30)
+	require.ErrorContains(t, err, "does not fit")
+
+	l.findCell(2).Status.Serving = false
+	_, err = l.chooseDestination("cell-002", 1, 0)
+	require.ErrorContains(t, err, "not serving")
+}
+
+func TestReportedMoveReplacesItsRecoveredPlaceholder(t *testing.T) {
+	l := newMoveLeader(t)
+	expected := ownership.Move{ID: "move-a", Span: routing.SingleKeySpan(routing.Key{1}), Source: 1, Destination: 2, Epoch: 2}
+	announced, err := l.routingMap.Apply(routing.Change{SetRoutes: l.listMoveRoutes(expected, cellindexv1.Move_ANNOUNCING)})
+	require.NoError(t, err)
+	moves := recoverMoves(announced)
+	require.Len(t, moves, 1)
+	require.NotEmpty(t, moves[0].CancelReason)
+
+	l.findCell(1).Leader = &peerpb.ReplicaReport{Cell: &peerpb.CellReport{OutgoingMoves: []*peerpb.OutgoingMove{{Move: expected.Proto()}}}}
+	moves = adoptReportedMoves(moves, l.cells)
+	require.Len(t, moves, 1)
+	require.Empty(t, moves[0].CancelReason)
+	actual, err := parseMoveOrder(moves[0])
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestForgetOldMovesKeepsRunningAndRecentlyEndedOnes(t *testing.T) {
+	moves := []*cellindexv1.Move{{State: cellindexv1.Move_COPYING}}
+	for age := range 2 * maxEndedMoveCount {
+		moves = append(moves, &cellindexv1.Move{State: cellindexv1.Move_SUCCEEDED, EndTime: timestamppb.New(time.Unix(int64(1000-age), 0))})
+	}
+	expected := append([]*cellindexv1.Move(nil), moves[:1+maxEndedMoveCount]...)
+	require.Equal(t, expected, forgetOldMoves(moves))
+}
