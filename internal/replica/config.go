@@ -19,10 +19,12 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// heartbeatTicks determines the CPU cost of an idle cell.
 	heartbeatTicks = 2
-	// electionTicks is how long a follower tolerates a silent leader, and a
-	// leader a silent majority.
+	// electionTicks is how long a follower tolerates a silent leader.
 	electionTicks   = 7
 	electionTimeout = electionTicks * tickInterval
+	// quorumCheckHeartbeats is how long a leader tolerates a silent majority or
+	// an incomplete transfer.
+	quorumCheckHeartbeats = 4
 )
 
 // Config holds the dependencies of a replica. The caller closes Log and Store

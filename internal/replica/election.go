@@ -40,45 +40,6 @@ type election struct {
 	campaignCount, voteCount int
 }
 
-// runTicker drives all timeouts.
-func (r *Replica) runTicker() error {
-	// The replicas of a process tick at the same instants, so that an idle
-	// process wakes once per interval however many it has.
-	phase := time.Duration(time.Now().UnixNano()) % tickInterval
-	ticker := time.NewTicker(tickInterval - phase)
-	defer ticker.Stop()
-	defer r.election.timer.Stop()
-	for aligned := false; ; {
-		select {
-		case <-ticker.C:
-			if !aligned {
-				ticker.Reset(tickInterval)
-				aligned = true
-			}
-			r.update(r.tickLocked)
-		case <-r.election.timer.C:
-			r.update(r.campaignLocked)
-		case <-r.ctx.Done():
-			return nil
-		}
-	}
-}
-
-func (r *Replica) tickLocked() {
-	r.tickCount++
-	r.machine.applyDue = len(r.machine.committed) > 0
-	r.scheduleTruncationLocked()
-	switch {
-	case r.leading != nil:
-		r.tickLeaderLocked()
-	case r.softState.Lead != raft.None:
-		r.election.silentTicks++
-		if r.election.silentTicks >= electionTicks {
-			r.forgetLeaderLocked()
-		}
-	}
-}
-
 // ReportDisconnected tells the replica that the connection to address has
 // closed. If the leader was there, an election starts without a timeout.
 func (r *Replica) ReportDisconnected(address string) {

@@ -8,10 +8,15 @@ import (
 )
 
 const (
-	truncationTicks = 10
+	// The writer tries to truncate the log after this many ticks or bytes.
+	truncationTicks = 100
+	truncationSize  = 1 << 20
 	// maxRetainedLogSize is the log size beyond which a lagging member no longer
-	// delays truncation. It then needs a snapshot.
-	maxRetainedLogSize = 256 << 20
+	// delays truncation, and so needs a snapshot. A restart reads the whole log.
+	maxRetainedLogSize = 64 << 20
+	// maxSnapshotLogSize replaces that limit for a member that is catching up from
+	// a snapshot, which would otherwise need another.
+	maxSnapshotLogSize = 1 << 30
 	// writeOverhead is what a write counts towards the backlog besides its entries.
 	writeOverhead = 512
 )
@@ -23,7 +28,9 @@ type logWriter struct {
 	queuedSize int
 	// lastQueuedIndex is the last index of the log once all writes are done.
 	lastQueuedIndex uint64
-	truncationDue   bool
+	// writtenSize counts the entry bytes since truncation was last due.
+	writtenSize   int
+	truncationDue bool
 	// busy is true while work is queued or running. The running work began at startTick.
 	busy      bool
 	startTick uint64
@@ -68,8 +75,8 @@ func (r *Replica) wakeLogWriterLocked() {
 }
 
 func (r *Replica) scheduleTruncationLocked() {
-	if r.tickCount%truncationTicks == 0 && r.log.appliedIndex >= r.log.firstIndex {
-		r.writer.truncationDue = true
+	if r.tickCount%truncationTicks == 0 || r.writer.writtenSize >= truncationSize {
+		r.writer.truncationDue, r.writer.writtenSize = true, 0
 		r.wakeLogWriterLocked()
 	}
 }
@@ -130,6 +137,7 @@ func (r *Replica) finishWritesLocked(writes []logWrite, duration time.Duration) 
 			close(snapshot.installed)
 		}
 		r.log.appendEntries(write.entries)
+		r.writer.writtenSize += getPayloadSize(write.entries)
 		r.deliverLocked(write.responses)
 		synced = synced || write.mustSync
 	}
@@ -147,6 +155,8 @@ func (r *Replica) truncateLog() error {
 		index = min(index, r.log.appliedIndex)
 		if logSize <= maxRetainedLogSize {
 			index = min(index, r.getReplicatedIndexLocked())
+		} else if logSize <= maxSnapshotLogSize && r.leading != nil {
+			index = min(index, r.getCatchUpIndexLocked())
 		}
 		if advanced = index >= r.log.firstIndex; advanced {
 			r.log.firstIndex = index + 1

@@ -33,7 +33,7 @@ type peer struct {
 	// catchingUp is true while entries are read from disk for the member.
 	catchingUp bool
 	// snapshotIndex is a lower bound for the index of the latest snapshot sent
-	// to the member, or 0 if there was none or it failed.
+	// to the member, or 0 if there was none.
 	snapshotIndex uint64
 	// cancelSnapshot is non-nil while a snapshot is being sent.
 	cancelSnapshot func()
@@ -97,6 +97,18 @@ func (r *Replica) getReplicatedIndexLocked() uint64 {
 	index := r.log.appliedIndex
 	for _, peer := range r.leading.peers.byID {
 		index = min(index, max(peer.matchIndex, peer.snapshotIndex))
+	}
+	return index
+}
+
+// getCatchUpIndexLocked is like getReplicatedIndexLocked, but considers only the
+// members that were sent a snapshot and still answer.
+func (r *Replica) getCatchUpIndexLocked() uint64 {
+	index := r.log.appliedIndex
+	for _, peer := range r.leading.peers.byID {
+		if peer.snapshotIndex > 0 && r.isActiveLocked(peer) {
+			index = min(index, max(peer.matchIndex, peer.snapshotIndex))
+		}
 	}
 	return index
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
+// truncationDelay lets every replica truncate its log.
+const truncationDelay = 11 * time.Second
+
 func restartAll(g *group) {
 	for _, n := range g.Nodes() {
 		n.Crash()
@@ -27,7 +30,7 @@ func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
 	runGroup(t, replicatest.Options{InitialEffects: effects}, func(t *testing.T, g *group, leader *node) {
 		putValues(t, leader, "flushed", 5)
 		require.NoError(t, leader.Store().Flush())
-		time.Sleep(2 * time.Second)
+		time.Sleep(truncationDelay)
 		putValues(t, leader, "logged", 5)
 		restartAll(g)
 		for _, key := range []string{"initial", "flushed4", "logged4"} {
@@ -48,7 +51,7 @@ func TestLogIsRetainedForLaggingFollower(t *testing.T) {
 		for _, n := range g.ListOthers(lagging) {
 			require.NoError(t, n.Store().Flush())
 		}
-		time.Sleep(3 * time.Second)
+		time.Sleep(truncationDelay)
 		require.NoError(t, leader.Replica().TransferLeadership(newContext(t), 0))
 
 		lagging.Restart()
@@ -65,14 +68,14 @@ func TestSnapshotIsRetriedAndCatchesUpWithConcurrentWrites(t *testing.T) {
 				return fate{}
 			}
 			attemptCount++
-			return fate{Drop: attemptCount == 1, Delay: 5 * time.Second}
+			return fate{Drop: attemptCount == 1, Delay: truncationDelay}
 		})
 		target := g.AddNode()
 		startReplacement(t, leader, 3, target)
 		for range 8 {
 			putValues(t, leader, "key", 30)
 			require.NoError(t, leader.Store().Flush())
-			time.Sleep(time.Second)
+			time.Sleep(truncationDelay / 5)
 		}
 		waitForMembers(g, 1, 2, 4)
 		g.SetFilter(nil)

@@ -106,9 +106,7 @@ func (r *Replica) unlockAndDispatch() {
 	r.callbacks = nil
 	r.mu.Unlock()
 
-	for _, address := range addresses {
-		r.config.Network.Flush(address)
-	}
+	r.flushMessages(addresses)
 	for _, callback := range callbacks {
 		r.runCallback(callback)
 	}

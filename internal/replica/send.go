@@ -92,6 +92,12 @@ func (r *Replica) queueMessageLocked(message *peerpb.RaftMessage) {
 	}
 }
 
+func (r *Replica) flushMessages(addresses []string) {
+	for _, address := range addresses {
+		r.config.Network.Flush(address)
+	}
+}
+
 // ReportAddress has the same effect on the address of replicaID as a message
 // from address. The leader records changed addresses in the descriptor.
 func (r *Replica) ReportAddress(replicaID uint64, address string) {

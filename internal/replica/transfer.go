@@ -20,7 +20,7 @@ const (
 
 // TransferLeadership makes the voter replicaID the leader, or the most suitable
 // voter if replicaID is 0. It returns nil once this replica no longer leads.
-// Commands wait during the attempt, which lasts an election timeout at most.
+// Commands wait during the attempt, which ends after about an election timeout.
 func (r *Replica) TransferLeadership(ctx context.Context, replicaID uint64) error {
 	lead, err := r.waitForServing(ctx)
 	if err != nil || replicaID == r.id {
@@ -47,7 +47,7 @@ func (r *Replica) TransferLeadership(ctx context.Context, replicaID uint64) erro
 	case err != nil:
 		return err
 	default:
-		return fmt.Errorf("transfer leadership: replica %d did not take over within %s", successor, electionTimeout)
+		return fmt.Errorf("transfer leadership: replica %d did not take over within %d heartbeats", successor, quorumCheckHeartbeats)
 	}
 }
 
@@ -82,12 +82,14 @@ func (r *Replica) startTransferLocked(successor uint64) {
 	r.raft.TransferLeader(successor)
 }
 
-func (r *Replica) tickLeaderLocked() {
+func (r *Replica) tickLeaderLocked(heartbeatDue bool) {
 	lead := r.leading
 	lead.recentCommits[r.tickCount%maxLagTicks] = r.hardState.GetCommit()
 	r.startReconcilerLocked()
 	r.handOverIfStalledLocked()
-	r.raft.Tick()
+	if heartbeatDue {
+		r.raft.Tick()
+	}
 	if lead.transferring {
 		lead.transferring = r.raft.BasicStatus().LeadTransferee != raft.None
 	}
