@@ -7,7 +7,8 @@
 //
 //  1. that two cells share at most a minority of their nodes, so that losing
 //     every node of one cell costs no other cell its majority;
-//  2. even replica counts.
+//  2. distinct racks, also for five replicas;
+//  3. even replica counts.
 package placement
 
 // CountMajority returns the size of a majority of voterCount voters.

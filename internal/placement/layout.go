@@ -28,6 +28,8 @@ type Cell struct {
 	Nodes []string
 	// SizeBytes is the disk space of one replica.
 	SizeBytes int64
+	// Pinned keeps FindRebalance from moving the cell's replicas.
+	Pinned bool
 }
 
 type nodeState struct {
@@ -41,6 +43,7 @@ type nodeState struct {
 type cellState struct {
 	id        routing.CellID
 	sizeBytes int64
+	pinned    bool
 	members   []*nodeState
 	// sharedCount is 0 outside visitOverlaps.
 	sharedCount int
@@ -50,6 +53,7 @@ type cellState struct {
 // earlier ones into account. It is not safe for concurrent use.
 type Layout struct {
 	replicaCount int
+	rackCount    int
 	nodes        []*nodeState
 	cells        []*cellState
 	nodesByName  map[string]*nodeState
@@ -72,16 +76,16 @@ func NewLayout(nodes []Node, cells []Cell, replicaCount int) *Layout {
 	rackIDs := make(map[string]int)
 	for _, node := range nodes {
 		if _, found := rackIDs[node.Rack]; !found {
-			rackIDs[node.Rack] = len(l.nodes)
+			rackIDs[node.Rack] = l.allocateRackID()
 		}
 		l.addNode(node, rackIDs[node.Rack])
 	}
 	for _, cell := range cells {
-		state := &cellState{id: cell.ID, sizeBytes: cell.SizeBytes}
+		state := &cellState{id: cell.ID, sizeBytes: cell.SizeBytes, pinned: cell.Pinned}
 		l.addCell(state)
 		for _, name := range cell.Nodes {
 			if l.nodesByName[name] == nil {
-				l.addNode(Node{Name: name}, len(l.nodes))
+				l.addNode(Node{Name: name}, l.allocateRackID())
 			}
 			node := l.nodesByName[name]
 			node.FreeBytes += cell.SizeBytes // attach subtracts it again.
@@ -92,6 +96,11 @@ func NewLayout(nodes []Node, cells []Cell, replicaCount int) *Layout {
 }
 
 func newSeededRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
+
+func (l *Layout) allocateRackID() int {
+	l.rackCount++
+	return l.rackCount - 1
+}
 
 func (l *Layout) addNode(node Node, rackID int) {
 	state := &nodeState{Node: node, rackID: rackID}
@@ -125,7 +134,7 @@ func (c *cellState) listNodeNames() []string {
 func (l *Layout) Cells() []Cell {
 	cells := make([]Cell, len(l.cells))
 	for i, cell := range l.cells {
-		cells[i] = Cell{ID: cell.id, Nodes: cell.listNodeNames(), SizeBytes: cell.sizeBytes}
+		cells[i] = Cell{ID: cell.id, Nodes: cell.listNodeNames(), SizeBytes: cell.sizeBytes, Pinned: cell.pinned}
 	}
 	return cells
 }
@@ -179,13 +188,13 @@ func moveReplica(cell *cellState, source, target *nodeState) {
 // eligible. It sets the penalty of every node, including source.
 func (l *Layout) chooseNode(cell *cellState, source *nodeState, replicaLimit int) (best *nodeState) {
 	l.scoreNodes(cell, source)
-	tieCount := 0
+	rackReplicaCounts, tieCount := l.countReplicasByRack(cell, source), 0
 	for _, node := range l.nodes {
 		order := -1
 		if best != nil {
-			order = cmp.Or(node.penalty-best.penalty, len(node.cells)-len(best.cells))
+			order = cmp.Or(node.penalty-best.penalty, rackReplicaCounts[node.rackID]-rackReplicaCounts[best.rackID], len(node.cells)-len(best.cells))
 		}
-		if order > 0 || len(node.cells) >= replicaLimit || l.checkEligibility(node, cell, source) != eligible {
+		if order > 0 || len(node.cells) >= replicaLimit || l.checkEligibility(node, cell, rackReplicaCounts) != eligible {
 			continue
 		}
 		if order < 0 {
@@ -196,6 +205,17 @@ func (l *Layout) chooseNode(cell *cellState, source *nodeState, replicaLimit int
 		}
 	}
 	return best
+}
+
+// countReplicasByRack counts the members of cell other than source, by rack ID.
+func (l *Layout) countReplicasByRack(cell *cellState, source *nodeState) []int {
+	counts := make([]int, l.rackCount)
+	for _, member := range cell.members {
+		if member != source {
+			counts[member.rackID]++
+		}
+	}
+	return counts
 }
 
 type eligibility int
@@ -209,20 +229,13 @@ const (
 	eligibilityCount
 )
 
-func (l *Layout) checkEligibility(node *nodeState, cell *cellState, source *nodeState) eligibility {
-	rackReplicaCount := 0
-	for _, member := range cell.members {
-		if member == node {
-			return alreadyMember
-		}
-		if member != source && member.rackID == node.rackID {
-			rackReplicaCount++
-		}
-	}
+func (l *Layout) checkEligibility(node *nodeState, cell *cellState, rackReplicaCounts []int) eligibility {
 	switch {
+	case slices.Contains(cell.members, node):
+		return alreadyMember
 	case !node.Accepting:
 		return notAccepting
-	case rackReplicaCount >= l.getMinoritySize():
+	case rackReplicaCounts[node.rackID] >= l.getMinoritySize():
 		return rackAtLimit
 	case node.FreeBytes < cell.sizeBytes:
 		return insufficientSpace
@@ -235,8 +248,9 @@ func (l *Layout) getMinoritySize() int { return max(1, l.replicaCount-CountMajor
 
 func (l *Layout) explainNoCapacity(cell *cellState, source *nodeState) error {
 	var counts [eligibilityCount]int
+	rackReplicaCounts := l.countReplicasByRack(cell, source)
 	for _, node := range l.nodes {
-		counts[l.checkEligibility(node, cell, source)]++
+		counts[l.checkEligibility(node, cell, rackReplicaCounts)]++
 	}
 	return fmt.Errorf("place a replica of %v: %w: of %d nodes, %d host the cell, %d accept no replicas, "+
 		"%d are in a rack that has its limit of %d of the cell's %d replicas, and %d have less than %d bytes free",
