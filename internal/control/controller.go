@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -68,16 +67,16 @@ func (c *Controller) lead(ctx context.Context, log replicatedLog) error {
 }
 
 // runCommand runs command on the leader, between rounds and on fresh reports.
-// Once started, a command completes even if its caller has gone.
-func runCommand[Response any](ctx context.Context, c *Controller, command func(context.Context, *leader) (*Response, error)) (*Response, error) {
-	var response *Response
-	err := c.leader.Load().submit(ctx, func(ctx context.Context, current *leader) (err error) {
-		response, err = command(ctx, current)
-		return err
-	})
-	if errors.Is(err, errNotLeading) {
+func runCommand[Response any](ctx context.Context, c *Controller, command func(context.Context, *leader) (*Response, error)) (response *Response, err error) {
+	current := c.leader.Load()
+	if current == nil {
 		return nil, newNotLeaderError()
 	}
+	call := submission{result: make(chan error), command: func(ctx context.Context, l *leader) (err error) {
+		response, err = command(ctx, l)
+		return err
+	}}
+	err = submit(ctx, current, current.commands, call, call.result)
 	return response, err
 }
 

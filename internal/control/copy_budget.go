@@ -8,7 +8,7 @@ const (
 	// The region copies one replica per nodesPerCopy nodes, and at least minCopyLimit.
 	nodesPerCopy = 2
 	minCopyLimit = 4
-	// If more than massFailureFraction of the nodes are unreachable, the likely
+	// If more than massFailureFraction of the nodes have failed, the likely
 	// cause is the network or the power, and their data is intact. Copying it
 	// all would only load the survivors, so the limit drops.
 	massFailureFraction  = 0.25
@@ -35,12 +35,19 @@ func (l *leader) countFreeMoveSlots() int {
 func (l *leader) newCopyBudget() *copyBudget {
 	nodeCount := len(l.routingMap.Nodes())
 	budget := &copyBudget{limit: max(minCopyLimit, nodeCount/nodesPerCopy), sendCounts: map[string]int{}, receiveCounts: map[string]int{}}
-	if float64(nodeCount-len(l.reports)) > massFailureFraction*float64(nodeCount) {
+	if float64(len(l.failures.unreachableSince)) > massFailureFraction*float64(nodeCount) {
 		budget.limit = massFailureCopyLimit
 	}
 	for _, cell := range l.cells {
-		if replacement := cell.Descriptor.GetReplacement(); replacement != nil && cell.Status.Serving {
+		if !cell.Status.Serving {
+			continue
+		}
+		if replacement := cell.Descriptor.Replacement; replacement != nil {
 			budget.charge(cell, cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode())
+			continue
+		}
+		for _, learner := range cell.Status.Learners {
+			budget.charge(cell, learner)
 		}
 	}
 	return budget

@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -10,6 +12,12 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/placement"
 	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/wait"
+)
+
+const (
+	maxCheckAttemptCount = 3
+	checkRetryDelay      = 400 * time.Millisecond
 )
 
 // explainUnavailable returns why a replica does not count toward a majority, or "".
@@ -80,6 +88,27 @@ func (l *leader) checkMajorities(operation *cellindexv1.Operation) error {
 	return newRefusal(fmt.Sprintf("%d of %d cells would be left without a majority", len(violations), len(l.cells)), refusal)
 }
 
+// retryWhileTransient repeats a failed check on new reports while a reachable voter
+// is unhealthy. The reports are not simultaneous, so even a leadership transfer
+// of a millisecond can make a cell look leaderless.
+func (l *leader) retryWhileTransient(ctx context.Context, check func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		if err := check(); err == nil || attemptCount == maxCheckAttemptCount || !slices.ContainsFunc(l.cells, l.hasRecoveringVoter) {
+			return err
+		}
+		wait.Sleep(ctx, checkRetryDelay)
+		if err := l.observe(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *leader) hasRecoveringVoter(cell *status.Cell) bool {
+	return slices.ContainsFunc(cell.Status.Replicas, func(replica *cellindexv1.CellReplicaStatus) bool {
+		return replica.Voter && !replica.Healthy && l.reports[replica.Node] != nil
+	})
+}
+
 func newRefusal(message string, detail *cellindexv1.Refusal) error {
 	if detail == nil {
 		detail = &cellindexv1.Refusal{}
@@ -93,20 +122,28 @@ func newRefusal(message string, detail *cellindexv1.Refusal) error {
 
 // PlanMaintenance implements cellindexv1.AdminServiceServer.
 func (c *Controller) PlanMaintenance(ctx context.Context, _ *cellindexv1.PlanMaintenanceRequest) (*cellindexv1.MaintenancePlan, error) {
-	return runCommand(ctx, c, func(_ context.Context, l *leader) (*cellindexv1.MaintenancePlan, error) {
-		reserved := newReservations(l.state.Operations...)
-		var cells []placement.CellHealth
-		for _, cell := range l.cells {
-			cells = append(cells, reserved.describeHealth(cell))
-		}
-		waves, blocked := placement.PlanWaves(cells, l.describeNodes(anyNode))
-		if len(blocked) > 0 {
-			return nil, l.checkMajorities(&cellindexv1.Operation{Kind: cellindexv1.Operation_MAINTENANCE, Nodes: unite(blocked, nil)})
-		}
-		plan := &cellindexv1.MaintenancePlan{}
-		for _, wave := range waves {
-			plan.Waves = append(plan.Waves, &cellindexv1.NodeSelector{Nodes: wave})
-		}
-		return plan, nil
+	return runCommand(ctx, c, func(ctx context.Context, l *leader) (plan *cellindexv1.MaintenancePlan, err error) {
+		err = l.retryWhileTransient(ctx, func() (err error) {
+			plan, err = l.planWaves()
+			return err
+		})
+		return plan, err
 	})
+}
+
+func (l *leader) planWaves() (*cellindexv1.MaintenancePlan, error) {
+	reserved := newReservations(l.state.Operations...)
+	var cells []placement.CellHealth
+	for _, cell := range l.cells {
+		cells = append(cells, reserved.describeHealth(cell))
+	}
+	waves, blocked := placement.PlanWaves(cells, l.describeNodes(anyNode))
+	if len(blocked) > 0 {
+		return nil, l.checkMajorities(&cellindexv1.Operation{Kind: cellindexv1.Operation_MAINTENANCE, Nodes: unite(blocked, nil)})
+	}
+	plan := &cellindexv1.MaintenancePlan{}
+	for _, wave := range waves {
+		plan.Waves = append(plan.Waves, &cellindexv1.NodeSelector{Nodes: wave})
+	}
+	return plan, nil
 }

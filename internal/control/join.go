@@ -2,12 +2,9 @@ package control
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/mapstore"
@@ -94,35 +91,4 @@ func (c *Controller) refreshFrom(ctx context.Context, maps *mapstore.Store, addr
 		return err
 	}
 	return maps.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection))
-}
-
-// RegisterNode implements peerpb.ControlServiceServer.
-func (c *Controller) RegisterNode(ctx context.Context, request *peerpb.RegisterNodeRequest) (*peerpb.RegisterNodeResponse, error) {
-	node := routing.Node{Name: request.Node.GetName(), Rack: request.Node.GetRack(), Address: request.Node.GetAddress()}
-	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*peerpb.RegisterNodeResponse, error) {
-		if isListed(l.routingMap, node) {
-			return &peerpb.RegisterNodeResponse{}, nil
-		}
-		if err := l.checkRegistration(node, request.IsNew); err != nil {
-			return nil, err
-		}
-		l.Logger.Info("registering a node", "name", node.Name, "rack", node.Rack, "address", node.Address)
-		return &peerpb.RegisterNodeResponse{}, l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
-			state.RemovedNodes = subtract(state.RemovedNodes, []string{node.Name})
-			change.SetNodes = []routing.Node{node}
-		})
-	})
-}
-
-func (l *leader) checkRegistration(node routing.Node, isNew bool) error {
-	listed, found := l.routingMap.Node(node.Name)
-	switch {
-	case !isNew && slices.Contains(l.state.RemovedNodes, node.Name):
-		return grpcstatus.Errorf(codes.FailedPrecondition, "%s was removed from the region: empty its data directory to join again", node.Name)
-	case found && listed.Address != node.Address && l.reports[node.Name].GetAddress() == listed.Address:
-		return grpcstatus.Errorf(codes.AlreadyExists, "another node named %s is running at %s", node.Name, listed.Address)
-	case found && listed.Rack != node.Rack && l.countReplicas([]string{node.Name}) > 0:
-		return grpcstatus.Errorf(codes.FailedPrecondition, "rack of %s is %q, expected %q: drain the node before changing its rack", node.Name, node.Rack, listed.Rack)
-	}
-	return nil
 }

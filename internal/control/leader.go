@@ -34,6 +34,7 @@ var reconcilers = []step{
 	recordMemberships,
 	replaceReplicas,
 	finishNodeOperations,
+	evacuateLeaders,
 	spreadLeaders,
 	createPendingCells,
 	advanceCellOperations,
@@ -51,8 +52,8 @@ type leader struct {
 	// reports and cells are the latest observation. cells is sorted by ID.
 	reports status.Reports
 	cells   []*status.Cell
-	// unhealthySince is lost with leadership, which only delays a repair.
-	unhealthySince  map[memberKey]time.Time
+
+	failures        failureDetector
 	leaderChangedAt map[routing.CellID]time.Time
 	loadAverages    map[routing.CellID]loadAverage
 	overloadedSince map[routing.CellID]time.Time
@@ -60,8 +61,9 @@ type leader struct {
 	obstacles          map[string][]string
 	pendingRepairCount int
 
-	commands chan submission
-	stopped  chan struct{}
+	commands      chan submission
+	registrations chan registration
+	stopped       chan struct{}
 	// published answers read-only calls, which must not wait for a round.
 	published atomic.Pointer[snapshot]
 }
@@ -84,6 +86,7 @@ func newLeader(config Config, log replicatedLog) *leader {
 		leaderChangedAt: map[routing.CellID]time.Time{},
 		loadAverages:    map[routing.CellID]loadAverage{},
 		commands:        make(chan submission),
+		registrations:   make(chan registration),
 		stopped:         make(chan struct{}),
 	}
 }
@@ -99,34 +102,31 @@ func (l *leader) run(ctx context.Context) (err error) {
 		case submitted := <-l.commands:
 			err = l.runStep(ctx, submitted.command)
 			submitted.result <- err
+		case first := <-l.registrations:
+			err = l.registerWaitingNodes(ctx, first)
 		case <-nextRound.C:
 			if err = l.runStep(ctx, runReconcilers); err != nil && ctx.Err() == nil {
 				l.Logger.Warn("control round failed", "error", err)
 			}
-			nextRound.Reset(max(minRoundInterval, time.Duration(len(l.reports))*roundIntervalPerNode))
+			nextRound.Reset(max(minRoundInterval, time.Duration(len(l.routingMap.Nodes()))*roundIntervalPerNode))
 		}
 	}
 	return err
 }
 
-// submit runs command on the leader's goroutine. l may be nil.
-func (l *leader) submit(ctx context.Context, command step) error {
-	if l == nil {
-		return errNotLeading
-	}
-	result := make(chan error)
+// submit passes call to the goroutine of l through queue, and waits for the result.
+// Once accepted, a call completes even if ctx ends.
+func submit[Call submission | registration](ctx context.Context, l *leader, queue chan<- Call, call Call, result <-chan error) error {
 	select {
-	case l.commands <- submission{command, result}:
+	case queue <- call:
+		if err := <-result; !errors.Is(err, errNotLeading) {
+			return err
+		}
 	case <-l.stopped:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	select {
-	case err := <-result:
-		return err
-	case <-l.stopped:
-		return errNotLeading
-	}
+	return newNotLeaderError()
 }
 
 func (l *leader) runStep(ctx context.Context, run step) error {
@@ -135,7 +135,7 @@ func (l *leader) runStep(ctx context.Context, run step) error {
 	}
 	err := run(ctx, l)
 	l.published.Store(&snapshot{l.state, l.describeOperations()})
-	return errors.Join(err, l.distributeMap(ctx))
+	return cmp.Or(err, l.distributeMap(ctx))
 }
 
 // observe collects the reports, and only then confirms leadership. Whatever they
@@ -147,7 +147,7 @@ func (l *leader) observe(ctx context.Context) error {
 	}
 	l.reports = status.CollectReports(ctx, l.Pool, l.routingMap)
 	l.cells = status.ObserveCells(l.routingMap, l.reports)
-	l.trackUnhealthyMembers()
+	l.failures.update(l.cells, l.reports, newReservations(l.state.Operations...))
 	return l.confirm(ctx)
 }
 

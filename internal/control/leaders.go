@@ -18,36 +18,48 @@ const (
 	minLeaderUptime = 10 * time.Second
 	// loadTimeConstant smooths a cell's load. A new leader reports none at first,
 	// so instantaneous loads make each transfer cause the next.
-	loadTimeConstant     = time.Minute
-	maxTransfersPerRound = 8
+	loadTimeConstant = time.Minute
+	// A round transfers one leader per nodesPerTransfer nodes, and at least minTransferLimit.
+	nodesPerTransfer = 4
+	minTransferLimit = 8
 )
 
-// spreadLeaders moves leaders off reserved nodes, and evens out their load.
+// evacuateLeaders moves leaders off reserved nodes, so that stopping one needs no
+// election. It is part of the operator's request, and so ignores a pause.
+func evacuateLeaders(ctx context.Context, l *leader) error {
+	reserved := newReservations(l.state.Operations...)
+	var orders []order
+	for _, cell := range l.cells[1:] {
+		if !cell.Status.Serving || reserved[cell.Status.Leader] == nil {
+			continue
+		}
+		if candidates := l.listLeaderCandidates(cell, reserved, 0); len(candidates) > 0 {
+			orders = append(orders, newTransferOrder(cell, candidates[int(cell.ID)%len(candidates)]))
+		}
+	}
+	return l.sendOrders(ctx, orders)
+}
+
+// spreadLeaders evens out the load of the leaders over the nodes.
 func spreadLeaders(ctx context.Context, l *leader) error {
 	if l.isPaused() {
 		return nil
 	}
 	reserved := newReservations(l.state.Operations...)
-	var orders []order
 	var leaderships []placement.CellLeadership
 	for _, cell := range l.cells[1:] {
-		if !cell.Status.Serving {
+		if !cell.Status.Serving || reserved[cell.Status.Leader] != nil {
 			continue
 		}
-		candidates := l.listLeaderCandidates(cell, reserved)
-		if reserved[cell.Status.Leader] != nil && len(candidates) > 0 {
-			orders = append(orders, newTransferOrder(cell, candidates[int(cell.ID)%len(candidates)]))
-			continue
+		leadership := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Weight: idleCellWeight + l.averageLoad(cell)}
+		if time.Since(l.leaderChangedAt[cell.ID]) >= transferCooldown && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
+			leadership.HealthyVoters = l.listLeaderCandidates(cell, reserved, minLeaderUptime)
 		}
-		if time.Since(l.leaderChangedAt[cell.ID]) < transferCooldown || cell.Descriptor.Replacement != nil || hasMoves(cell) {
-			candidates = nil
-		}
-		leaderships = append(leaderships, placement.CellLeadership{
-			ID: cell.ID, Leader: cell.Status.Leader, HealthyVoters: candidates, Weight: idleCellWeight + l.averageLoad(cell),
-		})
+		leaderships = append(leaderships, leadership)
 	}
+	var orders []order
 	transfers := placement.PlanLeaderTransfers(leaderships)
-	for _, transfer := range transfers[:min(len(transfers), maxTransfersPerRound)] {
+	for _, transfer := range transfers[:min(len(transfers), max(minTransferLimit, len(l.reports)/nodesPerTransfer))] {
 		l.Logger.Info("transferring leadership", "cell", transfer.Cell, "source", transfer.From, "destination", transfer.To)
 		l.leaderChangedAt[transfer.Cell] = time.Now()
 		orders = append(orders, newTransferOrder(l.findCell(transfer.Cell), transfer.To))
@@ -72,10 +84,10 @@ func (l *leader) averageLoad(cell *status.Cell) float64 {
 	return average.callsPerSecond
 }
 
-func (l *leader) listLeaderCandidates(cell *status.Cell, reserved reservations) (nodes []string) {
+func (l *leader) listLeaderCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) (nodes []string) {
 	for _, member := range cell.Status.Replicas {
 		uptime := time.Duration(l.reports[member.Node].GetProcess().GetUptimeSeconds()) * time.Second
-		if member.Voter && reserved.explainUnavailable(member) == "" && uptime >= minLeaderUptime {
+		if member.Voter && reserved.explainUnavailable(member) == "" && uptime >= minUptime {
 			nodes = append(nodes, member.Node)
 		}
 	}

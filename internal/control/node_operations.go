@@ -18,10 +18,10 @@ func (l *leader) startNodeOperation(ctx context.Context, operation *cellindexv1.
 	if operation.Nodes, err = l.selectNodes(selector); err != nil {
 		return err
 	}
-	operation.TotalCount = l.countReplicas(operation.Nodes)
-	if err := l.checkMajorities(operation); err != nil {
+	if err := l.retryWhileTransient(ctx, func() error { return l.checkMajorities(operation) }); err != nil {
 		return err
 	}
+	operation.TotalCount = l.countReplicas(operation.Nodes)
 	movesReplicas := operation.Kind != cellindexv1.Operation_MAINTENANCE
 	var plannedMoves []*cellindexv1.ReplicaMove
 	if movesReplicas {
@@ -37,12 +37,19 @@ func (l *leader) startNodeOperation(ctx context.Context, operation *cellindexv1.
 		return newRefusal("a cell did not grant its permit: "+grpcstatus.Convert(err).Message(), nil)
 	}
 	l.Logger.Info("starting an operation", "operation", operation.Id, "kind", operation.Kind, "nodes", operation.Nodes)
-	return l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+	err = l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		addOperation(state, operation)
 		if movesReplicas {
 			state.ExcludedNodes = unite(state.ExcludedNodes, operation.Nodes)
 		}
 	})
+	if err != nil {
+		return err
+	}
+	if err := evacuateLeaders(ctx, l); err != nil {
+		l.Logger.Warn("a reserved node leads a cell until the next round", "error", err)
+	}
+	return nil
 }
 
 // selectNodes returns the sorted names that selector selects. An unknown name

@@ -21,6 +21,7 @@ func isControlNode(report *peerpb.NodeReport) bool { return report.ControlOnly }
 // is reachable, and is neither reserved, excluded nor among the sorted leavingNodes.
 func (l *leader) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes []placement.Node) {
 	reserved := newReservations(l.state.Operations...)
+	uncopiedBytes := l.sumUncopiedBytes()
 	for _, node := range l.routingMap.Nodes() {
 		report := l.reports[node.Name]
 		isLeaving := containsSorted(l.state.ExcludedNodes, node.Name) || containsSorted(leavingNodes, node.Name)
@@ -28,10 +29,23 @@ func (l *leader) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes
 			Name:      node.Name,
 			Rack:      node.Rack,
 			Accepting: report != nil && filter(report) && !isLeaving && reserved[node.Name] == nil,
-			FreeBytes: getFreeBytes(report.GetDisk()),
+			FreeBytes: getFreeBytes(report.GetDisk()) - uncopiedBytes[node.Name],
 		})
 	}
 	return nodes
+}
+
+// sumUncopiedBytes returns, by node, the space that running copies have yet to fill.
+func (l *leader) sumUncopiedBytes() map[string]int64 {
+	uncopiedBytes := map[string]int64{}
+	for _, cell := range l.cells {
+		for _, member := range cell.Status.Replicas {
+			if !member.Voter {
+				uncopiedBytes[member.Node] += int64(cell.Status.DiskBytes - member.DiskBytes)
+			}
+		}
+	}
+	return uncopiedBytes
 }
 
 func getFreeBytes(disk *peerpb.DiskReport) int64 {
@@ -52,8 +66,14 @@ func listFinalNodes(cell *status.Cell) (nodes []string) {
 	return nodes
 }
 
-func describePlacement(cell *status.Cell) placement.Cell {
-	return placement.Cell{ID: cell.ID, Nodes: listFinalNodes(cell), SizeBytes: int64(cell.Status.DiskBytes)}
+func describePlacement(cell *status.Cell, reserved reservations) placement.Cell {
+	isStable := cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 && !hasMoves(cell)
+	return placement.Cell{
+		ID:        cell.ID,
+		Nodes:     listFinalNodes(cell),
+		SizeBytes: int64(cell.Status.DiskBytes),
+		Pinned:    !isStable || len(reserved.listUnavailableVoters(cell)) > 0,
+	}
 }
 
 // planner chooses the nodes of new replicas, and accounts for its own choices.
@@ -65,9 +85,10 @@ type planner struct {
 }
 
 func (l *leader) newPlanner(leavingNodes ...string) *planner {
+	reserved := newReservations(l.state.Operations...)
 	var cells []placement.Cell
 	for _, cell := range l.cells {
-		cells = append(cells, describePlacement(cell))
+		cells = append(cells, describePlacement(cell, reserved))
 	}
 	layout := placement.NewLayout(l.describeNodes(isDataNode, leavingNodes...), cells[1:], int(l.state.ReplicaCount))
 	return &planner{leader: l, leavingNodes: leavingNodes, dataLayout: layout, controlCell: cells[0]}

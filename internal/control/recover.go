@@ -88,8 +88,14 @@ func (l *leader) checkRecovery() error {
 		return newRefusal(fmt.Sprintf("%d of the control cell's %d voters are intact, so it recovers by itself", intactCount, voterCount), nil)
 	}
 	// Two sides of a partition must not both create a control cell.
-	if nodeCount := len(l.routingMap.Nodes()) - len(controlCell.Status.Voters); len(l.reports) <= nodeCount/2 {
-		return newRefusal(fmt.Sprintf("%d nodes are reachable, expected more than %d", len(l.reports), nodeCount/2), nil)
+	otherCount, reachableCount := len(l.routingMap.Nodes())-len(controlCell.Status.Voters), 0
+	for name := range l.reports {
+		if !slices.Contains(controlCell.Status.Voters, name) {
+			reachableCount++
+		}
+	}
+	if otherCount > 0 && reachableCount <= otherCount/2 {
+		return newRefusal(fmt.Sprintf("%d of the %d other nodes are reachable, expected more than half", reachableCount, otherCount), nil)
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
 	"github.com/vokara/cellindex/internal/status"
 )
 
@@ -23,7 +23,7 @@ type replacementRound struct {
 }
 
 // replaceReplicas starts the replacements that repairs and drains need. When
-// there are none, it evens out the replicas over the nodes.
+// none can proceed, it evens out the replicas over the nodes.
 func replaceReplicas(ctx context.Context, l *leader) error {
 	round := &replacementRound{leader: l, reserved: newReservations(l.state.Operations...), planner: l.newPlanner(), budget: l.newCopyBudget()}
 	needs := l.listNeeds(round.reserved)
@@ -39,13 +39,15 @@ func replaceReplicas(ctx context.Context, l *leader) error {
 	for _, cell := range l.cells {
 		round.cancelIfObsolete(cell)
 	}
+	blockedCount := 0
 	for _, next := range needs {
 		if err := round.meetNeed(next); err != nil {
 			node := next.old.GetNode()
 			l.obstacles[node] = append(l.obstacles[node], err.Error())
+			blockedCount++
 		}
 	}
-	if len(needs) == 0 {
+	if blockedCount == len(needs) {
 		round.rebalance()
 	}
 	return l.sendOrders(ctx, round.orders)
@@ -57,13 +59,16 @@ func (r *replacementRound) cancelIfObsolete(cell *status.Cell) {
 	if replacement == nil || !cell.Status.Serving {
 		return
 	}
-	learner, old := cell.Descriptor.FindMember(replacement.NewReplicaId), cell.Descriptor.FindMember(replacement.OldReplicaId)
-	since, isUnhealthy := r.unhealthySince[memberKey{cell.ID, learner.Node}]
-	isLost := isUnhealthy && r.reports[learner.Node] == nil && time.Since(since) >= lostLearnerTimeout
-	// A rebuild in place is the cell's own decision, which it would repeat.
-	isLeaving := learner.Node != old.GetNode() && (containsSorted(r.state.ExcludedNodes, learner.Node) || r.reserved[learner.Node] != nil)
-	if learner.Role == peerpb.Member_LEARNER && (isLost || isLeaving) {
-		r.orders = append(r.orders, newCancelReplacementOrder(cell))
+	for _, learner := range cell.Status.Replicas {
+		if learner.Id != replacement.NewReplicaId || learner.Voter {
+			continue
+		}
+		// A rebuild in place is the cell's own decision, which it would repeat.
+		isRebuild := learner.Node == cell.Descriptor.FindMember(replacement.OldReplicaId).GetNode()
+		isLeaving := containsSorted(r.state.ExcludedNodes, learner.Node) || r.reserved[learner.Node] != nil
+		if r.failures.hasFailed(cell, learner, lostLearnerTimeout) || (isLeaving && !isRebuild) {
+			r.orders = append(r.orders, newCancelReplacementOrder(cell))
+		}
 	}
 }
 
@@ -94,18 +99,19 @@ func (r *replacementRound) meetNeed(next need) error {
 }
 
 // rebalance uses at most half of the budget, so that a repair can start at once.
+// It stops at the first move that must wait, because later moves assume that one.
 func (r *replacementRound) rebalance() {
+	isMoving := map[routing.CellID]bool{}
 	for range r.budget.limit/2 - r.budget.runningCount {
 		cellID, source, destination, found := r.planner.dataLayout.FindRebalance()
-		if !found {
+		cell := r.findCell(cellID)
+		if !found || isMoving[cellID] || !r.budget.canSend(cell) || !r.budget.canReceive(destination) {
 			return
 		}
-		cell := r.findCell(cellID)
+		isMoving[cellID] = true
 		for _, member := range cell.Status.Replicas {
-			next := need{cell, member}
-			if member.Node == source && member.Healthy && r.checkStep(next) == nil && cell.Descriptor.Replacement == nil &&
-				r.budget.canSend(cell) && r.budget.canReceive(destination) {
-				r.start(next, destination)
+			if member.Node == source {
+				r.start(need{cell, member}, destination)
 			}
 		}
 	}

@@ -1,0 +1,131 @@
+package controltest
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// cell is the state that all replicas of a simulated cell share.
+type cell struct {
+	fleet          *Fleet
+	id             routing.CellID
+	initialEffects []byte
+	// descriptor is replaced, never modified.
+	descriptor *peerpb.CellDescriptor
+	// leaderID is 0 while the cell has no running majority.
+	leaderID, term uint64
+	// caughtUpAt is when the newest learner can be promoted.
+	caughtUpAt time.Time
+}
+
+func (c *cell) findLeaderLocked() *peerpb.Member { return c.descriptor.FindMember(c.leaderID) }
+
+func (c *cell) isStoppedLocked(member *peerpb.Member) bool {
+	return c.fleet.nodes[member.Node].server == nil
+}
+
+func (c *cell) setDescriptorLocked(next *peerpb.CellDescriptor) {
+	for _, member := range c.descriptor.GetMembers() {
+		delete(c.fleet.nodes[member.Node].cells, c.id)
+	}
+	for _, member := range next.Members {
+		c.fleet.nodes[member.Node].cells[c.id] = c
+	}
+	c.descriptor = next
+}
+
+// advanceLocked does what the cell would have done by itself since the last call.
+func (c *cell) advanceLocked() {
+	c.electLeaderLocked()
+	index := slices.IndexFunc(c.descriptor.Members, c.canPromoteLocked)
+	if c.leaderID == 0 || index < 0 {
+		return
+	}
+	next := c.descriptor.CloneVT()
+	next.Version++
+	next.Members[index].Role = peerpb.Member_VOTER
+	removeMember(next, next.Replacement.GetOldReplicaId())
+	next.Replacement = nil
+	c.setDescriptorLocked(next)
+	c.electLeaderLocked()
+}
+
+func (c *cell) electLeaderLocked() {
+	voters := c.descriptor.ListVoters()
+	running := slices.DeleteFunc(slices.Clone(voters), c.isStoppedLocked)
+	if len(running) <= len(voters)/2 {
+		c.leaderID = 0
+	} else if !slices.Contains(running, c.findLeaderLocked()) {
+		c.leaderID, c.term = running[0].ReplicaId, c.term+1
+	}
+}
+
+func (c *cell) canPromoteLocked(member *peerpb.Member) bool {
+	namesMember := func(permit *peerpb.Permit) bool { return slices.Contains(permit.Nodes, member.Node) }
+	return !member.IsVoter() && !c.isStoppedLocked(member) && !time.Now().Before(c.caughtUpAt) && !slices.ContainsFunc(c.descriptor.Permits, namesMember)
+}
+
+func (c *cell) applyOrderLocked(request *peerpb.ChangeCellRequest) error {
+	if request.ControlEpoch < c.descriptor.ControlEpoch {
+		return status.Errorf(codes.PermissionDenied, "control epoch is %d, expected at least %d", request.ControlEpoch, c.descriptor.ControlEpoch)
+	}
+	next := c.descriptor.CloneVT()
+	next.Version, next.ControlEpoch = next.Version+1, request.ControlEpoch
+	switch change := request.Change.(type) {
+	case *peerpb.ChangeCellRequest_ReplaceMember_:
+		if err := addLearner(next, change.ReplaceMember); err != nil {
+			return err
+		}
+		c.caughtUpAt = time.Now().Add(c.fleet.config.CopyDuration)
+		c.fleet.statistics.CopyCount++
+	case *peerpb.ChangeCellRequest_CancelReplacement_:
+		removeMember(next, next.Replacement.GetNewReplicaId())
+		next.Replacement = nil
+	case *peerpb.ChangeCellRequest_GrantPermit:
+		removePermit(next, change.GrantPermit.OperationId)
+		next.Permits = append(next.Permits, change.GrantPermit)
+	case *peerpb.ChangeCellRequest_ReleasePermit_:
+		removePermit(next, change.ReleasePermit.OperationId)
+	case *peerpb.ChangeCellRequest_TransferLeadership_:
+		c.leaderID, c.term = change.TransferLeadership.ReplicaId, c.term+1
+		c.fleet.statistics.TransferCount++
+	}
+	c.setDescriptorLocked(next)
+	return nil
+}
+
+// addLearner follows the contract of replica.Replica.ReplaceMember.
+func addLearner(descriptor *peerpb.CellDescriptor, change *peerpb.ChangeCellRequest_ReplaceMember) error {
+	old, learner := descriptor.FindMember(change.OldReplicaId), change.Target
+	learner.ReplicaId, learner.Role = descriptor.NextReplicaId, peerpb.Member_LEARNER
+	switch pending := descriptor.Replacement; {
+	case pending != nil && pending.NewReplicaId != change.OldReplicaId:
+		return status.Errorf(codes.Aborted, "replica %d is being replaced", pending.OldReplicaId)
+	case old == nil && change.OldReplicaId != 0:
+		return status.Errorf(codes.FailedPrecondition, "replica %d is not a member", change.OldReplicaId)
+	case old.IsVoter():
+		descriptor.Replacement = &peerpb.Replacement{OldReplicaId: old.ReplicaId}
+	default:
+		removeMember(descriptor, change.OldReplicaId)
+	}
+	if descriptor.Replacement != nil {
+		descriptor.Replacement.NewReplicaId = learner.ReplicaId
+	}
+	descriptor.Members = append(descriptor.Members, learner)
+	descriptor.NextReplicaId++
+	return nil
+}
+
+func removeMember(descriptor *peerpb.CellDescriptor, replicaID uint64) {
+	descriptor.Members = slices.DeleteFunc(descriptor.Members, func(member *peerpb.Member) bool { return member.ReplicaId == replicaID })
+}
+
+func removePermit(descriptor *peerpb.CellDescriptor, operationID string) {
+	descriptor.Permits = slices.DeleteFunc(descriptor.Permits, func(permit *peerpb.Permit) bool { return permit.OperationId == operationID })
+}

@@ -1,0 +1,112 @@
+package controltest
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/transport"
+)
+
+// node implements peerpb.NodeServiceServer.
+type node struct {
+	peerpb.UnimplementedNodeServiceServer
+
+	fleet *Fleet
+	self  routing.Node
+	cells map[routing.CellID]*cell
+	// server is nil while the node is stopped.
+	server     *transport.Server
+	startTime  time.Time
+	mapVersion routing.Version
+}
+
+func (n *node) startLocked() error {
+	if n.server != nil {
+		return nil
+	}
+	server, err := n.fleet.config.Listen(n.self.Name)
+	if err != nil {
+		return err
+	}
+	n.server, n.self.Address, n.startTime = server, server.Address(), time.Now()
+	peerpb.RegisterNodeServiceServer(server.GRPC(), n)
+	server.Serve()
+	return nil
+}
+
+func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*peerpb.NodeReport, error) {
+	n.fleet.mutex.Lock()
+	defer n.fleet.mutex.Unlock()
+	config := n.fleet.config
+	report := &peerpb.NodeReport{
+		Name:              n.self.Name,
+		Rack:              n.self.Rack,
+		Address:           n.self.Address,
+		RoutingMapVersion: n.encodeMapVersionLocked(),
+		Disk:              &peerpb.DiskReport{TotalBytes: config.DiskBytes, AvailableBytes: config.DiskBytes - min(config.DiskBytes, uint64(len(n.cells))*config.ReplicaBytes)},
+		Process:           &peerpb.ProcessReport{UptimeSeconds: uint64(time.Since(n.startTime).Seconds())},
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.cells)) {
+		if replica := n.cells[id].reportReplicaLocked(n.self.Name); replica != nil {
+			report.Replicas = append(report.Replicas, replica)
+		}
+	}
+	n.fleet.statistics.ReportCount++
+	n.fleet.statistics.ReportBytes += report.SizeVT()
+	return report, nil
+}
+
+func (n *node) encodeMapVersionLocked() *cellindexv1.RoutingMapVersion {
+	if n.mapVersion == (routing.Version{}) {
+		return nil
+	}
+	return n.mapVersion.Proto()
+}
+
+// PushRoutingMap keeps only the version of the map.
+func (n *node) PushRoutingMap(_ context.Context, update *cellindexv1.RoutingMapUpdate) (*peerpb.PushRoutingMapResponse, error) {
+	size := update.SizeVT()
+	n.fleet.mutex.Lock()
+	defer n.fleet.mutex.Unlock()
+	n.fleet.statistics.MapBytes += size
+	if version := routing.ParseVersion(update.Full.GetVersion()); version.Compare(n.mapVersion) > 0 {
+		n.fleet.statistics.FullMapCount++
+		n.mapVersion = version
+	}
+	for _, delta := range update.Deltas {
+		switch base := routing.ParseVersion(delta.BaseVersion); base.Compare(n.mapVersion) {
+		case 0:
+			n.mapVersion = routing.ParseVersion(delta.Version)
+		case 1:
+			return nil, status.Errorf(codes.FailedPrecondition, "delta applies to version %s, expected %s", base, n.mapVersion)
+		}
+	}
+	return &peerpb.PushRoutingMapResponse{Version: n.encodeMapVersionLocked()}, nil
+}
+
+func (n *node) BootstrapReplica(_ context.Context, request *peerpb.BootstrapReplicaRequest) (*peerpb.BootstrapReplicaResponse, error) {
+	n.fleet.CreateCell(request.Cell, request.InitialEffects)
+	return &peerpb.BootstrapReplicaResponse{}, nil
+}
+
+func (n *node) ChangeCell(_ context.Context, request *peerpb.ChangeCellRequest) (*peerpb.CellDescriptor, error) {
+	n.fleet.mutex.Lock()
+	defer n.fleet.mutex.Unlock()
+	target := n.fleet.cells[routing.CellID(request.CellId)]
+	target.advanceLocked()
+	if leader := target.findLeaderLocked().GetNode(); leader != n.self.Name {
+		notLeader := cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, n.self.Name+" does not lead "+target.id.String())
+		notLeader.Leader = leader
+		return nil, notLeader
+	}
+	err := target.applyOrderLocked(request)
+	return target.descriptor, err
+}

@@ -1,0 +1,68 @@
+package controltest
+
+import (
+	"slices"
+
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// These values give a report the size that it has in a busy region.
+const (
+	listedBucketCount = 8
+	counterValue      = 1 << 32
+	recordCount       = 50_000_000
+	callsPerSecond    = 150
+)
+
+// reportReplicaLocked returns nil if the cell has left the node.
+func (c *cell) reportReplicaLocked(nodeName string) *peerpb.ReplicaReport {
+	c.advanceLocked()
+	index := slices.IndexFunc(c.descriptor.Members, func(member *peerpb.Member) bool { return member.Node == nodeName })
+	if index < 0 {
+		return nil
+	}
+	report := newFollowerReport(c.descriptor, c.descriptor.Members[index].ReplicaId)
+	report.DiskBytes, report.Status.Term, report.Status.LeaderReplicaId = c.fleet.config.ReplicaBytes, c.term, c.leaderID
+	if report.ReplicaId != c.leaderID {
+		return report
+	}
+	report.Status.Role, report.Status.Serving = peerpb.ReplicaStatus_LEADER, true
+	for _, member := range c.descriptor.Members {
+		isActive := !c.isStoppedLocked(member)
+		report.Status.Members = append(report.Status.Members, &peerpb.MemberProgress{
+			ReplicaId: member.ReplicaId, MatchIndex: counterValue,
+			Active: isActive, Healthy: isActive && member.IsVoter(), ReceivingSnapshot: isActive && !member.IsVoter(),
+		})
+	}
+	addUsage(report.Cell)
+	return report
+}
+
+func newFollowerReport(descriptor *peerpb.CellDescriptor, replicaID uint64) *peerpb.ReplicaReport {
+	return &peerpb.ReplicaReport{
+		CellId: descriptor.CellId, Incarnation: descriptor.Incarnation, ReplicaId: replicaID, State: peerpb.ReplicaReport_RUNNING,
+		Status: &peerpb.ReplicaStatus{
+			Cell: descriptor, ReplicaId: replicaID, LastIndex: counterValue, CommitIndex: counterValue, AppliedIndex: counterValue,
+			Counters: &peerpb.ReplicaCounters{
+				CommandsProposed: counterValue, EntriesProposed: counterValue, LogSyncs: counterValue,
+				LogSyncNanoseconds: counterValue, MessagesSent: counterValue, ReadRounds: counterValue,
+			},
+		},
+		Cell: &peerpb.CellReport{Counters: &peerpb.CellCounters{Reads: counterValue, Writes: counterValue}},
+	}
+}
+
+// addUsage adds what only a leader reports.
+func addUsage(report *peerpb.CellReport) {
+	bucket := &peerpb.BucketSize{RoutingKey: routing.MaxKey[:], Account: "account-1234567", Name: "bucket-12345678", ObjectCount: 1 << 20, RecordCount: 1 << 20}
+	report.IsLeader = true
+	report.Load = &peerpb.CellLoad{
+		ReadsPerSecond: callsPerSecond,
+		BusiestBuckets: slices.Repeat([]*peerpb.BucketLoad{{Bucket: bucket, ReadsPerSecond: 1, WritesPerSecond: 1}}, listedBucketCount),
+	}
+	report.Contents = &peerpb.CellContents{
+		ObjectCount: recordCount, RecordCount: recordCount,
+		LargestBuckets: slices.Repeat([]*peerpb.BucketSize{bucket}, listedBucketCount),
+	}
+}

@@ -1,0 +1,64 @@
+package control
+
+import (
+	"cmp"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+// extendedRepairDelay applies to a replica that is expected to recover: its node
+// is under maintenance, or is reachable and retries by itself.
+const extendedRepairDelay = 30 * time.Minute
+
+// failureDetector measures how long each failure has lasted without interruption.
+// It is lost with leadership, which only delays a repair.
+type failureDetector struct {
+	// unreachableSince covers the nodes that hold a replica and are not reserved.
+	unreachableSince map[string]time.Time
+	// unhealthySince covers the members of serving cells.
+	unhealthySince map[memberKey]time.Time
+}
+
+type memberKey struct {
+	cell      routing.CellID
+	replicaID uint64
+}
+
+func (d *failureDetector) update(cells []*status.Cell, reports status.Reports, reserved reservations) {
+	previous, now := *d, time.Now()
+	*d = failureDetector{map[string]time.Time{}, map[memberKey]time.Time{}}
+	for _, cell := range cells {
+		for _, member := range cell.Status.Replicas {
+			if reports[member.Node] == nil && reserved[member.Node] == nil {
+				d.unreachableSince[member.Node] = cmp.Or(previous.unreachableSince[member.Node], now)
+			}
+			if key := (memberKey{cell.ID, member.Id}); !member.Healthy && cell.Status.Serving && !isReplicating(cell, member) {
+				d.unhealthySince[key] = cmp.Or(previous.unhealthySince[key], now)
+			}
+		}
+	}
+}
+
+// isReplicating reports whether the cell's leader is satisfied with member. That
+// overrules the control cell, which may be the only one that cannot reach it.
+func isReplicating(cell *status.Cell, member *cellindexv1.CellReplicaStatus) bool {
+	for _, progress := range cell.Leader.GetStatus().GetMembers() {
+		if progress.ReplicaId == member.Id {
+			return progress.Healthy
+		}
+	}
+	return false
+}
+
+// hasFailed reports whether member should be replaced. A replica of a cell that
+// does not serve never should, because it may be needed for a majority.
+func (d *failureDetector) hasFailed(cell *status.Cell, member *cellindexv1.CellReplicaStatus, unreachableDelay time.Duration) bool {
+	unhealthySince, isUnhealthy := d.unhealthySince[memberKey{cell.ID, member.Id}]
+	if unreachableSince, isUnreachable := d.unreachableSince[member.Node]; isUnreachable {
+		return isUnhealthy && time.Since(unreachableSince) >= unreachableDelay
+	}
+	return isUnhealthy && time.Since(unhealthySince) >= max(unreachableDelay, extendedRepairDelay)
+}

@@ -1,0 +1,102 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+var smallTopology = topology{nodeCount: 8, rackCount: 4, cellCount: 4}
+
+func TestRefusalNamesCellsVotersAndSafeSubset(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 3, rackCount: 3, cellCount: 1}, func(t *testing.T, r *testRegion) {
+		message, refusal := r.requireRefused(maintenance, "node-01", "node-02")
+		require.Equal(t, "2 of 2 cells would be left without a majority", message)
+		require.Equal(t, []string{"control", "cell-001"}, []string{refusal.Cells[0].Cell, refusal.Cells[1].Cell})
+		require.Equal(t, []string{"node-01"}, refusal.SafeNodes)
+
+		r.StopNodes("node-03")
+		_, refusal = r.requireRefused(maintenance, "node-01")
+		require.Equal(t, []string{"node-01", "node-02"}, refusal.Cells[0].HealthyVoters)
+		require.Equal(t, []string{"node-03 (unreachable)"}, refusal.Cells[0].UnavailableVoters)
+		require.Empty(t, refusal.SafeNodes)
+		r.requireAccepted(maintenance, "node-03")
+	})
+}
+
+func TestUnknownNameFailsTheWholeRequest(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		for _, selector := range []*cellindexv1.NodeSelector{{Nodes: []string{"node-01", "node-99"}}, {Nodes: []string{"node-01"}, Racks: []string{"rack-9"}}} {
+			_, err := r.controller.StartOperation(t.Context(), &cellindexv1.StartOperationRequest{Id: "id", Kind: maintenance, Selector: selector})
+			require.Equal(t, codes.NotFound, grpcstatus.Code(err))
+		}
+		require.Empty(t, r.listCells(hasPermits))
+	})
+}
+
+func TestReservationSurvivesLeaderAndRepairDelay(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		voters := r.listFirstCellVoters()
+		r.requireAccepted(maintenance, voters[0])
+		r.replaceLeader()
+		r.requireRefused(maintenance, voters[1])
+		r.requireRefused(removal, voters[1])
+		r.requireRefused(drain, voters[1])
+
+		r.StopNodes(voters[0])
+		time.Sleep(settleDuration)
+		// The repair delay starts at the release, so a node that is still starting keeps its replicas.
+		r.releaseNodes(maintenance, voters[0])
+		time.Sleep(testRepairDelay / 3)
+		r.startNodes(voters[0])
+		time.Sleep(settleDuration)
+		require.Zero(t, r.Statistics().CopyCount)
+		require.Empty(t, r.listCells(hasPermits))
+		r.requireAccepted(maintenance, voters[1])
+	})
+}
+
+func TestReservedNodeLeadsNoDataCellWhenTheCommandReturns(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		reserved := r.ListCells()[1].Leader
+		r.requireAccepted(maintenance, reserved)
+		for _, cell := range r.ListCells()[1:] {
+			require.NotEqual(t, reserved, cell.Leader)
+		}
+	})
+}
+
+func TestPermitsOfUncommittedOperationAreReleased(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		r.log.dropsWrites.Store(true)
+		_, err := r.controller.StartOperation(t.Context(), r.newRequest(maintenance, "node-01"))
+		require.ErrorIs(t, err, cellindexv1.Error_NOT_LEADER)
+		require.NotEmpty(t, r.listCells(hasPermits))
+
+		r.log.dropsWrites.Store(false)
+		r.replaceLeader()
+		r.waitUntil("no cell has a permit", func() bool { return len(r.listCells(hasPermits)) == 0 })
+	})
+}
+
+func TestEveryPlannedWaveIsAccepted(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 12, rackCount: 4, cellCount: 12}, func(t *testing.T, r *testRegion) {
+		plan, err := r.controller.PlanMaintenance(t.Context(), nil)
+		require.NoError(t, err)
+		require.Len(t, plan.Waves[0].Nodes, 1)
+		require.LessOrEqual(t, len(plan.Waves), 1+r.rackCount)
+		var actual []string
+		for _, wave := range plan.Waves {
+			r.requireAccepted(maintenance, wave.Nodes...)
+			r.releaseNodes(maintenance, wave.Nodes...)
+			actual = append(actual, wave.Nodes...)
+		}
+		require.Equal(t, r.ListNodeNames(), slices.Sorted(slices.Values(actual)))
+	})
+}

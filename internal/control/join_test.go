@@ -1,0 +1,63 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+func newRegistration(node routing.Node) *peerpb.RegisterNodeRequest {
+	return &peerpb.RegisterNodeRequest{Node: &cellindexv1.RoutingNode{Name: node.Name, Rack: node.Rack, Address: node.Address}}
+}
+
+func (r *testRegion) register(request *peerpb.RegisterNodeRequest) error {
+	_, err := r.controller.RegisterNode(r.t.Context(), request)
+	return err
+}
+
+func TestNodesThatJoinTogetherShareOneMapVersionAndReceiveReplicas(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 8}, func(t *testing.T, r *testRegion) {
+		var registrations errgroup.Group
+		for index := range 6 {
+			node := r.addRunningNode(formatNodeName(r.nodeCount+index), fmt.Sprint("rack-", index%3+1))
+			registrations.Go(func() error { return r.register(newRegistration(node)) })
+		}
+		require.NoError(t, registrations.Wait())
+		require.Equal(t, routing.Version{ControlEpoch: 1, Sequence: 2}, r.controller.config.Maps.Current().Version())
+
+		r.waitUntil("every node has two data replicas and the newest map", func() bool {
+			return !slices.ContainsFunc(r.ListNodeNames()[ReplicaCount:], func(name string) bool {
+				node := r.DescribeNode(name)
+				return node.ReplicaCount != 2 || node.MapVersion != r.controller.config.Maps.Current().Version()
+			}) && len(r.listCells(hasLearner)) == 0
+		})
+		r.waitUntil("two cells share at most one node", func() bool { return r.getMaxOverlap() == 1 })
+	})
+}
+
+func TestRegistrationChecksNameAndRack(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		moved := newRegistration(routing.Node{Name: "node-01", Rack: "rack-1", Address: "elsewhere:1"})
+		require.ErrorContains(t, r.register(moved), "another node named node-01 is running at node-01:1")
+		r.StopNodes("node-01")
+		require.NoError(t, r.register(moved))
+		actual, _ := r.controller.config.Maps.Current().Node("node-01")
+		require.Equal(t, "elsewhere:1", actual.Address)
+
+		moved.Node.Rack = "rack-2"
+		require.ErrorContains(t, r.register(moved), `rack of node-01 is "rack-2", expected "rack-1"`)
+
+		r.waitForSuccess(r.requireAccepted(removal, "node-01"))
+		require.ErrorContains(t, r.register(moved), "node-01 was removed from the region")
+		moved.IsNew = true
+		require.NoError(t, r.register(moved))
+		require.ErrorContains(t, r.register(&peerpb.RegisterNodeRequest{}), "expected all three")
+	})
+}
