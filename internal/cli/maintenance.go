@@ -28,7 +28,7 @@ without a majority of healthy voters.`,
 		Example: "  cellindex maintenance begin --rack rack-7",
 	}
 	command.Flags().BoolVar(&options.dryRun, "dry-run", false, "Run the safety check without reserving")
-	return selectNodes(command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
+	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
 		return options.runOperation(ctx, env, &cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_MAINTENANCE, Selector: selector})
 	})
 }
@@ -43,7 +43,7 @@ have caught up. A node that is still down is treated as failed, and repaired.`,
 		Example: "  cellindex maintenance end --rack rack-7",
 	}
 	options.addFlags(command.Flags())
-	return selectNodes(command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
+	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
 		released, err := releaseNodes(ctx, env, &cellindexv1.ReleaseNodesRequest{Kind: cellindexv1.Operation_MAINTENANCE, Selector: selector})
 		if err != nil {
 			return err

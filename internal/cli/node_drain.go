@@ -44,7 +44,7 @@ func newEvacuationCommand(env *environment, kind cellindexv1.Operation_Kind, com
 	var cancel bool
 	options.addFlags(command.Flags())
 	command.Flags().BoolVar(&cancel, "cancel", false, "Stop the operation for these nodes, and let them receive replicas again")
-	return selectNodes(command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
+	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
 		if cancel {
 			_, err := releaseNodes(ctx, env, &cellindexv1.ReleaseNodesRequest{Kind: kind, Selector: selector, DryRun: options.dryRun})
 			return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +15,7 @@ import (
 const nodeSelectionUsage = " (NODE... | --rack RACK | --nodes-file FILE)"
 
 // selectNodes adds the flags that select nodes to command, and makes it call run.
-func selectNodes(command *cobra.Command, run func(context.Context, *cellindexv1.NodeSelector) error) *cobra.Command {
+func selectNodes(env *environment, command *cobra.Command, run func(context.Context, *cellindexv1.NodeSelector) error) *cobra.Command {
 	var racks []string
 	var listPath string
 	command.Use += nodeSelectionUsage
@@ -26,14 +25,11 @@ func selectNodes(command *cobra.Command, run func(context.Context, *cellindexv1.
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		selector := &cellindexv1.NodeSelector{Nodes: splitNames(strings.Join(arguments, " ")), Racks: racks}
 		if listPath != "" {
-			content, err := textfile.Read(listPath)
+			listedNodes, err := readNodeList(command.Context(), env, listPath)
 			if err != nil {
 				return err
 			}
-			for line := range strings.FieldsFuncSeq(string(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
-				names, _, _ := strings.Cut(line, "#")
-				selector.Nodes = append(selector.Nodes, splitNames(names)...)
-			}
+			selector.Nodes = append(selector.Nodes, listedNodes...)
 		}
 		if len(selector.Nodes)+len(racks) == 0 {
 			return withExitCode(exitUsage, errors.New("no node is selected, expected"+nodeSelectionUsage))
@@ -43,9 +39,24 @@ func selectNodes(command *cobra.Command, run func(context.Context, *cellindexv1.
 	return command
 }
 
-// splitNames splits at separators and quotes, none of which can occur in a name.
-func splitNames(text string) []string {
-	return strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
+func readNodeList(ctx context.Context, env *environment, path string) ([]string, error) {
+	content, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	regionClient, err := env.newClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer regionClient.Close()
+	nodes, err := parseNodeList(string(content), func(name string) bool {
+		_, found := regionClient.Map().Node(name)
+		return found
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return nodes, nil
 }
 
 // releaseNodes takes the selected nodes out of their operations of kind.
