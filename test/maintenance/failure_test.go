@@ -1,0 +1,113 @@
+//go:build long
+
+package maintenance
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/devcluster"
+)
+
+func TestLostRackBlocksMaintenanceAndIsRepaired(t *testing.T) {
+	s := startScenario(t)
+	s.RequireCLI("automation", "pause")
+	s.RequireCLI("automation", "repair-delay", "1s")
+	voters := s.initial.Cells[0].Voters
+	lostNodes := s.listRack(s.FindNode(voters[0]).Rack)
+	s.kill(lostNodes...)
+
+	require.Contains(t, s.requireRefusal("maintenance", "begin", voters[1]), voters[0])
+	s.load.RequireProgress()
+	s.RequireCLI("automation", "resume")
+	s.waitUntilEvacuated(lostNodes)
+	s.requireNoFailedCall()
+}
+
+func TestLosingEveryNodeOfOneCellStopsNoOtherCell(t *testing.T) {
+	s := startScenario(t)
+	lostCell := s.initial.Cells[0]
+	s.kill(lostCell.Voters...)
+	s.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
+		return !slices.ContainsFunc(status.Cells, func(cell *cellindexv1.CellStatus) bool { return cell.Serving == (cell.Id == lostCell.Id) })
+	})
+	s.start(lostCell.Voters...)
+	s.load.RequireProgress()
+	for id, calls := range s.load.RequireValidHistory().Cells {
+		if id != lostCell.Id {
+			require.Zero(t, calls.FailedCallCount, id)
+		}
+	}
+}
+
+func TestDrainResumesAfterCrashes(t *testing.T) {
+	for name, chooseVictims := range map[string]func(*cellindexv1.RegionStatus) []string{
+		"control leader": func(status *cellindexv1.RegionStatus) []string { return []string{status.Control.Leader} },
+		"all nodes": func(status *cellindexv1.RegionStatus) (names []string) {
+			for _, node := range status.Nodes {
+				names = append(names, node.Name)
+			}
+			return names
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t)
+			nodes := s.chooseThirtyPercent()
+			s.RequireCLI(append([]string{"node", "drain", "--no-wait"}, nodes...)...)
+			// Many cells are at different steps at once, and each crash comes later in a round.
+			for crashIndex := range 5 {
+				status := s.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Control.GetServing() })
+				time.Sleep(time.Duration(crashIndex) * 150 * time.Millisecond)
+				victims := chooseVictims(status)
+				s.kill(victims...)
+				s.start(victims...)
+			}
+			s.waitUntilEvacuated(nodes)
+			s.load.RequireProgress()
+			s.load.RequireValidHistory()
+		})
+	}
+}
+
+func TestRollingRestartByPlanFailsNoCall(t *testing.T) {
+	s := startScenario(t)
+	var plan cellindexv1.MaintenancePlan
+	s.readJSON(&plan, "maintenance", "plan")
+	restartCount := 0
+	for _, wave := range plan.Waves {
+		s.RequireCLI(append([]string{"maintenance", "begin"}, wave.Nodes...)...)
+		s.forEachNode(wave.Nodes, (*devcluster.Process).Stop)
+		s.start(wave.Nodes...)
+		s.RequireCLI(append([]string{"maintenance", "end"}, wave.Nodes...)...)
+		restartCount += len(wave.Nodes)
+	}
+	require.Len(t, s.Nodes, restartCount)
+	s.requireNoFailedCall()
+}
+
+func TestRecoveredControlCellKeepsReservations(t *testing.T) {
+	s := startScenario(t)
+	voters := s.initial.Cells[0].Voters
+	s.RequireCLI("maintenance", "begin", voters[0])
+	s.requireRefusal("control", "recover")
+
+	s.kill(s.initial.Control.Voters...)
+	for _, name := range s.initial.Control.Voters {
+		require.NoError(t, os.RemoveAll(s.FindNode(name).DataDirectory))
+	}
+	require.NotZero(t, s.RunCLI("node", "remove", voters[0]).ExitCode)
+	s.load.RequireProgress()
+
+	s.RequireCLI("control", "recover")
+	s.WaitUntil(devcluster.IsFullyReplicated)
+	require.Contains(t, s.requireRefusal("maintenance", "begin", voters[1]), voters[0])
+	s.RequireCLI("maintenance", "end", voters[0])
+	s.RequireCLI("node", "drain", "--no-wait", voters[1])
+	s.waitUntilEvacuated(voters[1:2])
+	s.requireNoFailedCall()
+}

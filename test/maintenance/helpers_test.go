@@ -1,0 +1,116 @@
+// Package maintenance tests drains, removals, reservations and repair on real
+// processes under a checked load. The build tag long selects 128 cells.
+package maintenance
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/verify/verifytest"
+)
+
+const (
+	replicaCount = 3
+	exitRefused  = 3
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+// scenario is a fully replicated region under load.
+type scenario struct {
+	*devtest.Region
+	t       *testing.T
+	load    *verifytest.Load
+	initial *cellindexv1.RegionStatus
+}
+
+func startScenario(t *testing.T) *scenario {
+	region := devtest.Start(t, devcluster.Config{Layout: layout})
+	initial := region.WaitUntil(devcluster.IsFullyReplicated)
+	return &scenario{region, t, verifytest.StartLoad(t, region), initial}
+}
+
+func (s *scenario) listRack(rack string) (nodes []string) {
+	for _, node := range s.Nodes[:layout.NodeCount] {
+		if node.Rack == rack {
+			nodes = append(nodes, node.Name)
+		}
+	}
+	return nodes
+}
+
+// chooseThirtyPercent returns random data nodes that include a majority of the
+// first cell, and that leave a node in every rack.
+func (s *scenario) chooseThirtyPercent() []string {
+	chosen := slices.Clone(s.initial.Cells[0].Voters[:2])
+	for len(chosen)*10 < layout.NodeCount*3 {
+		node := s.Nodes[rand.N(layout.NodeCount)]
+		remaining := slices.DeleteFunc(s.listRack(node.Rack), func(name string) bool { return slices.Contains(chosen, name) })
+		if len(remaining) > 1 && slices.Contains(remaining, node.Name) {
+			chosen = append(chosen, node.Name)
+		}
+	}
+	s.t.Logf("chose %v", chosen)
+	return chosen
+}
+
+func (s *scenario) forEachNode(names []string, action func(*devcluster.Process)) {
+	var actions sync.WaitGroup
+	for _, name := range names {
+		actions.Go(func() { action(s.FindNode(name)) })
+	}
+	actions.Wait()
+}
+
+func (s *scenario) kill(names ...string) { s.forEachNode(names, (*devcluster.Process).Kill) }
+
+func (s *scenario) start(names ...string) {
+	s.forEachNode(names, func(node *devcluster.Process) { assert.NoError(s.t, node.Start()) })
+}
+
+func (s *scenario) readJSON(result proto.Message, arguments ...string) {
+	s.t.Helper()
+	require.NoError(s.t, protojson.Unmarshal([]byte(s.RequireCLI(append(arguments, "--output=json")...)), result))
+}
+
+func (s *scenario) requireRefusal(arguments ...string) (message string) {
+	s.t.Helper()
+	result := s.RunCLI(arguments...)
+	require.Equal(s.t, exitRefused, result.ExitCode, "%v: %s%s", arguments, result.Stdout, result.Stderr)
+	return result.Stderr
+}
+
+// waitUntilEvacuated waits for full replication without nodes, and requires that
+// no cell has fewer voters in the meantime.
+func (s *scenario) waitUntilEvacuated(nodes []string) {
+	s.t.Helper()
+	startTime := time.Now()
+	s.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
+		isEvacuated := devcluster.IsFullyReplicated(status)
+		for _, cell := range status.Cells {
+			require.GreaterOrEqual(s.t, len(cell.Voters), replicaCount, cell.Id)
+			isEvacuated = isEvacuated && !slices.ContainsFunc(cell.Voters, func(voter string) bool { return slices.Contains(nodes, voter) })
+		}
+		return isEvacuated
+	})
+	s.t.Logf("replaced the replicas of %d nodes in %v", len(nodes), time.Since(startTime))
+}
+
+func (s *scenario) requireNoFailedCall() {
+	s.t.Helper()
+	s.load.RequireProgress()
+	total := s.load.RequireValidHistory().Total
+	s.t.Logf("calls: %+v", total)
+	require.Zero(s.t, total.FailedCallCount)
+}

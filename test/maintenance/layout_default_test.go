@@ -1,0 +1,8 @@
+//go:build !long
+
+package maintenance
+
+import "github.com/vokara/cellindex/internal/devcluster"
+
+// layout is the smallest region that can lose a rack and keep the overlap limit.
+var layout = devcluster.Layout{NodeCount: 8, RackCount: 4, CellCount: 5}
