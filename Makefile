@@ -4,7 +4,7 @@ export PATH := $(TOOLS):$(PATH)
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build test test-long lint generate
+.PHONY: bench-etcd build test test-long test-s3gateway lint generate
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
@@ -14,6 +14,9 @@ test:
 
 test-long:
 	go test -tags long -timeout 3h ./...
+
+test-s3gateway:
+	go -C examples/s3gateway test -mod=mod -timeout 30m ./...
 
 lint:
 	@$(call install-tool,golangci-lint,github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0)

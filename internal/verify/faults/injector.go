@@ -51,6 +51,7 @@ var injections = map[Kind]func(*Injector, context.Context, *devcluster.Process) 
 	"wipe":       (*Injector).wipeDisk,
 	"rollback":   (*Injector).rollBackDisk,
 	"corrupt":    (*Injector).corruptDisk,
+	"drain":      (*Injector).drainNode,
 }
 
 // ListKinds returns the names of all faults.
@@ -110,10 +111,14 @@ func (i *Injector) Run(ctx context.Context, kinds []Kind, duration time.Duration
 			i.Random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 		}
 		kind := kinds[step%len(kinds)]
-		if err := i.inject(ctx, kind); err != nil {
+		switch err := i.inject(ctx, kind); {
+		case err == nil:
+			counts[kind]++
+		case errors.Is(err, errRefused):
+			i.Logger.Info("fault was not injected", "error", err)
+		default:
 			return counts, fmt.Errorf("fault %d (%s): %w", step+1, kind, err)
 		}
-		counts[kind]++
 	}
 	return counts, nil
 }
