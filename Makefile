@@ -11,6 +11,7 @@ build:
 
 test:
 	go test -race ./...
+	go test ./internal/simulation
 
 test-long:
 	go test -tags long -timeout 3h ./...

@@ -5,13 +5,32 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/faultfs"
 )
+
+const meanLogSyncDuration = 2 * time.Millisecond
+
+// delayLogSyncs makes the syncs of Raft logs take time, so that messages overtake
+// them and a power loss finds unsynced entries. Other operations stay instantaneous:
+// Pebble holds a mutex during some, and a goroutine that waits for a mutex stops the
+// simulated clock.
+func delayLogSyncs(disk vfs.FS, seed uint64) vfs.FS {
+	delay := errorfs.RandomLatency(nil, meanLogSyncDuration, int64(seed), 0)
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, "/log/") {
+			return delay.MaybeError(operation)
+		}
+		return nil
+	}))
+}
 
 // Disk returns the current disk. A power loss replaces it with one without faults.
 func (m *Machine) Disk() *faultfs.FS { return m.disk }

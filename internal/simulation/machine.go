@@ -67,7 +67,7 @@ func (m *Machine) Start() {
 		CacheSizeBytes: cacheSizeBytes,
 		Logger:         m.region.logger,
 		AuditOutput:    io.Discard,
-		FS:             disk,
+		FS:             delayLogSyncs(disk, m.region.Random.Uint64()),
 		Network:        endpoint,
 		WallClock:      func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 	})

@@ -1,3 +1,5 @@
+//go:build !race || long
+
 package simulation
 
 import (
@@ -20,13 +22,22 @@ const (
 	witnessPeriod = 4 * time.Second
 )
 
+var regionShapes = []Config{
+	{NodeCount: 3, CellCount: 2},
+	{NodeCount: 4, CellCount: 2},
+	{NodeCount: 5, CellCount: 2},
+	{NodeCount: 6, CellCount: 2, ReplicaCount: 5},
+}
+
 // TestRandomFaults overlaps faults of every kind, without waiting for recovery in
 // between. Once they end, the region must recover unattended and have lost nothing.
 func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			Run(t, Config{Seed: seed, NodeCount: 3 + int(seed%3), CellCount: 2}, runRandomFaults)
+			config := regionShapes[seed%uint64(len(regionShapes))]
+			config.Seed = seed
+			Run(t, config, runRandomFaults)
 		})
 	}
 }

@@ -5,6 +5,9 @@
 // A seed determines the faults, the workload and the distribution of latencies.
 // It does not determine the order in which the Go runtime schedules goroutines,
 // so a failing seed may need several runs to fail again.
+//
+// The race detector slows a simulation down twentyfold, so most of this package's
+// tests are built with it only under the tag "long".
 package simulation
 
 import (
@@ -192,10 +195,13 @@ func (r *Region) fetchStatus() (*cellindexv1.RegionStatus, error) {
 func (r *Region) WaitUntilHealthy() {
 	r.t.Helper()
 	r.WaitUntil("every cell is fully replicated", func(status *cellindexv1.RegionStatus) bool {
-		return !slices.ContainsFunc(append(status.Cells, status.Control), func(cell *cellindexv1.CellStatus) bool {
-			return !cell.GetServing() || int(cell.HealthyVoterCount) != r.config.ReplicaCount || len(cell.Replicas) != r.config.ReplicaCount
-		})
+		return hasOnlyHealthyVoters(status.Control, max(controlNodeCount, len(status.Control.Voters))) &&
+			!slices.ContainsFunc(status.Cells, func(cell *cellindexv1.CellStatus) bool { return !hasOnlyHealthyVoters(cell, r.config.ReplicaCount) })
 	})
+}
+
+func hasOnlyHealthyVoters(cell *cellindexv1.CellStatus, voterCount int) bool {
+	return cell.Serving && int(cell.HealthyVoterCount) == voterCount && len(cell.Replicas) == voterCount
 }
 
 // WaitForCell returns the status of a data cell once it serves.
