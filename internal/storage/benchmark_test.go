@@ -1,0 +1,181 @@
+package storage_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/bench/workload"
+	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+var (
+	objectCount = flag.Int("objects", 500_000, "Objects that the benchmark preloads")
+	cacheMiB    = flag.Int64("cache-mib", 2048, "Cache size of the benchmark's engine")
+)
+
+const callsPerBatch = 256
+
+// BenchmarkWorkload runs checked calls on a leader's store, without Raft and
+// network. CPU time includes flushes, compactions and the generator. File reads
+// are counted above the page cache, so each would reach the disk without one.
+func BenchmarkWorkload(b *testing.B) {
+	spec, err := workload.LoadSpec(workload.StandardName)
+	require.NoError(b, err)
+	dataset, err := workload.NewDataset(spec, *objectCount)
+	require.NoError(b, err)
+	leader := newLeader(b)
+	preloadCPU := measureCPU(func() { leader.preload(b, dataset) })
+	diskUsage := leader.store.DiskUsage()
+	b.Logf("preload: %v of CPU and %.1f bytes of disk per object",
+		preloadCPU/time.Duration(*objectCount), float64(diskUsage)/float64(*objectCount))
+
+	uniformGet := spec
+	uniformGet.Mix, uniformGet.AbsentGetFraction = workload.Mix{Get: 1}, 0
+	uniformGet.KeyPopularitySkew, uniformGet.BucketPopularitySkew = 0, spec.BucketSizeSkew
+	absentGet, list := uniformGet, spec
+	absentGet.AbsentGetFraction, list.Mix = 1, workload.Mix{List: 1}
+	for _, shape := range []struct {
+		name string
+		spec workload.Spec
+	}{{"uniform-get", uniformGet}, {"absent-get", absentGet}, {"standard", spec}, {"list", list}} {
+		b.Run(shape.name, func(b *testing.B) {
+			dataset.Spec = shape.spec
+			generator, startReadCount := workload.NewGenerator(dataset, rand.Uint64()), leader.fs.readCount.Load()
+			cpu := measureCPU(func() {
+				for b.Loop() {
+					leader.submit(b, generator.Next())
+				}
+				leader.executeBatch(b)
+			})
+			b.ReportMetric(float64(cpu)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(leader.fs.readCount.Load()-startReadCount)/float64(b.N), "file-reads/op")
+		})
+	}
+}
+
+func measureCPU(run func()) time.Duration {
+	var before, after syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+	run()
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+	return time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+}
+
+// leader uses a store in the way of a cell's leader.
+type leader struct {
+	fs        *countingFS
+	store     *storage.Store
+	overlay   *storage.Overlay
+	hasher    routing.Hasher
+	reader    index.Reader
+	evaluator index.Evaluator
+	batch     []workload.Call
+}
+
+func newLeader(b *testing.B) *leader {
+	fs := &countingFS{FS: vfs.Default}
+	engine := storage.NewEngine(storage.EngineConfig{FS: fs, CacheSize: *cacheMiB << 20})
+	b.Cleanup(engine.Close)
+	store, err := engine.Open(b.TempDir())
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, store.Close()) })
+	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
+	require.NoError(b, err)
+	return &leader{fs: fs, store: store, overlay: store.NewOverlay(), hasher: hasher}
+}
+
+// preload returns once compactions have stopped changing the store.
+func (l *leader) preload(b *testing.B, dataset *workload.Dataset) {
+	submit := func(request *cellindexv1.Request) {
+		l.submit(b, workload.Call{Request: request, Check: func(_ *cellindexv1.Response, err error) error { return err }})
+	}
+	type chunk struct {
+		bucketIndex int
+		first, end  uint64
+	}
+	var chunks []chunk
+	for bucketIndex, bucket := range dataset.Buckets {
+		submit((&cellindexv1.CreateBucketRequest{Account: bucket.Account, Bucket: bucket.Name}).Envelope())
+		if bucket.IsVersioned {
+			submit((&cellindexv1.PutBucketVersioningRequest{Account: bucket.Account, Bucket: bucket.Name, Enabled: true}).Envelope())
+		}
+		for first := uint64(0); first < bucket.ObjectCount; first += callsPerBatch {
+			chunks = append(chunks, chunk{bucketIndex, first, min(first+callsPerBatch, bucket.ObjectCount)})
+		}
+	}
+	for _, i := range rand.Perm(len(chunks)) {
+		for objectIndex := chunks[i].first; objectIndex < chunks[i].end; objectIndex++ {
+			submit(dataset.NewPreloadRequest(chunks[i].bucketIndex, objectIndex))
+		}
+	}
+	l.executeBatch(b)
+	require.NoError(b, l.store.Flush())
+	for readCount := int64(-1); readCount != l.fs.readCount.Load(); time.Sleep(time.Second) {
+		readCount = l.fs.readCount.Load()
+	}
+}
+
+func (l *leader) submit(b *testing.B, call workload.Call) {
+	if l.batch = append(l.batch, call); len(l.batch) == callsPerBatch {
+		l.executeBatch(b)
+	}
+}
+
+func (l *leader) executeBatch(b *testing.B) {
+	view, transaction := l.store.NewView(), l.overlay.Begin()
+	defer view.Close()
+	scope := index.Scope{Time: time.Hour, WallTime: time.Now(), GarbageGracePeriod: time.Hour}
+	for _, call := range l.batch {
+		scope.Key = l.hasher.Key(call.Request.Account(), call.Request.Bucket())
+		scope.Span = routing.SingleKeySpan(scope.Key)
+		var err error
+		if call.Request.IsMutation() {
+			err = call.Check(l.evaluator.Evaluate(transaction, scope, call.Request))
+		} else {
+			err = call.Check(l.reader.Read(view, scope, call.Request))
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	l.batch = l.batch[:0]
+	l.evaluator.Flush(transaction)
+	if effects := transaction.Commit(); len(effects) > 0 {
+		appliedIndex, _ := l.store.Applied()
+		require.NoError(b, l.store.Apply(appliedIndex+1, 1, effects))
+		l.overlay.ReleaseOldest()
+	}
+}
+
+type countingFS struct {
+	vfs.FS
+	readCount atomic.Int64
+}
+
+func (fs *countingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return countingFile{file, fs}, nil
+}
+
+type countingFile struct {
+	vfs.File
+	fs *countingFS
+}
+
+func (f countingFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.fs.readCount.Add(1)
+	return f.File.ReadAt(data, offset)
+}
