@@ -1,7 +1,5 @@
 package devcluster
 
-import ()
-
 // DescriptionFile exists in the data directory once every cell has served.
 // Scripts depend on its format.
 const DescriptionFile = "region.json"
