@@ -14,7 +14,7 @@ import (
 	"github.com/vokara/cellindex/internal/transport"
 )
 
-type accountFlow = fairqueue.Flow[string, *call]
+type accountFlow = fairqueue.Flow[*call]
 
 // session holds all that the client knows about one cell, and all calls to it.
 // Sessions share no queue, limit or budget.
@@ -30,7 +30,7 @@ type session struct {
 	// Each call of the session is in exactly one of queued, inFlight and
 	// backingOff. A canceled call stays in queued or backingOff, marked as
 	// finished, until it is next visited. callCount does not include it.
-	queued     *fairqueue.Queue[string, *call]
+	queued     *fairqueue.Queue[*call]
 	inFlight   map[uint64]*call
 	backingOff []*call
 	callCount  int
@@ -58,7 +58,7 @@ func newSession(client *Client, cell CellID) *session {
 	return &session{
 		client:   client,
 		cell:     cell,
-		queued:   fairqueue.New[string, *call](maxAccountWindow),
+		queued:   fairqueue.New[*call](maxAccountWindow),
 		inFlight: make(map[uint64]*call),
 		throttle: throttle{retryBudget: maxRetryBudget},
 	}

@@ -9,12 +9,15 @@ import (
 
 const (
 	// The window of an account is the number of its calls in flight to one cell.
-	// It shrinks by a quarter when the cell refuses a call, and grows by one for
+	// It is halved when the cell refuses a call, and grows by one for
 	// every admissionsPerIncrease calls that the cell executes. So the excess of an
 	// overload is refused in the client, where it costs the cell nothing.
 	maxAccountWindow      = 2048
 	minAccountWindow      = 2
-	admissionsPerIncrease = 32
+	admissionsPerIncrease = 16
+	// reductionInterval is about the queue delay at which a cell refuses calls, and
+	// so the time that one reduction needs to take effect.
+	reductionInterval = 100 * time.Millisecond
 
 	// Each executed call adds 1 to the retry budget of its cell, and each retry of
 	// a refused call takes retryCost. Lasting overload thus adds a quarter at most.
@@ -28,15 +31,17 @@ type throttle struct {
 	// heldSlots has an entry for each refused call, which occupies its account's
 	// window until the next tick. Otherwise quick refusals would raise the send rate.
 	heldSlots []*accountFlow
-	// reducedWindows holds the flows whose window has shrunk since the last tick.
+	// reducedWindows holds the flows whose window has shrunk since reductionTime.
 	reducedWindows map[*accountFlow]bool
+	reductionTime  time.Duration
 }
 
 // checkLimitsLocked returns the error with which to refuse a call that enters the session, or nil.
 func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 	config := &s.client.config
 	callLimit := config.MaxCallsPerCell
-	oldest, hasBacklog := s.queued.Oldest(c.account)
+	oldest, queuedCount := s.queued.Peek(c.account)
+	hasBacklog := queuedCount > 0
 	if hasBacklog {
 		callLimit -= callLimit / 8
 	}
@@ -62,14 +67,12 @@ func (s *session) recordAdmissionLocked(c *call) {
 
 // recordOverloadLocked notes that the cell refused the attempt of c.
 func (s *session) recordOverloadLocked(c *call) {
+	if s.reducedWindows == nil || s.now-s.reductionTime >= reductionInterval {
+		s.reducedWindows, s.reductionTime = make(map[*accountFlow]bool), s.now
+	}
 	if !s.reducedWindows[c.flow] {
-		if s.reducedWindows == nil {
-			s.reducedWindows = make(map[*accountFlow]bool)
-		}
 		s.reducedWindows[c.flow] = true
-		// Starting from the calls in flight, and not from the previous window, keeps
-		// a run of refusals from shrinking it faster than the cell's queue drains.
-		s.queued.SetLimit(c.flow, max(minAccountWindow, min(c.flow.Limit(), c.flow.ActiveCount()*3/4)))
+		s.queued.SetLimit(c.flow, max(minAccountWindow, min(c.flow.Limit(), c.flow.ActiveCount())/2))
 	}
 	s.heldSlots = append(s.heldSlots, c.flow)
 	c.flow = nil
@@ -79,7 +82,7 @@ func (s *session) releaseHeldSlotsLocked() {
 	for _, flow := range s.heldSlots {
 		s.queued.Release(flow)
 	}
-	s.heldSlots, s.reducedWindows = nil, nil
+	s.heldSlots = nil
 }
 
 func (s *session) spendRetryBudgetLocked() bool {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// An account is refused while its oldest queued call has waited this long.
+	// A call is refused if it would wait this long behind those of its own account.
 	maxQueueDelay = 100 * time.Millisecond
 
 	// maxHeldSize bounds the memory of a cell's queued and active calls, each of
@@ -22,11 +22,11 @@ const (
 
 	// A call is active from the start of its execution until Release, which
 	// includes replication. The limits keep a backlog in the fair queue, and out of
-	// the replica's FIFO queue. One flow cannot reach maxActiveCost with mutations,
+	// the replica's FIFO queue. One account cannot reach maxActiveCost with mutations,
 	// so those that wait for a move do not block other accounts.
-	maxActiveCost         = 16384
-	maxActiveSize         = 16 << 20
-	maxActiveCallsPerFlow = 2048
+	maxActiveCost            = 16384
+	maxActiveSize            = 16 << 20
+	maxActiveCallsPerAccount = 4096
 )
 
 // The errors of refused calls. They are shared so that a refusal allocates nothing.
@@ -39,17 +39,10 @@ var (
 	errClosed  = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "the node is stopping")
 )
 
-// flowKey separates an account's reads from its mutations, which can wait for a move.
-type flowKey struct {
-	account    string
-	isMutation bool
-}
-
 // Ticket describes one call of type C to a Queue.
 type Ticket[C any] struct {
-	Call       C
-	Account    string
-	IsMutation bool
+	Call    C
+	Account string
 	// Cost estimates the work in units of one lookup. It is at least 1.
 	Cost int
 	// Size is the encoded size of the request in bytes.
@@ -57,7 +50,16 @@ type Ticket[C any] struct {
 	// A call that has not started by ExpiryTime is refused.
 	ArrivalTime, ExpiryTime time.Time
 
-	flow *fairqueue.Flow[flowKey, *Ticket[C]]
+	// position is the length of the account's queue just after the call entered it.
+	position int
+	flow     *fairqueue.Flow[*Ticket[C]]
+}
+
+// estimateDelay returns the wait of oldest, scaled down if the queue has become
+// shorter since it arrived. Unscaled, it would stay above the limit, and every
+// call would be refused, until a long queue had drained completely.
+func (t *Ticket[C]) estimateDelay(oldest *Ticket[C]) time.Duration {
+	return t.ArrivalTime.Sub(oldest.ArrivalTime) * time.Duration(min(t.position, oldest.position)) / time.Duration(oldest.position)
 }
 
 // Executor runs the calls of one cell.
@@ -82,7 +84,7 @@ type Queue[C any] struct {
 
 	// mutex guards the fields below. Release it with unlock.
 	mutex                            sync.Mutex
-	waiting                          *fairqueue.Queue[flowKey, *Ticket[C]]
+	waiting                          *fairqueue.Queue[*Ticket[C]]
 	heldSize, activeSize, activeCost int
 	// refusals are delivered by unlock.
 	refusals []refusal[C]
@@ -107,7 +109,7 @@ func NewQueue[C any](controller *Controller, executor Executor[C]) *Queue[C] {
 	q := &Queue[C]{
 		controller: controller,
 		executor:   executor,
-		waiting:    fairqueue.New[flowKey, *Ticket[C]](maxActiveCallsPerFlow),
+		waiting:    fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
 		inline:     inlineState[C]{limiter: dutycycle.NewLimiter(inlineShare, maxInlineBurst)},
 	}
 	controller.watch(q)
@@ -169,18 +171,19 @@ func (q *Queue[C]) unlock() {
 
 func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 	for _, ticket := range tickets {
-		key := flowKey{ticket.Account, ticket.IsMutation}
-		oldest, hasBacklog := q.waiting.Oldest(key)
+		oldest, queuedCount := q.waiting.Peek(ticket.Account)
+		ticket.position = queuedCount + 1
+		hasBacklog := queuedCount > 0
 		switch {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)
-		case hasBacklog && ticket.ArrivalTime.Sub(oldest.ArrivalTime) > maxQueueDelay:
+		case hasBacklog && ticket.estimateDelay(oldest) > maxQueueDelay:
 			q.refuseLocked(ticket, errAccountBacklog)
 		case q.heldSize >= maxHeldSize, hasBacklog && q.heldSize >= maxBacklogSize:
 			q.refuseLocked(ticket, errQueueFull)
 		default:
 			q.heldSize += ticket.Size + callOverhead
-			q.waiting.Push(key, ticket)
+			q.waiting.Push(ticket.Account, ticket)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +13,8 @@ import (
 
 type testCall struct {
 	ticket Ticket[*testCall]
+	// A mutation stays active, as it does behind the fence of a move.
+	isMutation bool
 }
 
 // testCell is an Executor and a StallHandler. Its recorded fields are stable after synctest.Wait.
@@ -21,8 +22,6 @@ type testCell struct {
 	*Queue[*testCall]
 	// callDuration is the simulated disk time of one call.
 	callDuration time.Duration
-	// holdMutations leaves mutations active, as the fence of a move does.
-	holdMutations bool
 
 	mutex      sync.Mutex
 	executed   []*testCall
@@ -45,7 +44,7 @@ func (c *testCell) Execute(calls []*testCall) {
 	c.mutex.Unlock()
 	for _, call := range calls {
 		time.Sleep(c.callDuration)
-		if !c.holdMutations || !call.ticket.IsMutation {
+		if !call.isMutation {
 			c.Release(&call.ticket)
 		}
 	}
@@ -75,7 +74,7 @@ func newReads(account string, count int) (tickets []*Ticket[*testCall]) {
 func newMutations(account string, count, size int) []*Ticket[*testCall] {
 	tickets := newReads(account, count)
 	for _, ticket := range tickets {
-		ticket.IsMutation, ticket.Size = true, size
+		ticket.Call.isMutation, ticket.Size = true, size
 	}
 	return tickets
 }
@@ -134,14 +133,13 @@ func TestQueue_RefusesOnlyTheOverloadingAccount(t *testing.T) {
 	})
 }
 
-func TestQueue_HeldMutationsBlockNeitherReadsNorOtherAccounts(t *testing.T) {
+func TestQueue_HeldMutationsDoNotBlockOtherAccounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cell := newTestCell(t)
-		cell.holdMutations = true
-		cell.Enqueue(newMutations("moving", maxActiveCallsPerFlow+10, 100))
-		cell.Enqueue(slices.Concat(newReads("moving", 1), newMutations("other", 1, 100)))
+		cell.Enqueue(newMutations("moving", maxActiveCallsPerAccount+10, 100))
+		cell.Enqueue(newMutations("other", 1, 100))
 		synctest.Wait()
-		require.Equal(t, Stats{QueuedCalls: 10, WorkerCalls: maxActiveCallsPerFlow + 2}, cell.Stats())
+		require.Equal(t, Stats{QueuedCalls: 10, WorkerCalls: maxActiveCallsPerAccount + 1}, cell.Stats())
 	})
 }
 
@@ -149,7 +147,6 @@ func TestQueue_BoundsMemoryAndReservesSomeForOtherAccounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callSize = 1 << 20
 		cell := newTestCell(t)
-		cell.holdMutations = true
 		cell.Enqueue(newMutations("busy", maxBacklogSize/callSize+2, callSize))
 		cell.Enqueue(newMutations("quiet", 1, callSize))
 		synctest.Wait()
@@ -161,7 +158,6 @@ func TestQueue_BoundsMemoryAndReservesSomeForOtherAccounts(t *testing.T) {
 func TestQueue_DropsCallThatExpiredWhileQueued(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cell := newTestCell(t)
-		cell.holdMutations = true
 		tickets := newMutations("a", 2, maxActiveSize)
 		cell.Enqueue(tickets)
 		time.Sleep(2 * time.Hour)

@@ -55,7 +55,6 @@ func (c *call) prepare(executor *executor, hasher routing.Hasher, size int, now 
 	c.ticket = ticket{
 		Call:        c,
 		Account:     request.Account(),
-		IsMutation:  request.IsMutation(),
 		Cost:        estimateCost(request),
 		Size:        size,
 		ArrivalTime: now,

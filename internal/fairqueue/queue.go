@@ -10,8 +10,8 @@ const maxRecycledCapacity = 1024
 
 // Flow is the FIFO queue of one key. It exists while it has waiting or active
 // items; an item is active from Pop until Release.
-type Flow[K comparable, T any] struct {
-	key K
+type Flow[T any] struct {
+	key string
 	// items[head:] are waiting.
 	items        []T
 	head         int
@@ -19,53 +19,53 @@ type Flow[K comparable, T any] struct {
 	limit        int
 	skippedTurns int
 	// next and previous link the ring of ready flows, and are nil outside it.
-	next, previous *Flow[K, T]
+	next, previous *Flow[T]
 }
 
 // Len returns the number of waiting items.
-func (f *Flow[K, T]) Len() int { return len(f.items) - f.head }
+func (f *Flow[T]) Len() int { return len(f.items) - f.head }
 
 // Limit returns the largest number of items that Pop makes active at a time.
-func (f *Flow[K, T]) Limit() int { return f.limit }
+func (f *Flow[T]) Limit() int { return f.limit }
 
 // ActiveCount returns the number of active items.
-func (f *Flow[K, T]) ActiveCount() int { return f.activeCount }
+func (f *Flow[T]) ActiveCount() int { return f.activeCount }
 
 // SkipTurns makes Pop pass over the flow count times in favor of other ready
 // flows. It charges the flow for an item that costs more than one turn.
-func (f *Flow[K, T]) SkipTurns(count int) { f.skippedTurns = count }
+func (f *Flow[T]) SkipTurns(count int) { f.skippedTurns = count }
 
-// Queue holds items of type T in flows identified by keys of type K.
-type Queue[K comparable, T any] struct {
+// Queue holds items of type T in flows identified by keys.
+type Queue[T any] struct {
 	initialLimit int
-	flows        map[K]*Flow[K, T]
+	flows        map[string]*Flow[T]
 	// ready is the flow that Pop serves next.
 	//
 	// Invariant: its ring holds exactly the flows with Len() > 0 and
 	// activeCount < limit. update restores it after each change to a flow.
-	ready        *Flow[K, T]
+	ready        *Flow[T]
 	waitingCount int
 	// recycled saves an allocation per item when flows are short-lived.
-	recycled *Flow[K, T]
+	recycled *Flow[T]
 }
 
 // New returns an empty queue whose flows start with the given limit.
-func New[K comparable, T any](flowLimit int) *Queue[K, T] {
-	return &Queue[K, T]{initialLimit: flowLimit, flows: make(map[K]*Flow[K, T])}
+func New[T any](flowLimit int) *Queue[T] {
+	return &Queue[T]{initialLimit: flowLimit, flows: make(map[string]*Flow[T])}
 }
 
 // Len returns the number of waiting items in all flows.
-func (q *Queue[K, T]) Len() int { return q.waitingCount }
+func (q *Queue[T]) Len() int { return q.waitingCount }
 
 // Ready reports whether Pop would return an item.
-func (q *Queue[K, T]) Ready() bool { return q.ready != nil }
+func (q *Queue[T]) Ready() bool { return q.ready != nil }
 
 // Push appends item to the flow of key.
-func (q *Queue[K, T]) Push(key K, item T) {
+func (q *Queue[T]) Push(key string, item T) {
 	flow := q.flows[key]
 	if flow == nil {
 		if flow, q.recycled = q.recycled, nil; flow == nil {
-			flow = &Flow[K, T]{}
+			flow = &Flow[T]{}
 		}
 		flow.key, flow.limit, flow.skippedTurns = key, q.initialLimit, 0
 		q.flows[key] = flow
@@ -75,21 +75,21 @@ func (q *Queue[K, T]) Push(key K, item T) {
 	q.update(flow)
 }
 
-// Oldest returns the first waiting item of the flow of key, if there is one.
-func (q *Queue[K, T]) Oldest(key K) (item T, found bool) {
+// Peek returns the number of waiting items of the flow of key, and the first of them.
+func (q *Queue[T]) Peek(key string) (oldest T, waitingCount int) {
 	if q.waitingCount == 0 {
-		return item, false
+		return oldest, 0
 	}
 	flow := q.flows[key]
 	if flow == nil || flow.Len() == 0 {
-		return item, false
+		return oldest, 0
 	}
-	return flow.items[flow.head], true
+	return flow.items[flow.head], flow.Len()
 }
 
 // Pop makes the first item of the next ready flow active. Ready must be true.
 // The caller must pass the flow to Release when the item is complete.
-func (q *Queue[K, T]) Pop() (T, *Flow[K, T]) {
+func (q *Queue[T]) Pop() (T, *Flow[T]) {
 	flow := q.ready
 	for ; flow.skippedTurns > 0 && flow.next != flow; flow = flow.next {
 		flow.skippedTurns--
@@ -109,20 +109,20 @@ func (q *Queue[K, T]) Pop() (T, *Flow[K, T]) {
 }
 
 // Release ends one active item of flow.
-func (q *Queue[K, T]) Release(flow *Flow[K, T]) {
+func (q *Queue[T]) Release(flow *Flow[T]) {
 	flow.activeCount--
 	q.update(flow)
 }
 
 // SetLimit changes the limit of a flow that has an active item, until the flow is empty.
-func (q *Queue[K, T]) SetLimit(flow *Flow[K, T], limit int) {
+func (q *Queue[T]) SetLimit(flow *Flow[T], limit int) {
 	flow.limit = limit
 	q.update(flow)
 }
 
 // RemoveFunc removes the waiting items for which remove returns true. It visits
 // the items of each flow in order. remove must not modify the queue.
-func (q *Queue[K, T]) RemoveFunc(remove func(T) bool) {
+func (q *Queue[T]) RemoveFunc(remove func(T) bool) {
 	for _, flow := range q.flows {
 		keptCount := len(slices.DeleteFunc(flow.items[flow.head:], remove))
 		q.waitingCount -= flow.Len() - keptCount
@@ -131,7 +131,7 @@ func (q *Queue[K, T]) RemoveFunc(remove func(T) bool) {
 	}
 }
 
-func (q *Queue[K, T]) update(flow *Flow[K, T]) {
+func (q *Queue[T]) update(flow *Flow[T]) {
 	isReady := flow.Len() > 0 && flow.activeCount < flow.limit
 	if isLinked := flow.next != nil; isReady && !isLinked {
 		q.link(flow)
@@ -147,7 +147,7 @@ func (q *Queue[K, T]) update(flow *Flow[K, T]) {
 }
 
 // link makes flow the last of the ring.
-func (q *Queue[K, T]) link(flow *Flow[K, T]) {
+func (q *Queue[T]) link(flow *Flow[T]) {
 	if q.ready == nil {
 		flow.next, flow.previous, q.ready = flow, flow, flow
 		return
@@ -156,7 +156,7 @@ func (q *Queue[K, T]) link(flow *Flow[K, T]) {
 	flow.previous.next, flow.next.previous = flow, flow
 }
 
-func (q *Queue[K, T]) unlink(flow *Flow[K, T]) {
+func (q *Queue[T]) unlink(flow *Flow[T]) {
 	if flow.next == flow {
 		q.ready = nil
 	} else if q.ready == flow {

@@ -2,20 +2,21 @@ package fairqueue
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
 
-func pushRepeatedly(queue *Queue[string, string], key string, count int) {
+func pushRepeatedly(queue *Queue[string], key string, count int) {
 	for range count {
 		queue.Push(key, key)
 	}
 }
 
 // drain returns the items in the order in which they are served. costs defaults to 1.
-func drain(queue *Queue[string, string], costs map[string]int) (order string) {
+func drain(queue *Queue[string], costs map[string]int) (order string) {
 	for queue.Ready() {
 		item, flow := queue.Pop()
 		flow.SkipTurns(max(costs[item]-1, 0))
@@ -26,7 +27,7 @@ func drain(queue *Queue[string, string], costs map[string]int) (order string) {
 }
 
 func TestQueue_AlternatesBetweenFlows(t *testing.T) {
-	queue := New[string, string](1)
+	queue := New[string](1)
 	pushRepeatedly(queue, "a", 5)
 	pushRepeatedly(queue, "b", 2)
 	pushRepeatedly(queue, "c", 1)
@@ -34,7 +35,7 @@ func TestQueue_AlternatesBetweenFlows(t *testing.T) {
 }
 
 func TestQueue_ServesExpensiveItemsLessOften(t *testing.T) {
-	queue := New[string, string](8)
+	queue := New[string](8)
 	pushRepeatedly(queue, "a", 4)
 	pushRepeatedly(queue, "b", 6)
 	require.Equal(t, "abbbabbbaa", drain(queue, map[string]int{"a": 3}))
@@ -45,10 +46,10 @@ func TestQueue_MatchesModel(t *testing.T) {
 	type modelFlow struct {
 		waiting            []int
 		activeCount, limit int
-		actual             *Flow[int, int]
+		actual             *Flow[int]
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		queue := New[int, int](initialLimit)
+		queue := New[int](initialLimit)
 		var model [flowCount]modelFlow
 		itemCount := 0
 		drawActiveFlow := func(t *rapid.T) *modelFlow {
@@ -62,7 +63,7 @@ func TestQueue_MatchesModel(t *testing.T) {
 			"push": func(t *rapid.T) {
 				key := rapid.IntRange(0, flowCount-1).Draw(t, "key")
 				itemCount++
-				queue.Push(key, itemCount*flowCount+key)
+				queue.Push(strconv.Itoa(key), itemCount*flowCount+key)
 				model[key].waiting = append(model[key].waiting, itemCount*flowCount+key)
 			},
 			"pop": func(t *rapid.T) {
@@ -103,8 +104,8 @@ func TestQueue_MatchesModel(t *testing.T) {
 					}
 					expectedLength += len(flow.waiting)
 					expectedReady = expectedReady || len(flow.waiting) > 0 && flow.activeCount < flow.limit
-					_, found := queue.Oldest(key)
-					require.Equal(t, len(flow.waiting) > 0, found)
+					_, waitingCount := queue.Peek(strconv.Itoa(key))
+					require.Equal(t, len(flow.waiting), waitingCount)
 				}
 				require.Equal(t, expectedLength, queue.Len())
 				require.Equal(t, expectedReady, queue.Ready())
