@@ -15,6 +15,8 @@ import (
 const (
 	roundInterval = time.Second
 	peersPerRound = 4
+	// controlCallsPerRound limits the calls of the whole region to the control nodes.
+	controlCallsPerRound = 200
 )
 
 // runRounds advances the generation and reports it to witnesses in rotation.
@@ -36,7 +38,7 @@ func (a *Agent) runRounds(ctx context.Context) {
 		if !a.config.Host.IsDiskFull() {
 			peers = selectInRotation(peers, peersPerRound, round)
 		}
-		err := a.exchangeWithAll(ctx, mergeNodes(peers, selectInRotation(a.listControlNodes(), 1, round)))
+		err := a.exchangeWithAll(ctx, mergeNodes(peers, a.selectControlNode(round)))
 		if err := a.handleRollback(err); err != nil {
 			a.config.Logger.Error("failed to record a rollback", "error", err)
 		}
@@ -76,6 +78,19 @@ func (a *Agent) abandonDirectoryID(reason string) error {
 		return err
 	}
 	return a.ledger.Renew()
+}
+
+// selectControlNode returns one node or, in most rounds of a large region, none.
+func (a *Agent) selectControlNode(round uint64) []routing.Node {
+	routingMap := a.config.Maps.Current()
+	if routingMap == nil {
+		return nil
+	}
+	period := uint64(1 + routingMap.NodeCount()/controlCallsPerRound)
+	if round%period != 0 {
+		return nil
+	}
+	return selectInRotation(a.listControlNodes(), 1, round/period)
 }
 
 func (a *Agent) listControlNodes() []routing.Node {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -27,9 +28,9 @@ func (n *Node) serveHTTP() error {
 		ReadHeaderTimeout: httpHeaderTimeout,
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
-	stopped := make(chan error)
-	go func() { stopped <- server.Serve(listener) }()
-	n.runOnExit(func() { <-stopped })
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) }) // Only Close ends it.
+	n.runOnExit(serving.Wait)
 	n.closeOnExit(server)
 	return nil
 }

@@ -127,6 +127,9 @@ func (m *Map) Node(name string) (Node, bool) {
 	return node, found
 }
 
+// NodeCount returns the number of nodes.
+func (m *Map) NodeCount() int { return len(m.nodes) }
+
 // Nodes returns every node, sorted by name.
 func (m *Map) Nodes() []Node {
 	return slices.SortedFunc(maps.Values(m.nodes), func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
