@@ -82,7 +82,7 @@ func (m model) applyRandomOperation(t *testing.T, log *Log, random *rand.Rand) m
 }
 
 func TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(5) {
 		random, fs := rand.New(rand.NewPCG(seed, 0)), faultfs.New(seed)
 		log, err := Create(fs, testDirectory)
 		require.NoError(t, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/raftlog"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -17,25 +18,66 @@ import (
 // so it saves a goroutine wake-up and a store commit for most entries.
 const followerApplySize = 64 << 10
 
+// maxUnsyncedSize is the log backlog at which a leader waits for its own disk.
+const maxUnsyncedSize = 4 << 20
+
+// applyQueue holds committed entries until the state machine worker takes them.
+type applyQueue struct {
+	entries []*raftpb.Entry
+	size    int
+	// responses tell raft that these entries, or earlier ones, are applied.
+	responses []*raftpb.Message
+	// due is set when a follower should stop accumulating entries.
+	due bool
+}
+
+// queueApplyLocked queues a MsgStorageApply, except for the entries that
+// queueUnsyncedCommitsLocked has anticipated.
 func (r *Replica) queueApplyLocked(message *raftpb.Message) {
 	m := &r.machine
-	m.committed = append(m.committed, message)
-	m.committedSize += getPayloadSize(message.Entries)
-	if m.committedSize >= followerApplySize || slices.ContainsFunc(message.Entries, isSystemEntry) {
-		m.applyDue = true
+	for _, entry := range message.Entries {
+		if entry.GetIndex() > m.lastQueuedIndex {
+			m.queueEntry(entry)
+		}
 	}
+	m.committed.responses = append(m.committed.responses, message.Responses...)
+}
+
+// queueUnsyncedCommitsLocked queues the leader's proposals that a majority of
+// followers has synced before it. The Raft library would hold them back, and
+// every delay of the leader's disk would delay the writes.
+//
+// If the store is flushed and the node then crashes, the log ends before the
+// store. It lacks only applied entries, so Start can reset it.
+func (r *Replica) queueUnsyncedCommitsLocked() {
+	if r.writer.queuedSize > maxUnsyncedSize {
+		return
+	}
+	for _, proposal := range r.leading.proposed {
+		if proposal.index == r.machine.lastQueuedIndex+1 && proposal.index <= r.hardState.GetCommit() && proposal.system == nil {
+			r.machine.queueEntry(&raftpb.Entry{Index: &proposal.index, Term: &r.leading.term, Data: proposal.effects})
+		}
+	}
+}
+
+func (m *machine) queueEntry(entry *raftpb.Entry) {
+	queue := &m.committed
+	queue.entries = append(queue.entries, entry)
+	queue.size += len(entry.Data)
+	queue.due = queue.due || queue.size >= followerApplySize || isSystemEntry(entry)
+	m.lastQueuedIndex = entry.GetIndex()
 }
 
 func (r *Replica) canApplyLocked() bool {
 	m := &r.machine
-	return len(m.committed) > 0 && (appliesEagerly || m.applyDue || r.leading != nil || m.restore != nil)
+	return m.committed.due || (len(m.committed.entries) > 0 && (r.leading != nil || m.restore != nil))
 }
 
-// applyCommitted is the task that applies MsgStorageApply messages and completes their commands.
-func (r *Replica) applyCommitted(messages []*raftpb.Message) error {
-	entries := slices.Clip(messages[0].Entries)
-	for _, message := range messages[1:] {
-		entries = append(entries, message.Entries...)
+// applyCommitted is the task that applies entries and completes their commands.
+func (r *Replica) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Message) error {
+	if len(entries) == 0 {
+		r.update(func() { r.reportAppliedLocked(responses) })
+		return nil
 	}
 	if err := applyEntries(r.config.Store, entries, r); err != nil {
 		return err
@@ -45,10 +87,8 @@ func (r *Replica) applyCommitted(messages []*raftpb.Message) error {
 	var lead *leadership
 	var applied []*proposal
 	r.update(func() {
-		r.log.markApplied(last.GetIndex())
-		for _, message := range messages {
-			r.deliverLocked(message.Responses)
-		}
+		r.log.appliedIndex = last.GetIndex()
+		r.reportAppliedLocked(responses)
 		if lead = r.leading; lead == nil {
 			return
 		}
@@ -68,6 +108,13 @@ func (r *Replica) applyCommitted(messages []*raftpb.Message) error {
 	}
 	r.endMachineTerm()
 	return r.beginMachineTerm(lead)
+}
+
+func (r *Replica) reportAppliedLocked(responses []*raftpb.Message) {
+	for _, response := range responses {
+		r.stepRaftLocked(response)
+		r.log.evictEntries(response.Entries[len(response.Entries)-1].GetIndex())
+	}
 }
 
 // applyObserver is told of each entry as soon as the store includes it.
@@ -126,6 +173,9 @@ func applySystemEntry(store *storage.Store, entry *raftpb.Entry, observer applyO
 	}
 	if err := system.UnmarshalVT(envelope.Context); err != nil {
 		return err
+	}
+	if system.Action == nil && len(envelope.Context) > 0 {
+		return fmt.Errorf("%w: unknown system entry", raftlog.ErrNewerFormat)
 	}
 	var effects kv.Batch
 	if descriptor := system.GetCell(); descriptor != nil {

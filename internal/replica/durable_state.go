@@ -57,8 +57,9 @@ func writeBaseState(log *raftlog.Log, store *storage.Store, index, term uint64, 
 }
 
 // alignLogWithStore resets a log that lacks the store's last entry, and returns
-// a hard state that is consistent with both. A replica applies only entries that
-// its own log has synced, so only a snapshot or a base state can be missing.
+// a hard state that is consistent with both. That entry came from a snapshot or
+// a base state, or a leader applied it before its own sync. It is committed, so
+// a log without it holds no later committed entry.
 func alignLogWithStore(log *raftlog.Log, store *storage.Store) (*raftpb.HardState, error) {
 	appliedIndex, appliedTerm := store.Applied()
 	if term, err := log.Term(appliedIndex); err != nil || term != appliedTerm {

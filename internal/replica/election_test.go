@@ -100,7 +100,7 @@ func TestTransferToDeadVoterIsRefused(t *testing.T) {
 func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		resume := leader.Disk().Stall()
-		require.ErrorIs(t, <-proposeIncrement(leader.Replica(), "counter").result, replica.ErrOutcomeUnknown)
+		require.NoError(t, <-proposeIncrement(leader.Replica(), "counter").result)
 		command := proposeIncrement(g.WaitForLeader(leader).Replica(), "counter")
 		require.NoError(t, <-command.result)
 		require.Equal(t, 2, command.value)

@@ -64,8 +64,13 @@ func (r *Replica) evaluateCommands(commands []Command) (effects kv.Batch, count 
 			return nil, 0
 		}
 	}
-	if function, ok := commands[0].(*functionCommand); ok && function.rejection != nil {
-		return nil, count
+	if function, ok := commands[0].(*functionCommand); ok {
+		if size := transaction.Size(); size > maxFunctionEffectsSize {
+			function.rejection = fmt.Errorf("effects have %d bytes, expected at most %d", size, maxFunctionEffectsSize)
+		}
+		if function.rejection != nil {
+			return nil, count
+		}
 	}
 	if err := r.config.StateMachine.FinishBatch(transaction); err != nil {
 		r.Fail(fmt.Errorf("finish batch of %d commands: %w", count, err))

@@ -14,7 +14,6 @@ var (
 	maxEntriesInFlight    = readExperiment("ENTRIES_IN_FLIGHT", 2)
 	maxTermChecksInFlight = uint64(readExperiment("TERM_CHECKS_IN_FLIGHT", 2))
 	sendsCommitNotices    = readExperiment("COMMIT_NOTICES", 0) == 1
-	appliesEagerly        = readExperiment("EAGER_APPLY", 0) == 1
 	// usesLease answers reads on the strength of a recent round, and so gives up
 	// the immediate election after a closed connection.
 	usesLease = readExperiment("LEASE", 0) == 1

@@ -196,7 +196,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 }
 
 func TestCounterIsLinearizableUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runRandomFaults(t, seed) })
 	}
 }

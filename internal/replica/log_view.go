@@ -32,9 +32,11 @@ type logView struct {
 	// before the log is truncated, and lastIndex after the log is synced.
 	firstIndex, lastIndex uint64
 	lastTerm              uint64
-	// appliedIndex is the last entry that the store includes.
+	// appliedIndex is the last entry that the store includes. It can exceed
+	// lastIndex: see queueUnsyncedCommitsLocked.
 	appliedIndex uint64
-	// cached is a suffix of those entries that includes all unapplied ones.
+	// cached is a suffix of those entries that includes all that raft considers
+	// unapplied.
 	cached     []*raftpb.Entry
 	cachedSize int
 	// loaded holds older entries while they are sent to a follower.
@@ -112,9 +114,9 @@ func (v *logView) reset(index, term uint64) {
 	v.cached, v.cachedSize = nil, 0
 }
 
-// markApplied advances appliedIndex and evicts entries from the cache.
-func (v *logView) markApplied(appliedIndex uint64) {
-	v.appliedIndex = appliedIndex
+// evictEntries shrinks the cache. Raft must know that the entries up to
+// appliedIndex are applied, because it reads later ones before it campaigns.
+func (v *logView) evictEntries(appliedIndex uint64) {
 	for (len(v.cached) > maxCachedEntryCount || v.cachedSize > maxCachedEntrySize) && v.cached[0].GetIndex() <= appliedIndex {
 		v.cachedSize -= len(v.cached[0].Data)
 		v.cached[0] = nil
@@ -138,8 +140,8 @@ func (r *Replica) startCatchUpLocked(replicaID uint64, peer *peer) {
 	if low < r.log.firstIndex || low > r.log.lastIndex-uint64(len(r.log.cached)) {
 		return
 	}
-	// Only applied entries are read, because others could be replaced meanwhile.
-	high := r.log.appliedIndex + 1
+	// Only committed entries are read, because others could be replaced meanwhile.
+	high := min(r.hardState.GetCommit(), r.log.lastIndex) + 1
 	peer.catchingUp = true
 	r.startWorker(func() error {
 		entries, err := r.config.Log.Entries(low, high, maxAppendSize)

@@ -152,7 +152,7 @@ func (r *Replica) truncateLog() error {
 	index, logSize := r.config.Store.FlushedIndex(), r.config.Log.Size()
 	advanced := false
 	r.update(func() {
-		index = min(index, r.log.appliedIndex)
+		index = min(index, r.log.appliedIndex, r.log.lastIndex)
 		if logSize <= maxRetainedLogSize {
 			index = min(index, r.getReplicatedIndexLocked())
 		} else if logSize <= maxSnapshotLogSize && r.leading != nil {

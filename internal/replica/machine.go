@@ -3,8 +3,6 @@ package replica
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -17,11 +15,9 @@ type machine struct {
 	busy      bool
 	startTick uint64
 
-	// committed holds MsgStorageApply messages with committedSize bytes of entries.
-	committed     []*raftpb.Message
-	committedSize int
-	// applyDue is set when a follower should stop accumulating committed entries.
-	applyDue bool
+	committed applyQueue
+	// lastQueuedIndex is the last entry that was added to committed.
+	lastQueuedIndex uint64
 	// restore is a snapshot that raft has accepted.
 	restore *incomingSnapshot
 
@@ -75,8 +71,8 @@ func (r *Replica) takeMachineTaskLocked() func() error {
 		return func() error { r.endMachineTerm(); return nil }
 	case r.canApplyLocked():
 		committed := m.committed
-		m.committed, m.committedSize, m.applyDue = nil, 0, false
-		return func() error { return r.applyCommitted(committed) }
+		m.committed = applyQueue{}
+		return func() error { return r.applyCommitted(committed.entries, committed.responses) }
 	case m.restore != nil:
 		snapshot := m.restore
 		m.restore = nil

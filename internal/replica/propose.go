@@ -17,6 +17,8 @@ const (
 	// An entry takes no further command once it has reached either limit.
 	maxBatchCommandCount = 1024
 	maxBatchSize         = 1 << 20
+	// maxFunctionEffectsSize keeps an entry that no message could carry out of the log.
+	maxFunctionEffectsSize = 16 << 20
 
 	// systemEntryType marks an entry that holds a peerpb.SystemEntry. As a
 	// configuration change, it keeps a replica from campaigning until it is applied.

@@ -97,6 +97,13 @@ func TestExecuteDiscardsWritesOfFailedFunction(t *testing.T) {
 	})
 }
 
+func TestExecuteRefusesOversizedEffects(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, _ *group, leader *node) {
+		require.ErrorContains(t, putValue(newContext(t), leader, "key", string(make([]byte, 17<<20))), "expected at most")
+		require.Empty(t, readLocalValue(t, leader, "key"))
+	})
+}
+
 func TestFollowerNamesLeader(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		var actual *replica.NotLeaderError

@@ -68,7 +68,7 @@ func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
 		r.failLocked(fmt.Errorf("%w: last index is %d, but leader %d holds an acknowledgement of %d",
 			ErrLogBehind, r.log.lastIndex, message.From, message.Commit))
 		return
-	case !isHeartbeat && r.writer.queuedSize+r.machine.committedSize > maxBacklogSize:
+	case !isHeartbeat && r.writer.queuedSize+r.machine.committed.size > maxBacklogSize:
 		return
 	}
 	r.following.observeReadRound(message.Term, message.ReadRound)

@@ -40,6 +40,38 @@ func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
 	})
 }
 
+func TestLeaderRestartsWithStoreAheadOfItsLog(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		// Only the next operation, which is a log write, is delayed.
+		disk := leader.Disk()
+		disk.SetHook(func() error {
+			disk.SetHook(nil)
+			time.Sleep(500 * time.Millisecond)
+			return nil
+		})
+		putValues(t, leader, "key", 5)
+		require.NoError(t, leader.Store().Flush())
+		status := leader.Replica().Status()
+		require.Equal(t, status.LastIndex+5, status.AppliedIndex)
+
+		restartAll(g)
+		require.Equal(t, "value", readLocalValue(t, g.WaitForLeader(), "key4"))
+		requireEqualDigests(t, g)
+	})
+}
+
+func TestWriteWaitsForMajorityOfDisks(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		t.Cleanup(leader.Disk().Stall())
+		resume := g.Nodes()[1].Disk().Stall()
+		command := proposeIncrement(leader.Replica(), "counter")
+		time.Sleep(300 * time.Millisecond)
+		require.Empty(t, command.result)
+		resume()
+		require.NoError(t, <-command.result)
+	})
+}
+
 func TestLogIsRetainedForLaggingFollower(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		lagging := g.Nodes()[2]

@@ -124,6 +124,7 @@ func (r *Replica) advanceLocked() {
 		r.drainReadyLocked()
 	}
 	if r.leading != nil {
+		r.queueUnsyncedCommitsLocked()
 		r.advanceReadsLocked()
 	}
 	if !r.machine.busy && r.hasMachineTaskLocked() {

@@ -99,7 +99,7 @@ func (r *Replica) restoreSnapshot(snapshot *incomingSnapshot) error {
 		return fmt.Errorf("restore state from snapshot at index %d: %w", header.Index, err)
 	}
 	r.update(func() {
-		r.log.markApplied(header.Index)
+		r.log.appliedIndex = header.Index
 		r.descriptor.Store(header.Cell)
 		r.publishTermStateLocked()
 		r.counters.SnapshotsInstalled++

@@ -82,7 +82,7 @@ func (r *Replica) loadLogView() error {
 	view, log := &r.log, r.config.Log
 	appliedIndex, appliedTerm := r.config.Store.Applied()
 	view.reset(appliedIndex, appliedTerm)
-	view.markApplied(appliedIndex)
+	view.appliedIndex = appliedIndex
 	view.initialHardState, view.initialConfState = r.hardState, &raftpb.ConfState{AutoLeave: new(false)}
 	view.firstIndex, r.writer.lastQueuedIndex = log.FirstIndex(), log.LastIndex()
 	return scanLog(log, appliedIndex+1, log.LastIndex(), func(entries []*raftpb.Entry) error {

@@ -53,7 +53,7 @@ func (r *Replica) runTick(heartbeatDue bool) {
 
 func (r *Replica) tickLocked(heartbeatDue bool) {
 	r.tickCount++
-	r.machine.applyDue = len(r.machine.committed) > 0
+	r.machine.committed.due = len(r.machine.committed.responses) > 0
 	r.scheduleTruncationLocked()
 	switch {
 	case r.leading != nil:
