@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,10 +12,15 @@ import (
 	"github.com/vokara/cellindex/internal/machine"
 	"github.com/vokara/cellindex/internal/node"
 	"github.com/vokara/cellindex/internal/verify/faults"
+	"github.com/vokara/cellindex/internal/wait"
 )
 
-// leadershipTransferTimeout bounds the delay between SIGTERM and the exit.
-const leadershipTransferTimeout = 5 * time.Second
+const (
+	// leadershipTransferTimeout bounds the delay between SIGTERM and the exit.
+	leadershipTransferTimeout = 5 * time.Second
+	predecessorExitTimeout    = 3 * time.Second
+	startRetryDelay           = 20 * time.Millisecond
+)
 
 func newNodeStartCommand(env *environment) *cobra.Command {
 	config := node.Config{SnapshotBytesPerSecond: host.DefaultSnapshotBytesPerSecond, ScrubBytesPerSecond: host.DefaultScrubBytesPerSecond}
@@ -68,7 +75,7 @@ func runNode(ctx context.Context, env *environment, config node.Config) error {
 		return withExitCode(exitUsage, err)
 	}
 	go machine.TuneGarbageCollector(ctx)
-	running, err := node.Start(config)
+	running, err := startNodeAfterPredecessor(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -77,4 +84,18 @@ func runNode(ctx context.Context, env *environment, config node.Config) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leadershipTransferTimeout)
 	defer cancel()
 	return running.Shutdown(ctx)
+}
+
+// startNodeAfterPredecessor retries while the directory lock or a port is taken. A
+// killed process holds both until the kernel has freed its memory.
+func startNodeAfterPredecessor(ctx context.Context, config node.Config) (*node.Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, predecessorExitTimeout)
+	defer cancel()
+	for {
+		running, err := node.Start(config)
+		isTaken := errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EADDRINUSE)
+		if !isTaken || !wait.Sleep(ctx, startRetryDelay) {
+			return running, err
+		}
+	}
 }

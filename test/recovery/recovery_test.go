@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -69,7 +71,11 @@ func TestLeaderReturnsOnAnotherAddressWithoutAFailedCall(t *testing.T) {
 
 	node.Stop()
 	node.Command = append(node.Command, "--listen", "127.0.0.1:0")
+	predecessorLock, err := vfs.Default.Lock(filepath.Join(node.DataDirectory, "LOCK"))
+	require.NoError(t, err)
 	require.NoError(t, node.Start())
+	time.Sleep(200 * time.Millisecond)
+	require.NoError(t, predecessorLock.Close())
 	region.WaitUntil(devcluster.IsFullyReplicated)
 
 	load.RequireProgress()
