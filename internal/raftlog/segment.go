@@ -17,8 +17,11 @@ const (
 	// replica takes little space.
 	minSegmentCapacity = 64 << 10
 	maxSegmentCapacity = 4 << 20
-	// maxSpareCount covers the segments that one flush of the store frees.
-	maxSpareCount = 2
+	// maxSpareCount covers the segments that one flush of the store frees, so
+	// that a log under steady load fills no new file with zeros.
+	maxSpareCount = 4
+	// zeroSyncSize bounds the zeros that another log's sync can queue behind.
+	zeroSyncSize = 512 << 10
 )
 
 // segment is one open file of the log.
@@ -105,11 +108,11 @@ func createZeroedFile(fs vfs.FS, path string, size int64) error {
 	// Large writes would make Linux cache the file in large folios, and each
 	// record would then count as hundreds of KiB of dirty memory.
 	zeros := make([]byte, 4<<10)
-	for written := int64(0); written < size && err == nil; written += int64(len(zeros)) {
-		_, err = file.Write(zeros)
-	}
-	if err == nil {
-		err = file.Sync()
+	for written := int64(0); written < size && err == nil; {
+		_, err = file.WriteAt(zeros, written)
+		if written += int64(len(zeros)); err == nil && (written%zeroSyncSize == 0 || written >= size) {
+			err = file.Sync()
+		}
 	}
 	return errors.Join(err, file.Close())
 }
