@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -48,9 +49,10 @@ func New(config Config) *Controller { return &Controller{config: config} }
 // Serve runs the control cell's leader whenever running leads, until ctx ends.
 func (c *Controller) Serve(ctx context.Context, running *replica.Replica) {
 	defer running.ContainPanic()
+	var err error
 	for wait.Sleep(ctx, leadershipPollInterval) {
-		if running.TermState().Serving {
-			err := c.lead(ctx, running)
+		if running.TermState().Serving && !errors.Is(err, errSuperseded) {
+			err = c.lead(ctx, running)
 			c.config.Logger.Info("stopped leading the control cell", "cause", err)
 		}
 	}

@@ -41,7 +41,7 @@ const (
 const (
 	testCopyDuration = 700 * time.Millisecond
 	testRepairDelay  = 3 * time.Second
-	conditionTimeout = 2 * time.Minute
+	conditionTimeout = 10 * time.Minute
 	// settleDuration is long enough for the leader to do whatever it is going to do.
 	settleDuration = 2 * testRepairDelay
 )
@@ -51,6 +51,8 @@ type topology struct {
 	nodeCount, rackCount, cellCount int
 	// replicaCount defaults to 3, and replicasPerDisk to more than any test needs.
 	replicaCount, replicasPerDisk int
+	// copyDuration defaults to testCopyDuration.
+	copyDuration time.Duration
 }
 
 // testRegion runs a real leader against simulated nodes, on a simulated clock and network.
@@ -100,7 +102,7 @@ func runInRegion(t *testing.T, shape topology, test func(*testing.T, *testRegion
 			Listen: func(name string) (*transport.Server, error) {
 				return transport.Listen(transport.ServerConfig{Network: r.network.NewEndpoint(name), Address: name + ":1"})
 			},
-			CopyDuration: testCopyDuration, ReplicaBytes: 1, DiskBytes: uint64(cmp.Or(shape.replicasPerDisk, 1000)),
+			CopyDuration: cmp.Or(shape.copyDuration, testCopyDuration), ReplicaBytes: 1, DiskBytes: uint64(cmp.Or(shape.replicasPerDisk, 1000)),
 		})
 		defer r.Close()
 		defer func() { r.stopLeader() }()

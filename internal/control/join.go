@@ -30,6 +30,7 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, join
 			if wait.ForClose(ctx, replaced) != nil {
 				return
 			}
+			delay = minJoinRetryDelay
 			continue
 		}
 		// Early failures are normal while a region is starting.
@@ -55,14 +56,13 @@ func (c *Controller) register(ctx context.Context, self routing.Node, routingMap
 		Node:  &cellindexv1.RoutingNode{Name: self.Name, Rack: self.Rack, Address: self.Address},
 		IsNew: routingMap == nil,
 	}
-	if routingMap == nil {
-		if routingMap, err = c.fetchMap(ctx, joinAddresses); routingMap == nil {
-			return err
-		}
-		// A listed node that has lost its disk needs no control cell to return.
-		if isListed(routingMap, self) {
-			return c.config.Maps.Set(routingMap)
-		}
+	// The control cell may have moved since the node stored its map.
+	if routingMap, err = c.fetchNewerMap(ctx, routingMap, joinAddresses); routingMap == nil {
+		return err
+	}
+	// A listed node that has lost its disk needs no control cell to return.
+	if isListed(routingMap, self) {
+		return c.config.Maps.Set(routingMap)
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
@@ -74,10 +74,14 @@ func (c *Controller) register(ctx context.Context, self routing.Node, routingMap
 	return err
 }
 
-// fetchMap returns the map of the first address that has one, or nil.
-func (c *Controller) fetchMap(ctx context.Context, addresses []string) (_ *routing.Map, err error) {
+// fetchNewerMap returns the first map at addresses that is newer than known, or
+// else known, which may be nil.
+func (c *Controller) fetchNewerMap(ctx context.Context, known *routing.Map, addresses []string) (_ *routing.Map, err error) {
 	fetched := mapstore.Open(mapstore.Config{})
-	for i := 0; i < len(addresses) && fetched.Current() == nil; i++ {
+	if known != nil {
+		err = fetched.Set(known)
+	}
+	for i := 0; i < len(addresses) && fetched.Current() == known; i++ {
 		err = c.refreshFrom(ctx, fetched, addresses[i])
 	}
 	return fetched.Current(), err

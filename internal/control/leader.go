@@ -23,6 +23,9 @@ const (
 	roundIntervalPerNode = 4 * time.Millisecond
 )
 
+// errSuperseded is permanent: a recovery has replaced this control cell.
+var errSuperseded = fmt.Errorf("%w: the control cell is superseded", errNotLeading)
+
 // step is a reconciler or a command. It runs on the leader's goroutine.
 type step func(context.Context, *leader) error
 
@@ -143,7 +146,7 @@ func (l *leader) runStep(ctx context.Context, run step) error {
 // would otherwise undo as unknown.
 func (l *leader) observe(ctx context.Context) error {
 	if newest := l.Maps.Current(); newest != nil && newest.Version().ControlEpoch > l.controlEpoch() {
-		return fmt.Errorf("%w: control epoch %d has been replaced by %d", errNotLeading, l.controlEpoch(), newest.Version().ControlEpoch)
+		return fmt.Errorf("%w: its epoch is %d, and the newest is %d", errSuperseded, l.controlEpoch(), newest.Version().ControlEpoch)
 	}
 	l.reports = status.CollectReports(ctx, l.Pool, l.routingMap)
 	l.cells = status.ObserveCells(l.routingMap, l.reports)

@@ -100,13 +100,16 @@ func (p *planner) chooseNode(cell routing.CellID, oldNode string) (newNode strin
 	if cell != routing.ControlCell {
 		return p.dataLayout.Replace(cell, oldNode)
 	}
-	for _, filter := range []nodeFilter{isControlNode, anyNode} {
-		layout := placement.NewLayout(p.leader.describeNodes(filter, p.leavingNodes...), []placement.Cell{p.controlCell}, ReplicaCount)
-		if newNode, err = layout.Replace(cell, oldNode); err == nil {
-			p.controlCell.Nodes = append(subtract(p.controlCell.Nodes, []string{oldNode}), newNode)
-			break
-		}
+	if newNode, err = p.chooseControlNode(isControlNode, oldNode); err != nil {
+		return p.chooseControlNode(anyNode, oldNode)
 	}
+	return newNode, nil
+}
+
+func (p *planner) chooseControlNode(filter nodeFilter, oldNode string) (newNode string, err error) {
+	layout := placement.NewLayout(p.leader.describeNodes(filter, p.leavingNodes...), []placement.Cell{p.controlCell}, ReplicaCount)
+	newNode, err = layout.Replace(routing.ControlCell, oldNode)
+	p.controlCell = layout.Cells()[0]
 	return newNode, err
 }
 

@@ -48,6 +48,7 @@ func replaceReplicas(ctx context.Context, l *leader) error {
 		}
 	}
 	if blockedCount == len(needs) {
+		round.moveControlCellOffDataNodes()
 		round.rebalance()
 	}
 	return l.sendOrders(ctx, round.orders)
@@ -96,6 +97,23 @@ func (r *replacementRound) meetNeed(next need) error {
 		r.start(next, destination)
 	}
 	return err
+}
+
+// moveControlCellOffDataNodes undoes a repair or recovery that found no control-only node.
+func (r *replacementRound) moveControlCellOffDataNodes() {
+	if r.planner.controlCell.Pinned {
+		return
+	}
+	cell := r.findCell(routing.ControlCell)
+	for _, member := range cell.Status.Replicas {
+		if isControlNode(r.reports[member.Node]) {
+			continue
+		}
+		if destination, err := r.planner.chooseControlNode(isControlNode, member.Node); err == nil {
+			r.start(need{cell, member}, destination)
+			return
+		}
+	}
 }
 
 // rebalance uses at most half of the budget, so that a repair can start at once.

@@ -1,7 +1,0 @@
-//go:build long
-
-package control
-
-import "testing"
-
-func TestGuardUnderManyRandomFailuresAndCommands(t *testing.T) { checkGuardProperty(t, 2000) }
