@@ -45,6 +45,8 @@ type region struct {
 type machine struct {
 	routing.Node
 	credentials *security.Credentials
+	// pid is set for a control node.
+	pid int
 	// stop ends the process of a control node, or the heartbeats of a data node.
 	stop func()
 }
@@ -115,6 +117,7 @@ func (r *region) startControlNode(node *machine) {
 		"--certs-dir", r.getCertsDirectory(node.Name), "--cache-size", "64MiB", "--log-level", "warn")
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1"), r.t.Output()
 	require.NoError(r.t, command.Start())
+	node.pid = command.Process.Pid
 	node.stop = sync.OnceFunc(func() {
 		require.NoError(r.t, command.Process.Kill())
 		require.EqualError(r.t, command.Wait(), "signal: killed")

@@ -5,7 +5,9 @@ package controlscale
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -104,14 +106,25 @@ func (r *region) measurePhase(name string, run func()) {
 	run()
 	seconds, after := time.Since(startTime).Seconds(), r.Statistics()
 	var cpuSeconds float64
-	var peakMemoryBytes uint64
+	var peakMemoryKiB int
 	for _, node := range r.controlNodes {
-		process := r.fetchReport(node).Process
-		cpuSeconds, peakMemoryBytes = max(cpuSeconds, process.CpuSeconds-startCPUSeconds[node.Name]), max(peakMemoryBytes, process.PeakMemoryBytes)
+		cpuSeconds = max(cpuSeconds, r.fetchReport(node).Process.CpuSeconds-startCPUSeconds[node.Name])
+		peakMemoryKiB = max(peakMemoryKiB, r.readPeakMemoryKiB(node))
 	}
 	r.t.Logf("%s: %.1f s, %.2f cores, peak memory %d MiB, %d reports of %d MiB, %d KiB of maps pushed (%d full), %d copies, %d leader transfers",
-		name, seconds, cpuSeconds/seconds, peakMemoryBytes>>20, after.ReportCount-before.ReportCount, (after.ReportBytes-before.ReportBytes)>>20,
+		name, seconds, cpuSeconds/seconds, peakMemoryKiB>>10, after.ReportCount-before.ReportCount, (after.ReportBytes-before.ReportBytes)>>20,
 		(after.MapBytes-before.MapBytes)>>10, after.FullMapCount-before.FullMapCount, after.CopyCount-before.CopyCount, after.TransferCount-before.TransferCount)
+}
+
+// readPeakMemoryKiB avoids the node's report, because getrusage includes the
+// memory that this process had when it started the node.
+func (r *region) readPeakMemoryKiB(node *machine) int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.pid))
+	require.NoError(r.t, err)
+	_, value, _ := strings.Cut(string(status), "VmHWM:")
+	sizeKiB, err := strconv.Atoi(strings.Fields(value)[0])
+	require.NoError(r.t, err)
+	return sizeKiB
 }
 
 func (r *region) requirePlacementWithout(drained []string) {

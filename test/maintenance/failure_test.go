@@ -5,9 +5,11 @@ package maintenance
 import (
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -20,7 +22,8 @@ func TestLostRackBlocksMaintenanceAndIsRepaired(t *testing.T) {
 	s.RequireCLI("automation", "repair-delay", "1s")
 	voters := s.initial.Cells[0].Voters
 	lostNodes := s.listRack(s.FindNode(voters[0]).Rack)
-	s.kill(lostNodes...)
+	// Like a machine without power, a stopped process does not close its connections.
+	s.forEachNode(lostNodes, func(node *devcluster.Process) { assert.NoError(t, node.Signal(syscall.SIGSTOP)) })
 
 	require.Contains(t, s.requireRefusal("maintenance", "begin", voters[1]), voters[0])
 	s.load.RequireProgress()
@@ -110,4 +113,33 @@ func TestRecoveredControlCellKeepsReservations(t *testing.T) {
 	s.RequireCLI("node", "drain", "--no-wait", voters[1])
 	s.waitUntilEvacuated(voters[1:2])
 	s.requireNoFailedCall()
+}
+
+func TestNodesJoinAndReturnOnAnotherAddress(t *testing.T) {
+	s := startScenario(t)
+	first, err := s.AddNode("node-new", "rack-1")
+	require.NoError(t, err)
+	s.waitUntilBalanced()
+
+	first.Stop()
+	s.Nodes = slices.Clone(s.Nodes[:len(s.Nodes)-1])
+	moved, err := s.AddNode(first.Name, first.Rack)
+	require.NoError(t, err)
+	require.NotEqual(t, first.Address, moved.Address)
+	s.waitUntilBalanced()
+	s.requireNoFailedCall()
+}
+
+// waitUntilBalanced waits until no copy runs, and every node answers and has
+// about its share of the replicas.
+func (s *scenario) waitUntilBalanced() {
+	minReplicaCount := max(1, layout.CellCount*replicaCount/(len(s.Nodes)-len(s.initial.Control.Voters))-1)
+	isUnderused := func(node *cellindexv1.NodeStatus) bool {
+		return !node.Reachable || (int(node.ReplicaCount) < minReplicaCount && !s.FindNode(node.Name).ControlOnly)
+	}
+	isChanging := func(cell *cellindexv1.CellStatus) bool { return len(cell.Replicas) != replicaCount }
+	s.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
+		return devcluster.IsFullyReplicated(status) && len(status.Nodes) == len(s.Nodes) &&
+			!slices.ContainsFunc(status.Nodes, isUnderused) && !slices.ContainsFunc(status.Cells, isChanging)
+	})
 }

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/bench"
+	"github.com/vokara/cellindex/internal/bench/workload"
 	"github.com/vokara/cellindex/internal/devcluster"
 	"github.com/vokara/cellindex/internal/devcluster/devtest"
 	"github.com/vokara/cellindex/internal/verify/verifytest"
@@ -27,18 +29,26 @@ const (
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
-// scenario is a fully replicated region under load.
+// scenario is a fully replicated region under two loads: one whose history is
+// checked for linearizability, and the standard workload.
 type scenario struct {
 	*devtest.Region
-	t       *testing.T
+	t       testing.TB
 	load    *verifytest.Load
 	initial *cellindexv1.RegionStatus
+
+	dataset          *workload.Dataset
+	target           bench.RegionTarget
+	stopStandardLoad func() bench.Summary
 }
 
-func startScenario(t *testing.T) *scenario {
-	region := devtest.Start(t, devcluster.Config{Layout: layout})
-	initial := region.WaitUntil(devcluster.IsFullyReplicated)
-	return &scenario{region, t, verifytest.StartLoad(t, region), initial}
+func startScenario(t testing.TB) *scenario {
+	s := &scenario{Region: devtest.Start(t, devcluster.Config{Layout: layout}), t: t}
+	s.preloadDataset()
+	s.initial, s.load = s.WaitUntil(devcluster.IsFullyReplicated), verifytest.StartLoad(t, s.Region)
+	s.startStandardLoad()
+	t.Cleanup(func() { s.stopStandardLoad() })
+	return s
 }
 
 func (s *scenario) listRack(rack string) (nodes []string) {
@@ -113,4 +123,6 @@ func (s *scenario) requireNoFailedCall() {
 	total := s.load.RequireValidHistory().Total
 	s.t.Logf("calls: %+v", total)
 	require.Zero(s.t, total.FailedCallCount)
+	summary := s.stopStandardLoad()
+	require.Zero(s.t, summary.ErrorCount, summary.ErrorSamples)
 }
