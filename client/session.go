@@ -168,7 +168,7 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 		ReportSpan:          c.owner == nil || c.owner.cell != s.cell || c.attemptCount > 1,
 		AllowUnconfirmed:    c.termCheck != nil,
 	}
-	err := sendCall(s.chooseStreamLocked(c), &s.message)
+	err := sendCall(s.leader.stream, &s.message)
 	s.message.Request = nil
 	if err == nil {
 		return

@@ -59,9 +59,6 @@ type Result struct {
 // block on this replica's disk.
 func (c *Cell) Submit(calls ...*Call) {
 	term, leader := c.TermState(), c.leader.Load()
-	if !term.Serving && c.submitAsFollower(calls) {
-		return
-	}
 	if !term.Serving || leader == nil || !c.storeUsers.TryRLock() {
 		c.failAsFollower(calls)
 		return

@@ -41,8 +41,6 @@ func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
 		r.receiveVoteRequestLocked(message)
 	case peerpb.RaftMessage_VOTE_RESPONSE, peerpb.RaftMessage_PRE_VOTE_RESPONSE, peerpb.RaftMessage_TIMEOUT_NOW:
 		r.stepPeerMessageLocked(message)
-	case readIndexRequest, readIndexResponse:
-		r.receiveReadIndexLocked(message)
 	case peerpb.RaftMessage_TERM_CHECK:
 		r.answerTermCheckLocked(message)
 	case peerpb.RaftMessage_TERM_CHECK_RESPONSE:

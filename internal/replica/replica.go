@@ -36,14 +36,13 @@ type Replica struct {
 	mu   sync.Mutex
 	raft *raft.RawNode
 	// hardState and softState mirror raft as of the last Ready.
-	hardState     *raftpb.HardState
-	softState     raft.SoftState
-	log           logView
-	writer        logWriter
-	machine       machine
-	election      election
-	following     following
-	followerReads followerReads
+	hardState *raftpb.HardState
+	softState raft.SoftState
+	log       logView
+	writer    logWriter
+	machine   machine
+	election  election
+	following following
 	// leading is nil unless the replica is the leader.
 	leading *leadership
 	// addresses holds the address from which each peer last sent a message. It
@@ -128,7 +127,6 @@ func (r *Replica) advanceLocked() {
 		r.queueUnsyncedCommitsLocked()
 		r.advanceReadsLocked()
 	}
-	r.advanceFollowerReadsLocked()
 	if !r.machine.busy && r.hasMachineTaskLocked() {
 		signal(r.machine.wake)
 	}
