@@ -87,9 +87,13 @@ func (p *propertyRun) sendConcurrentRequests() {
 	}
 	calls.Wait()
 	for i, request := range requests {
+		if errs[i] == nil {
+			p.acceptedNodes[request.Kind] = unite(p.acceptedNodes[request.Kind], request.Selector.Nodes)
+		}
+	}
+	for i, request := range requests {
 		switch nodes := request.Selector.Nodes; grpcstatus.Code(errs[i]) {
 		case codes.OK:
-			p.acceptedNodes[request.Kind] = unite(p.acceptedNodes[request.Kind], nodes)
 			if request.Kind != drain {
 				p.requireMajoritiesWithout(nodes)
 			}
