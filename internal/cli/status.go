@@ -106,6 +106,7 @@ func tabulateSummary(region *cellindexv1.RegionStatus) table {
 			cellCounts[cellindexv1.Health_HEALTH_HEALTHY], cellCounts[cellindexv1.Health_HEALTH_DEGRADED], cellCounts[cellindexv1.Health_HEALTH_UNAVAILABLE])},
 		{"Worst node failure:", formatFailureImpact(region.WorstNodeFailure)},
 		{"Worst rack failure:", formatFailureImpact(region.WorstRackFailure)},
+		{"Cell overlap:", "two cells share at most " + english.Plural(int(region.MaxCellOverlap), "node", "")},
 	}
 }
 

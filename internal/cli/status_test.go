@@ -45,6 +45,7 @@ Control cell:        degraded, 2 of 3 voters healthy
 Data cells:          0 healthy, 1 degraded, 1 unavailable
 Worst node failure:  node-7 would stop 1 cell, affecting about 75.0% of accounts
 Worst rack failure:  would stop no cell
+Cell overlap:        two cells share at most 0 nodes
 
 Add --all to list every cell and node.
 `, actual.String())

@@ -297,5 +297,5 @@ func (r *testRegion) getMaxOverlap() int {
 	for _, cell := range r.ListCells()[1:] {
 		cells = append(cells, placement.Cell{ID: routing.CellID(cell.CellId), Nodes: listVoterNodes(cell)})
 	}
-	return placement.NewLayout(nil, cells, r.replicaCount).MaxOverlap()
+	return placement.FindMaxOverlap(cells)
 }

@@ -64,7 +64,7 @@ func TestPlaceRegion(t *testing.T) {
 			cells, err := PlaceRegion(nodes, test.cellCount, test.replicaCount)
 			require.NoError(t, err)
 			requireRackRule(t, nodes, cells, test.replicaCount)
-			require.Equal(t, test.expectedOverlap, NewLayout(nodes, cells, test.replicaCount).MaxOverlap())
+			require.Equal(t, test.expectedOverlap, FindMaxOverlap(cells))
 			require.LessOrEqual(t, measureSpread(nodes, cells, test.replicaCount), 2, "replicas per node")
 			require.LessOrEqual(t, measureSpread(nodes, cells, 1), 1, "leaders per node")
 		})
@@ -98,7 +98,7 @@ func TestLayout_FindRebalanceFillsNewNodesWithinOverlapLimit(t *testing.T) {
 	layout := NewLayout(nodes, cells, 3)
 	for found := true; found; {
 		_, _, _, found = layout.FindRebalance()
-		require.Equal(t, 1, layout.MaxOverlap())
+		require.Equal(t, 1, FindMaxOverlap(layout.Cells()))
 	}
 	require.LessOrEqual(t, measureSpread(nodes, layout.Cells(), 3), 2)
 }
@@ -124,7 +124,8 @@ func TestLayout_KeepsRulesThroughRandomDrains(t *testing.T) {
 				}
 			}
 		}
-		for found, target := true, ""; found; {
+		for found := true; found; {
+			var target string
 			_, _, target, found = layout.FindRebalance()
 			require.False(t, isDraining[target])
 		}

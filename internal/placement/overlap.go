@@ -8,9 +8,9 @@ import (
 	"github.com/vokara/cellindex/internal/routing"
 )
 
-// MaxOverlap returns the largest number of nodes that two cells share.
-func (l *Layout) MaxOverlap() (overlap int) {
-	for _, cell := range l.cells {
+// FindMaxOverlap returns the largest number of nodes that two of cells share.
+func FindMaxOverlap(cells []Cell) (overlap int) {
+	for _, cell := range NewLayout(nil, cells, 0).cells {
 		visitOverlaps(cell, nil, func(_ *cellState, sharedCount int) { overlap = max(overlap, sharedCount) })
 	}
 	return overlap

@@ -49,6 +49,7 @@ func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map
 	}
 	shares := newAccountShares(routingMap)
 	region.AffectedAccountFraction = shares.estimateFraction(stopped)
+	region.MaxCellOverlap = findMaxOverlap(cells)
 	region.WorstNodeFailure = findWorstFailure(serving, shares, func(node string) string { return node })
 	region.WorstRackFailure = findWorstFailure(serving, shares, func(name string) string {
 		node, _ := routingMap.Node(name)

@@ -139,7 +139,7 @@ func (r *region) requirePlacementWithout(drained []string) {
 		require.Len(r.t, racks, 3)
 		cells = append(cells, placed)
 	}
-	require.Equal(r.t, 1, placement.NewLayout(nil, cells, 3).MaxOverlap())
+	require.Equal(r.t, 1, placement.FindMaxOverlap(cells))
 }
 
 func (r *region) waitForNewestMap(nodes []string) {

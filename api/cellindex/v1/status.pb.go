@@ -130,8 +130,11 @@ type RegionStatus struct {
 	// What the most damaging failure of one more node, or rack, would cost.
 	WorstNodeFailure *FailureImpact `protobuf:"bytes,10,opt,name=worst_node_failure,json=worstNodeFailure,proto3" json:"worst_node_failure,omitempty"`
 	WorstRackFailure *FailureImpact `protobuf:"bytes,11,opt,name=worst_rack_failure,json=worstRackFailure,proto3" json:"worst_rack_failure,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The largest number of nodes that two data cells share. If it is a majority
+	// of a cell, losing every node of one cell stops another.
+	MaxCellOverlap uint32 `protobuf:"varint,12,opt,name=max_cell_overlap,json=maxCellOverlap,proto3" json:"max_cell_overlap,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegionStatus) Reset() {
@@ -239,6 +242,13 @@ func (x *RegionStatus) GetWorstRackFailure() *FailureImpact {
 		return x.WorstRackFailure
 	}
 	return nil
+}
+
+func (x *RegionStatus) GetMaxCellOverlap() uint32 {
+	if x != nil {
+		return x.MaxCellOverlap
+	}
+	return 0
 }
 
 type Problem struct {
@@ -829,7 +839,7 @@ var File_api_cellindex_v1_status_proto protoreflect.FileDescriptor
 const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/cellindex/v1/status.proto\x12\fcellindex.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xbe\x04\n" +
+	"\x10GetStatusRequest\"\xe8\x04\n" +
 	"\fRegionStatus\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12.\n" +
@@ -842,7 +852,8 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x19affected_account_fraction\x18\t \x01(\x01R\x17affectedAccountFraction\x12I\n" +
 	"\x12worst_node_failure\x18\n" +
 	" \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstNodeFailure\x12I\n" +
-	"\x12worst_rack_failure\x18\v \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstRackFailure\"\x83\x01\n" +
+	"\x12worst_rack_failure\x18\v \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstRackFailure\x12(\n" +
+	"\x10max_cell_overlap\x18\f \x01(\rR\x0emaxCellOverlap\"\x83\x01\n" +
 	"\aProblem\x120\n" +
 	"\bseverity\x18\x01 \x01(\x0e2\x14.cellindex.v1.HealthR\bseverity\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +

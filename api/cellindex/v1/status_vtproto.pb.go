@@ -50,6 +50,7 @@ func (m *RegionStatus) CloneVT() *RegionStatus {
 	r.AffectedAccountFraction = m.AffectedAccountFraction
 	r.WorstNodeFailure = m.WorstNodeFailure.CloneVT()
 	r.WorstRackFailure = m.WorstRackFailure.CloneVT()
+	r.MaxCellOverlap = m.MaxCellOverlap
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*Problem, len(rhs))
 		for k, v := range rhs {
@@ -341,6 +342,9 @@ func (this *RegionStatus) EqualVT(that *RegionStatus) bool {
 		return false
 	}
 	if !this.WorstRackFailure.EqualVT(that.WorstRackFailure) {
+		return false
+	}
+	if this.MaxCellOverlap != that.MaxCellOverlap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -689,6 +693,11 @@ func (m *RegionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxCellOverlap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCellOverlap))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.WorstRackFailure != nil {
 		size, err := m.WorstRackFailure.MarshalToSizedBufferVT(dAtA[:i])
@@ -1355,6 +1364,9 @@ func (m *RegionStatus) SizeVT() (n int) {
 		l = m.WorstRackFailure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxCellOverlap != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCellOverlap))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1996,6 +2008,25 @@ func (m *RegionStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCellOverlap", wireType)
+			}
+			m.MaxCellOverlap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCellOverlap |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
