@@ -2,6 +2,7 @@ package callserver
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,33 +13,55 @@ import (
 )
 
 // BenchmarkRequestPath measures client, TLS, transport and admission without a
-// cell. With -cpu 1 the time per operation is the CPU time of both ends.
+// cell. With -cpu 1 the time per operation is the CPU time of both ends. The
+// memory also covers both ends, and the gRPC connection that polls the map.
 func BenchmarkRequestPath(b *testing.B) {
-	for _, concurrency := range []int{1, 16, 512} {
-		b.Run(fmt.Sprintf("concurrency=%d", concurrency), func(b *testing.B) {
+	for _, shape := range []struct{ clientCount, concurrency int }{{1, 1}, {1, 16}, {1, 512}, {4000, 1}, {4000, 4}} {
+		b.Run(fmt.Sprintf("clients=%d/concurrency=%d", shape.clientCount, shape.concurrency), func(b *testing.B) {
 			node := startTestNode(b, nil)
-			connected := node.connect(node.newClientConfig(security.RoleFrontend))
-			request := newGet("acme").Envelope()
-			var startedCount atomic.Int64
-			var chains sync.WaitGroup
-			var startNext client.Callback
-			startNext = func(_ *cellindexv1.Response, err error) {
-				if err != nil {
-					b.Error(err)
-				}
-				if err != nil || startedCount.Add(1) > int64(b.N) {
-					chains.Done()
-					return
-				}
-				connected.Start(request, 0, startNext)
+			config, initialSize := node.newClientConfig(security.RoleFrontend), measureLiveMemory()
+			clients := make([]*client.Client, shape.clientCount)
+			for i := range clients {
+				clients[i] = node.connect(config)
+				runClosedLoop(b, clients[i:i+1], 1, 1)
 			}
-			b.ReportAllocs()
-			b.ResetTimer()
-			chains.Add(concurrency)
-			for range concurrency {
-				startNext(nil, nil)
+			const callsPerIteration = 100_000
+			for b.Loop() {
+				runClosedLoop(b, clients, shape.concurrency, callsPerIteration)
 			}
-			chains.Wait()
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*callsPerIteration), "ns/op")
+			b.ReportMetric((measureLiveMemory()-initialSize)/float64(len(clients))/1024, "KiB/client")
 		})
 	}
+}
+
+func runClosedLoop(b *testing.B, clients []*client.Client, concurrency int, callCount int64) {
+	request := newGet("acme").Envelope()
+	var startedCount atomic.Int64
+	var loops sync.WaitGroup
+	loops.Add(len(clients) * concurrency)
+	for _, connected := range clients {
+		var startNext client.Callback
+		startNext = func(_ *cellindexv1.Response, err error) {
+			if err != nil {
+				b.Error(err)
+			}
+			if err != nil || startedCount.Add(1) > callCount {
+				loops.Done()
+				return
+			}
+			connected.Start(request, 0, startNext)
+		}
+		for range concurrency {
+			startNext(nil, nil)
+		}
+	}
+	loops.Wait()
+}
+
+func measureLiveMemory() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc + stats.StackInuse)
 }
