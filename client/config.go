@@ -15,7 +15,6 @@ import (
 const (
 	DefaultCallTimeout     = 5 * time.Second
 	DefaultMaxCallsPerCell = 65536
-	DefaultMaxQueueDelay   = time.Second
 )
 
 // Network opens connections. The client uses only its Dial method.
@@ -41,9 +40,6 @@ type Config struct {
 	// MaxCallsPerCell limits the incomplete calls to one cell. An account with
 	// queued calls may fill seven eighths of it. Further calls fail at once.
 	MaxCallsPerCell int
-	// MaxQueueDelay makes an account's new calls to a cell fail with OVERLOADED
-	// while its earlier ones have waited this long, although the cell is serving.
-	MaxQueueDelay time.Duration
 
 	// DisableTermCheck has the leader confirm every read with its followers. By
 	// default the client does so itself, in parallel with the read, which saves
@@ -61,9 +57,9 @@ func (c Config) validate() error {
 	if len(c.Endpoints) == 0 && c.MapCacheFile == "" {
 		return errors.New("client configuration has neither Endpoints nor MapCacheFile")
 	}
-	if c.CallTimeout < 0 || c.MaxCallsPerCell < 0 || c.MaxQueueDelay < 0 {
-		return fmt.Errorf("client configuration has CallTimeout %v, MaxCallsPerCell %d and MaxQueueDelay %v, expected no negative value",
-			c.CallTimeout, c.MaxCallsPerCell, c.MaxQueueDelay)
+	if c.CallTimeout < 0 || c.MaxCallsPerCell < 0 {
+		return fmt.Errorf("client configuration has CallTimeout %v and MaxCallsPerCell %d, expected no negative value",
+			c.CallTimeout, c.MaxCallsPerCell)
 	}
 	return nil
 }
@@ -71,7 +67,6 @@ func (c Config) validate() error {
 func (c Config) withDefaults() Config {
 	c.CallTimeout = cmp.Or(c.CallTimeout, DefaultCallTimeout)
 	c.MaxCallsPerCell = cmp.Or(c.MaxCallsPerCell, DefaultMaxCallsPerCell)
-	c.MaxQueueDelay = cmp.Or(c.MaxQueueDelay, DefaultMaxQueueDelay)
 	if c.GetTLS == nil {
 		c.GetTLS = func() *tls.Config { return c.TLS }
 	}

@@ -93,10 +93,7 @@ func (s *session) retryLocked(c *call) bool {
 		}
 		s.backOffLocked(c)
 	case cellindexv1.Error_OVERLOADED:
-		if !s.spendRetryBudgetLocked() {
-			return false
-		}
-		s.backOffLocked(c)
+		s.retryRefusedLocked(c)
 	case cellindexv1.Error_DEADLINE_PASSED, cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD:
 		if !c.canChangeDeadline() {
 			return false

@@ -236,8 +236,12 @@ func (s *session) expireLocked(c *call) {
 	case c.failure != nil:
 		message += ": " + c.failure.Message
 	}
+	reason := cellindexv1.Error_UNAVAILABLE
+	if c.failure.GetReason() == cellindexv1.Error_OVERLOADED {
+		reason = cellindexv1.Error_OVERLOADED
+	}
 	c.expired = true
-	s.failLocked(c, cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, message))
+	s.failLocked(c, cellindexv1.NewError(reason, message))
 }
 
 func (s *session) cancel(c *call) {

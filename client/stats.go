@@ -12,7 +12,7 @@ type Stats struct {
 	LeadersLost uint64
 	// FailedTermChecks counts the reads that were repeated because no follower confirmed them.
 	FailedTermChecks uint64
-	// RefusedCalls counts the calls that exceeded MaxCallsPerCell or MaxQueueDelay.
+	// RefusedCalls counts the calls that failed at once because their queue was too long.
 	RefusedCalls uint64
 }
 

@@ -9,20 +9,23 @@ import (
 
 const (
 	// The window of an account is the number of its calls in flight to one cell.
-	// It is halved when the cell refuses a call, and grows by one for
-	// every admissionsPerIncrease calls that the cell executes. So the excess of an
-	// overload is refused in the client, where it costs the cell nothing.
+	// It is halved when the cell refuses a call, so the excess of an overload is
+	// refused in the client, where it costs the cell nothing. It grows by one for
+	// every admissionsPerIncrease executed calls, or for every call once their
+	// latency shows that the cell's queue has drained.
 	maxAccountWindow      = 2048
 	minAccountWindow      = 2
 	admissionsPerIncrease = 16
+	uncongestedLatency    = 50 * time.Millisecond
 	// reductionInterval is about the queue delay at which a cell refuses calls, and
 	// so the time that one reduction needs to take effect.
-	reductionInterval = 100 * time.Millisecond
+	reductionInterval = 250 * time.Millisecond
 
 	// Each executed call adds 1 to the retry budget of its cell, and each retry of
-	// a refused call takes retryCost. Lasting overload thus adds a quarter at most.
-	retryCost      = 4
-	maxRetryBudget = 4 * maxAccountWindow * retryCost
+	// a refused call takes retryCost. A retry beyond the budget waits for unbudgetedBackoff.
+	unbudgetedBackoff = 500 * time.Millisecond
+	retryCost         = 4
+	maxRetryBudget    = 4 * maxAccountWindow * retryCost
 )
 
 // throttle is the part of a session that reacts to overload.
@@ -38,8 +41,7 @@ type throttle struct {
 
 // checkLimitsLocked returns the error with which to refuse a call that enters the session, or nil.
 func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
-	config := &s.client.config
-	callLimit := config.MaxCallsPerCell
+	callLimit := s.client.config.MaxCallsPerCell
 	oldest, queuedCount := s.queued.Peek(c.account)
 	hasBacklog := queuedCount > 0
 	if hasBacklog {
@@ -50,9 +52,9 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%d calls already wait for the cell to answer", s.callCount-1)
 	case s.callCount > callLimit:
 		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "the client has reached its limit of %d incomplete calls", callLimit)
-	case hasBacklog && s.isServingLocked() && s.now-max(oldest.stateTime, s.outageTime) > config.MaxQueueDelay:
-		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "calls of account %q have waited for %v, over the limit of %v",
-			c.account, (s.now - oldest.stateTime).Round(time.Millisecond), config.MaxQueueDelay)
+	case hasBacklog && s.isServingLocked() && s.now-max(oldest.stateTime, s.outageTime) > (c.expiryTime-s.now)/2:
+		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "calls of account %q have waited for %v, over half of the timeout",
+			c.account, (s.now - oldest.stateTime).Round(time.Millisecond))
 	}
 	return nil
 }
@@ -60,7 +62,8 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 // recordAdmissionLocked notes that the cell executed the attempt of c.
 func (s *session) recordAdmissionLocked(c *call) {
 	s.retryBudget = min(s.retryBudget+1, maxRetryBudget)
-	if window := c.flow.Limit(); window < maxAccountWindow && rand.N(admissionsPerIncrease) == 0 {
+	if window := c.flow.Limit(); window < maxAccountWindow &&
+		(s.now-c.stateTime < uncongestedLatency || rand.N(admissionsPerIncrease) == 0) {
 		s.queued.SetLimit(c.flow, window+1)
 	}
 }
@@ -85,10 +88,12 @@ func (s *session) releaseHeldSlotsLocked() {
 	s.heldSlots = nil
 }
 
-func (s *session) spendRetryBudgetLocked() bool {
-	if s.retryBudget < retryCost {
-		return false
+// retryRefusedLocked never gives up, so that a stall fails no call before its timeout.
+func (s *session) retryRefusedLocked(c *call) {
+	s.backOffLocked(c)
+	if s.retryBudget >= retryCost {
+		s.retryBudget -= retryCost
+	} else {
+		c.retryTime = s.now + addJitter(unbudgetedBackoff)
 	}
-	s.retryBudget -= retryCost
-	return true
 }

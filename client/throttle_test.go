@@ -56,10 +56,10 @@ func TestClient_OutlastsTemporaryRefusal(t *testing.T) {
 
 func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, account := connectAndWrite(t, region, Config{MaxQueueDelay: 500 * time.Millisecond})
+		c, account := connectAndWrite(t, region, Config{})
 		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
-		startPuts(c, account, 1000)
-		time.Sleep(time.Second)
+		startPuts(c, account, 2000)
+		time.Sleep(3 * time.Second)
 		region.takeAttempts()
 
 		const tickCount = 100
@@ -69,16 +69,21 @@ func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 			time.Sleep(tickInterval)
 		}
 		require.LessOrEqual(t, len(region.takeAttempts())-tickCount, (tickCount+1)*minAccountWindow)
-		requireFailure(t, <-startPuts(c, account, 1), cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := c.PutObject(ctx, newPut(account))
+		requireFailure(t, err, cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
 	})
 }
 
-func TestClient_StopsRetryingWhenBudgetIsSpent(t *testing.T) {
+func TestClient_RetriesSlowlyWhenBudgetIsSpent(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := region.connect(Config{}), region.findAccount(1)
 		c.getSession(1).retryBudget = 3 * retryCost
 		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
-		requireFailure(t, <-startPuts(c, account, 1), cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
+		results := startPuts(c, account, 1)
+		time.Sleep(unbudgetedBackoff / 2)
 		require.Len(t, region.takeAttempts(), 4)
+		requireFailure(t, <-results, cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
 	})
 }

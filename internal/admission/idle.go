@@ -12,11 +12,11 @@ import (
 // processorGauge reads the state of the Go scheduler without allocating.
 type processorGauge [2]metrics.Sample
 
-// hasIdle reports whether a processor runs no goroutine, and so polls the network.
-func (g *processorGauge) hasIdle() bool {
+// read returns the number of running goroutines, and GOMAXPROCS.
+func (g *processorGauge) read() (runningCount, processorCount int) {
 	g[0].Name, g[1].Name = "/sched/goroutines/running:goroutines", "/sched/gomaxprocs:threads"
 	metrics.Read(g[:])
-	return g[0].Value.Uint64() < g[1].Value.Uint64()
+	return int(g[0].Value.Uint64()), int(g[1].Value.Uint64())
 }
 
 // idleWaiter blocks goroutines until a processor has nothing else to run.

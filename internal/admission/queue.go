@@ -11,7 +11,7 @@ import (
 
 const (
 	// A call is refused if it would wait this long behind those of its own account.
-	maxQueueDelay = 100 * time.Millisecond
+	maxQueueDelay = 250 * time.Millisecond
 
 	// maxHeldSize bounds the memory of a cell's queued and active calls, each of
 	// which counts as its encoded size plus callOverhead. An account that has

@@ -7,6 +7,8 @@ const (
 	// view and a yield, and short enough for other cells not to notice it.
 	batchDuration   = 500 * time.Microsecond
 	minUnitDuration = 2 * time.Microsecond
+	// Preemption inflates the measured time just when batching matters most.
+	minBatchCost = 8
 
 	// maxWorkers bounds the concurrent disk reads of a cell, and the goroutines
 	// that a stalled disk can block.
@@ -14,21 +16,22 @@ const (
 
 	// A short yield shows that cores are unused or that workers wait for the disk,
 	// and in both cases another worker helps. A long one shows that other work
-	// needs the processors, and the cell falls back to one worker.
+	// needs the processors, and the cell falls back to workers for half of them.
 	idleYieldDuration = batchDuration / 16
 	busyYieldDuration = batchDuration
 
-	// A worker runs for one slice between yields. After a long yield the slice is
-	// as long, or else a compaction would starve the worker on a single core.
-	minSliceDuration = batchDuration / 2
-	maxSliceDuration = 5 * time.Millisecond
+	// A worker runs for one slice between yields. A long yield earns a longer slice,
+	// or else a compaction or a busy machine would starve the cell.
+	sliceToYieldRatio = 4
+	minSliceDuration  = batchDuration / 2
+	maxSliceDuration  = 20 * time.Millisecond
 
 	// Workers that have taken no batch for blockedTimeout are assumed to be blocked.
 	blockedTimeout = 4 * batchDuration
 )
 
 func (q *Queue[C]) getBatchCostLocked() int {
-	return max(1, int(batchDuration/max(q.unitDuration, minUnitDuration)))
+	return max(minBatchCost, int(batchDuration/max(q.unitDuration, minUnitDuration)))
 }
 
 func (q *Queue[C]) addWorkerLocked() {
@@ -75,16 +78,19 @@ func (q *Queue[C]) runWorker() {
 // idle. It returns the duration of the calling worker's next slice, or 0 to end it.
 func (q *Queue[C]) endSliceLocked() time.Duration {
 	var yieldDuration time.Duration
-	if !q.processors.hasIdle() {
+	runningCount, processorCount := q.processors.read()
+	if runningCount >= processorCount {
 		yieldDuration = q.yieldLocked()
 	}
-	switch {
-	case yieldDuration > busyYieldDuration && q.stats.Workers > 1:
+	guaranteedWorkers := (processorCount + 1) / 2
+	if yieldDuration > busyYieldDuration && q.stats.Workers > guaranteedWorkers {
 		return 0
-	case yieldDuration < idleYieldDuration && q.waiting.Len() > q.getBatchCostLocked():
+	}
+	mayGrow := yieldDuration < idleYieldDuration || q.stats.Workers < guaranteedWorkers
+	if mayGrow && q.waiting.Len() > q.getBatchCostLocked() {
 		q.addWorkerLocked()
 	}
-	return min(max(yieldDuration, minSliceDuration), maxSliceDuration)
+	return min(max(sliceToYieldRatio*yieldDuration, minSliceDuration), maxSliceDuration)
 }
 
 // yieldLocked releases the mutex until a processor is idle, and returns how long that took.
