@@ -38,6 +38,14 @@ func Successor(key []byte) []byte {
 	return append(key[:len(key):len(key)], 0)
 }
 
+// GetKeyspace returns the first byte of key, or 0 if it is empty.
+func GetKeyspace(key []byte) int {
+	if len(key) == 0 {
+		return 0
+	}
+	return int(key[0])
+}
+
 // Contains reports whether key is in the range.
 func (r Range) Contains(key []byte) bool {
 	return bytes.Compare(r.Start, key) <= 0 && bytes.Compare(key, r.End) < 0

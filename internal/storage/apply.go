@@ -65,7 +65,9 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 			return err
 		}
 	}
-	s.sizeUntilFlush = s.engine.drawFlushThreshold() - addedSize
+	threshold, state := s.engine.drawFlushThreshold(), *s.state.Load()
+	s.sizeUntilFlush, state.filter = threshold-addedSize, state.filter.rotate(threshold)
+	s.state.Store(&state)
 	s.lastFlush, err = s.db.AsyncFlush()
 	return err
 }
@@ -73,7 +75,7 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	during := *s.state.Load()
 	during.isApplying = true
-	after := &storeState{applied: applied, rows: during.rows}
+	after := &storeState{applied: applied, rows: during.rows, filter: during.filter}
 	if applied.index <= during.applied.index {
 		// Versions of the row cache must increase.
 		during.rows, after.rows = nil, s.engine.rows.NewPartition()
@@ -102,8 +104,9 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	return nil
 }
 
-// stageOperation adds operation to the batch that leads to state, and to its row cache.
+// stageOperation adds operation to the batch that leads to state, and to its filter and row cache.
 func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation kv.Operation) error {
+	state.filter.active.add(operation)
 	switch operation.Kind {
 	case kv.OperationSet:
 		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{Value: operation.Value, Exists: true})

@@ -29,6 +29,7 @@ func (s *Store) newOptions(scheduler pebble.CompactionScheduler) *pebble.Options
 		MemTableSize:       memtableSize,
 		// Store.limitUnflushedSize waits first, because Pebble's wait cannot fail.
 		MemTableStopWritesThreshold: 64,
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               128 << 20,
 		EventListener: &pebble.EventListener{

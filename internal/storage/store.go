@@ -38,7 +38,8 @@ type storeState struct {
 	applied position
 	// rows uses applied indexes as versions. It is nil during a change that the
 	// row cache does not track, and a new partition afterwards.
-	rows *rowcache.Partition
+	rows   *rowcache.Partition
+	filter memtableFilter
 	// isApplying means that the database may already be past applied.
 	isApplying bool
 }
@@ -57,7 +58,7 @@ func (e *Engine) Open(directory string) (*Store, error) {
 
 func (s *Store) open() (err error) {
 	scheduler := &storeScheduler{pool: s.engine.compactions}
-	s.options, s.sizeUntilFlush = s.newOptions(scheduler), s.engine.drawFlushThreshold()
+	s.options = s.newOptions(scheduler)
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}
@@ -69,11 +70,13 @@ func (s *Store) open() (err error) {
 	return nil
 }
 
-// loadState reads the applied position and starts with no cached rows.
+// loadState reads the applied position and starts with no cached rows. The
+// memtables must be empty.
 func (s *Store) loadState() error {
 	applied, err := s.readApplied(&pebble.IterOptions{})
 	if err == nil {
-		s.state.Store(&storeState{applied: applied, rows: s.engine.rows.NewPartition()})
+		s.sizeUntilFlush = s.engine.drawFlushThreshold()
+		s.state.Store(&storeState{applied: applied, rows: s.engine.rows.NewPartition(), filter: memtableFilter{}.rotate(s.sizeUntilFlush)})
 	}
 	return err
 }

@@ -19,6 +19,10 @@ type View struct {
 	// appliedIndex is the version of the view in rows, unless that is nil.
 	rows         *rowcache.Partition
 	appliedIndex uint64
+	// filter, unless it is nil, covers the memtables of iterator. tableIterator
+	// is a clone without those memtables, or nil until it is needed.
+	filter        *memtableFilter
+	tableIterator *pebble.Iterator
 }
 
 // NewView returns a view that the caller must close. It never waits for Apply.
@@ -30,6 +34,9 @@ func (s *Store) NewView() *View {
 		view.rows, view.appliedIndex = before.rows, before.applied.index
 	} else if applied, err := view.readApplied(); err == nil && before.rows == after.rows {
 		view.rows, view.appliedIndex = before.rows, applied.index
+	}
+	if before.filter == after.filter {
+		view.filter = &before.filter
 	}
 	return view
 }
@@ -61,11 +68,26 @@ func (v *View) getUncached(key []byte) ([]byte, bool, error) {
 	if v.err != nil {
 		return nil, false, v.err
 	}
-	if !v.iterator.SeekPrefixGE(key) {
-		return nil, false, classifyError(v.iterator.Error())
+	iterator, err := v.selectIterator(key)
+	if err != nil {
+		return nil, false, err
 	}
-	value, err := v.iterator.ValueAndErr()
+	if !iterator.SeekPrefixGE(key) {
+		return nil, false, classifyError(iterator.Error())
+	}
+	value, err := iterator.ValueAndErr()
 	return bytes.Clone(value), err == nil, classifyError(err)
+}
+
+func (v *View) selectIterator(key []byte) (_ *pebble.Iterator, err error) {
+	if v.filter == nil || v.filter.mayContain(key) {
+		return v.iterator, nil
+	}
+	if v.tableIterator == nil {
+		options := &pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: true}
+		v.tableIterator, err = v.iterator.Clone(pebble.CloneOptions{IterOptions: options})
+	}
+	return v.tableIterator, err
 }
 
 // NewIterator implements kv.Reader.
@@ -85,10 +107,12 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 
 // Close releases the view. Reads have already reported any error.
 func (v *View) Close() {
-	if v.iterator != nil {
-		_ = v.iterator.Close()
-		v.iterator = nil
+	for _, iterator := range [...]*pebble.Iterator{v.iterator, v.tableIterator} {
+		if iterator != nil {
+			_ = iterator.Close()
+		}
 	}
+	v.iterator, v.tableIterator = nil, nil
 }
 
 func (v *View) readApplied() (position, error) {

@@ -113,7 +113,7 @@ func (p *Partition) Update(key []byte, version uint64, row Row) {
 
 // DeleteRange records a range deletion, under the same rule as Update.
 func (p *Partition) DeleteRange(bounds kv.Range, version uint64) {
-	for keyspace := getKeyspace(bounds.Start); keyspace <= getKeyspace(bounds.End); keyspace++ {
+	for keyspace := kv.GetKeyspace(bounds.Start); keyspace <= kv.GetKeyspace(bounds.End); keyspace++ {
 		p.rangeDeletions[keyspace].Store(stampEnd(version))
 	}
 }
@@ -129,14 +129,7 @@ func stampEnd(version uint64) uint64   { return 2*version + 1 }
 // range deletions only when a span moves.
 type rangeStamps [256]atomic.Uint64
 
-func (r *rangeStamps) findLastStamp(key []byte) uint64 { return r[getKeyspace(key)].Load() }
-
-func getKeyspace(key []byte) int {
-	if len(key) == 0 {
-		return 0
-	}
-	return int(key[0])
-}
+func (r *rangeStamps) findLastStamp(key []byte) uint64 { return r[kv.GetKeyspace(key)].Load() }
 
 func (p *Partition) locateKey(key []byte) (rowID, *shard, *atomic.Uint64) {
 	const oddMultiplier = 0x9e3779b97f4a7c15

@@ -104,7 +104,7 @@ func (s *shard) appendRecord(slot []byte, id rowID, stamp uint64, row Row) {
 type record []byte
 
 const (
-	stampOffset       = 0
+	stampOffset         = 0
 	partitionOffset     = 8
 	keySizeOffset       = 12
 	valueCapacityOffset = 14
@@ -152,7 +152,7 @@ func (r record) hasID(id rowID) bool {
 		bytes.Equal(r[recordHeaderSize:][:r.getSize(keySizeOffset)], id.key)
 }
 
-func (r record) stamp() uint64          { return binary.LittleEndian.Uint64(r[stampOffset:]) }
+func (r record) stamp() uint64            { return binary.LittleEndian.Uint64(r[stampOffset:]) }
 func (r record) valueSpace() []byte       { return r[recordHeaderSize+r.getSize(keySizeOffset):] }
 func (r record) getSize(offset int) int   { return int(binary.LittleEndian.Uint16(r[offset:])) }
 func (r record) putSize(offset, size int) { binary.LittleEndian.PutUint16(r[offset:], uint16(size)) }
