@@ -9,6 +9,7 @@ package faultnet
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -69,14 +70,16 @@ func (n *Network) Heal() {
 	}
 }
 
-// ResetConnections aborts every connection of host at both ends, and discards the
-// bytes in flight.
-func (n *Network) ResetConnections(host string) {
+// ResetConnections aborts the connections between host and peers at both ends, and
+// discards their bytes in flight.
+func (n *Network) ResetConnections(host string, peers []string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for connection := range n.getConnectionsLocked(host) {
-		connection.resetLocked()
-		connection.peer.resetLocked()
+		if slices.Contains(peers, connection.peer.endpoint.host) {
+			connection.resetLocked()
+			connection.peer.resetLocked()
+		}
 	}
 }
 

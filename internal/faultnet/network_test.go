@@ -116,7 +116,7 @@ func TestPowerLossIsSilentUntilTheHostRestarts(t *testing.T) {
 func TestResetDiscardsBytesInFlightAndUnblocksWriters(t *testing.T) {
 	runConnected(t, func(t *testing.T, f fixture) {
 		writeText(t, f.dialed, string(make([]byte, windowSize)))
-		time.AfterFunc(time.Hour, func() { f.network.ResetConnections("server") })
+		time.AfterFunc(time.Hour, func() { f.network.ResetConnections("server", []string{"client"}) })
 		_, err := io.WriteString(f.dialed, "beyond the window")
 		require.ErrorIs(t, err, syscall.ECONNRESET)
 		require.Equal(t, readResult{err: syscall.ECONNRESET}, <-startRead(f.accepted))

@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	account, bucket, key = "acme", "photos", "key"
 	// faultedCell is the cell at which directed faults are aimed.
 	faultedCell routing.CellID = 1
 	// faultDuration exceeds the timeout of a call, so a call that waits for the fault to end fails.

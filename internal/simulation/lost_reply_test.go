@@ -32,7 +32,6 @@ func TestRetryAfterALostReplyReturnsTheOriginalResult(t *testing.T) {
 }
 
 func runLostReply(t *testing.T, region *Region, disrupt func(*Region)) {
-	const account, bucket, key = "acme", "photos", "key"
 	retrying, other := region.NewClient("retrying"), region.NewClient("other")
 	_, err := retrying.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 	require.NoError(t, err)
@@ -51,7 +50,7 @@ func runLostReply(t *testing.T, region *Region, disrupt func(*Region)) {
 	second, err := other.PutObject(t.Context(), &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "second", IfMatch: "first"})
 	require.NoError(t, err)
 
-	region.Network.ResetConnections("retrying")
+	region.Network.ResetConnections("retrying", ListHosts(region.Machines...))
 	disrupt(region)
 	require.Empty(t, retried)
 	heal()

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -52,19 +53,16 @@ func (i *injector) addCell(*Machine) (stopRequesting func()) {
 
 // waitForOperations requires every accepted operation and move to end unattended.
 func (i *injector) waitForOperations() {
-	var running []string
-	defer func() { require.Empty(i.t, running) }()
-	i.WaitUntil("no operation or move is running", func(status *cellindexv1.RegionStatus) bool {
-		if !status.Control.Serving {
-			return false
-		}
-		running = i.listRunningOperations(i.Connect(i.FindMachine(status.Control.Leader)))
-		return len(running) == 0
-	})
+	running := i.listRunningOperations()
+	for deadline := time.Now().Add(RecoveryTimeout); len(running) > 0 && time.Now().Before(deadline); running = i.listRunningOperations() {
+		time.Sleep(pollInterval)
+	}
+	require.Empty(i.t, running)
 }
 
 // listRunningOperations lists a failed call like an operation.
-func (i *injector) listRunningOperations(leader *grpc.ClientConn) (running []string) {
+func (i *injector) listRunningOperations() (running []string) {
+	leader := i.ConnectToControl()
 	operations, err := cellindexv1.NewAdminServiceClient(leader).ListOperations(i.t.Context(), &cellindexv1.ListOperationsRequest{})
 	if err != nil {
 		return []string{err.Error()}

@@ -47,3 +47,11 @@ func (r *Region) Partition(first, second []string) (heal func()) {
 func (r *Region) Isolate(machine *Machine) (heal func()) {
 	return r.Partition(ListHosts(machine), ListHosts(r.Machines...))
 }
+
+// Depose is like Isolate, but also resets the connections. The followers of a leader
+// on machine then replace it at once, while it leads on until its own timeout.
+func (r *Region) Depose(machine *Machine) (heal func()) {
+	heal = r.Isolate(machine)
+	r.Network.ResetConnections(machine.Name, ListHosts(r.Machines...))
+	return heal
+}

@@ -31,13 +31,15 @@ var regionShapes = []Config{
 
 // TestRandomFaults overlaps faults of every kind, without waiting for recovery in
 // between. Once they end, the region must recover unattended and have lost nothing.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runSeeds(t, regionShapes, runRandomFaults) }
+
+func runSeeds(t *testing.T, shapes []Config, test func(*testing.T, *Region)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			config := regionShapes[seed%uint64(len(regionShapes))]
+			config := shapes[seed%uint64(len(shapes))]
 			config.Seed = seed
-			Run(t, config, runRandomFaults)
+			Run(t, config, test)
 		})
 	}
 }
@@ -92,6 +94,7 @@ var faultKinds = []struct {
 	{"power loss", func(_ *injector, target *Machine) func() { PowerOff(target); return target.Start }},
 	{"region power loss", func(i *injector, _ *Machine) func() { PowerOff(i.Machines...); i.StartAll(); return func() {} }},
 	{"isolation", (*injector).Isolate},
+	{"deposition", (*injector).Depose},
 	{"partition", (*injector).splitHosts},
 	{"blocked links", func(i *injector, _ *Machine) func() { return i.BlockLinks(i.chooseLinks()) }},
 	{"slow links", (*injector).delayLinks},
@@ -152,8 +155,8 @@ func (i *injector) delayLinks(*Machine) (restore func()) {
 
 func (i *injector) resetConnections(target *Machine) (end func()) {
 	for range 10 {
-		i.Network.ResetConnections(target.Name)
-		time.Sleep(time.Duration(i.Random.Int64N(int64(100 * time.Millisecond))))
+		i.Network.ResetConnections(target.Name, i.listHosts())
+		i.sleepUpTo(100 * time.Millisecond)
 	}
 	return func() {}
 }
@@ -185,6 +188,10 @@ func (i *injector) rollBackDisk(*Machine) (restore func()) {
 		i.dataLossMachine.Start()
 		time.Sleep(witnessPeriod)
 	}
+}
+
+func (i *injector) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(i.Random.Int64N(int64(limit))))
 }
 
 func choose[T any](random *rand.Rand, candidates []T) T {

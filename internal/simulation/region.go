@@ -164,6 +164,13 @@ func (r *Region) Connect(machine *Machine) *grpc.ClientConn {
 	return connection
 }
 
+// ConnectToControl returns the operator's connection to the control cell's leader, once there is one.
+func (r *Region) ConnectToControl() *grpc.ClientConn {
+	r.t.Helper()
+	status := r.WaitUntil("the control cell serves", func(status *cellindexv1.RegionStatus) bool { return status.Control.Serving })
+	return r.Connect(r.FindMachine(status.Control.Leader))
+}
+
 // WaitUntil returns the first status that satisfies condition, within RecoveryTimeout.
 func (r *Region) WaitUntil(description string, condition func(*cellindexv1.RegionStatus) bool) *cellindexv1.RegionStatus {
 	r.t.Helper()

@@ -1,0 +1,89 @@
+//go:build !race || long
+
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// TestStoppingEveryReservedNodeStopsNoCell judges the guard by its effect alone. While
+// a node is impaired and replicas move, operators concurrently ask to stop random
+// nodes, and then cut the power of all that they were granted.
+func TestStoppingEveryReservedNodeStopsNoCell(t *testing.T) {
+	runSeeds(t, []Config{{NodeCount: 7, CellCount: 3}}, func(t *testing.T, region *Region) {
+		load, i := region.StartLoad(), &injector{Region: region}
+		grantedCount := 0
+		for round := 0; round < 4 || grantedCount == 0; round++ {
+			require.Less(t, round, 20, "no request was granted")
+			startChange := choose(i.Random, []func(*Machine) func(){i.drainNode, i.addCell})
+			impair := choose(i.Random, []func(*Machine){(*Machine).Kill, (*Machine).WipeDisk, restartWiped, func(m *Machine) { m.StallDisk() }})
+			stopRequestingChange := startChange(choose(i.Random, i.DataMachines()))
+			i.sleepUpTo(time.Second)
+			impaired := choose(i.Random, i.DataMachines())
+			impair(impaired)
+			i.sleepUpTo(100 * time.Millisecond)
+
+			granted := i.requestMaintenance()
+			grantedCount += len(granted)
+			i.sleepUpTo(time.Second)
+			i.logger.Info("stopping the reserved nodes", "nodes", ListHosts(granted...), "impaired", impaired.Name)
+			PowerOff(granted...)
+			load.RequireProgress()
+			i.WaitUntil("every cell serves", func(status *cellindexv1.RegionStatus) bool {
+				return status.Control.Serving && status.Health != cellindexv1.Health_HEALTH_UNAVAILABLE
+			})
+
+			stopRequestingChange()
+			impaired.Kill()
+			i.StartAll()
+			i.endMaintenance(granted)
+			i.WaitUntilHealthy()
+		}
+		load.RequireValidHistory()
+	})
+}
+
+func restartWiped(machine *Machine) {
+	machine.WipeDisk()
+	machine.Start()
+}
+
+// requestMaintenance makes concurrent requests for one or two nodes each.
+func (i *injector) requestMaintenance() (granted []*Machine) {
+	admin := cellindexv1.NewAdminServiceClient(i.ConnectToControl())
+	grants := make([][]*Machine, 5)
+	var requests sync.WaitGroup
+	for index := range grants {
+		selected := slices.Compact([]*Machine{choose(i.Random, i.Machines), choose(i.Random, i.Machines)}[:1+index%2])
+		request := &cellindexv1.StartOperationRequest{
+			Id: fmt.Sprintf("%x", i.Random.Uint64()), Kind: cellindexv1.Operation_MAINTENANCE, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(selected...)},
+		}
+		requests.Go(func() {
+			ctx, cancel := context.WithTimeout(i.t.Context(), RecoveryTimeout)
+			defer cancel()
+			if _, err := admin.StartOperation(ctx, request); err == nil {
+				grants[index] = selected
+			}
+		})
+	}
+	requests.Wait()
+	return slices.Concat(grants...)
+}
+
+func (i *injector) endMaintenance(machines []*Machine) {
+	if len(machines) == 0 {
+		return
+	}
+	request := &cellindexv1.ReleaseNodesRequest{Kind: cellindexv1.Operation_MAINTENANCE, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(machines...)}}
+	_, err := cellindexv1.NewAdminServiceClient(i.ConnectToControl()).ReleaseNodes(i.t.Context(), request)
+	require.NoError(i.t, err)
+}
