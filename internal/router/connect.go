@@ -2,6 +2,8 @@ package router
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 
@@ -13,6 +15,10 @@ import (
 )
 
 func registerConnect(mux *http.ServeMux, service cellindexv1.IndexServiceServer) {
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		rejectRequest(writer, http.StatusNotFound, connect.CodeUnimplemented,
+			fmt.Sprintf("path is %q, expected /cellindex.v1.IndexService/METHOD with a method of that service", request.URL.Path))
+	})
 	registerMethod(mux, cellindexv1.IndexService_GetObject_FullMethodName, service.GetObject)
 	registerMethod(mux, cellindexv1.IndexService_PutObject_FullMethodName, service.PutObject)
 	registerMethod(mux, cellindexv1.IndexService_DeleteObject_FullMethodName, service.DeleteObject)
@@ -46,12 +52,27 @@ func registerMethod[Request, Response any](mux *http.ServeMux, path string, meth
 		}
 		return response, nil
 	}
-	mux.Handle(path, connect.NewUnaryHandlerSimple(path, serve,
+	handler := connect.NewUnaryHandlerSimple(path, serve,
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithReadMaxBytes(maxRequestSize),
 		// Many HTTP clients offer gzip by default, which costs more than it saves inside a region.
-		connect.WithCompressMinBytes(math.MaxInt)))
+		connect.WithCompressMinBytes(math.MaxInt))
+	mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+		// This is curl's default, which Connect would reject without a message.
+		if contentType := request.Header.Get("Content-Type"); contentType == "application/x-www-form-urlencoded" {
+			rejectRequest(writer, http.StatusUnsupportedMediaType, connect.CodeInvalidArgument,
+				fmt.Sprintf("Content-Type is %q, expected application/json", contentType))
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func rejectRequest(writer http.ResponseWriter, status int, code connect.Code, message string) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(map[string]string{"code": code.String(), "message": message}) // It fails only if the caller is gone.
 }
 
 func newConnectError(apiError *cellindexv1.Error) *connect.Error {

@@ -125,6 +125,11 @@ func TestJSONCalls(t *testing.T) {
 	status, _ = c.postJSON("GetObject", `{"key": "slow"}`, http.Header{"Connect-Timeout-Ms": {"50"}})
 	require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, status)
 
+	_, body = c.postJSON("GetObjet", "{}", nil)
+	require.Contains(t, body, `"code":"unimplemented"`)
+	_, body = c.postJSON("GetObject", "{}", http.Header{"Content-Type": {"application/x-www-form-urlencoded"}})
+	require.Contains(t, body, "expected application/json")
+
 	for _, contentType := range []string{"application/json", "application/json; charset=UTF-8"} {
 		for request, expected := range map[string]string{`{"ifMach": "e"}`: "ifMach", `{"size": "large"}`: "large", `{"key":`: "invalid_argument"} {
 			status, body = c.postJSON("PutObject", request, http.Header{"Content-Type": {contentType}})
