@@ -77,9 +77,12 @@ func (m *diskMonitor) getReserveBytes(totalBytes uint64) uint64 {
 	return min(max(totalBytes/reserveDivisor, minReserveBytes), maxReserveBytes, totalBytes/4)
 }
 
-func (h *Host) isAnyVoterDiskFull(descriptor *peerpb.CellDescriptor) bool {
-	return slices.ContainsFunc(descriptor.Members, func(member *peerpb.Member) bool {
-		return member.IsVoter() && h.config.Peers.IsDiskFull(member.Node)
+// isAnyVoterDiskFull takes a leader's status. It ignores voters that have stopped,
+// because refusing writes no longer protects them.
+func (h *Host) isAnyVoterDiskFull(status *peerpb.ReplicaStatus) bool {
+	return slices.ContainsFunc(status.Members, func(progress *peerpb.MemberProgress) bool {
+		member := status.Cell.FindMember(progress.ReplicaId)
+		return progress.Active && member.IsVoter() && h.config.Peers.IsDiskFull(member.Node)
 	})
 }
 

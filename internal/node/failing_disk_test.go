@@ -42,7 +42,9 @@ func TestReplicaThatKeepsFailingIsRebuiltUnlessItsDiskIsFull(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		r.b.disk.fault.Store(&writeFault{testReplicaPath + "/log", func() error { return syscall.ENOSPC }})
 		require.NoError(t, r.putObject(testCell, "key"))
+		r.b.disk.usedBytes.Store(testDiskBytes)
 		time.Sleep(15 * time.Second)
+		require.NoError(t, r.putObject(testCell, "other-key"), "a stopped minority must not block writes")
 		require.EqualValues(t, 2, r.b.findReplica(testCell).ReplicaId)
 
 		r.b.disk.fault.Store(&writeFault{testReplicaPath + "/log", func() error { return syscall.EIO }})
