@@ -58,21 +58,30 @@ func (r *Replica) renewLeaseLocked() {
 // deferral holds the messages for the slower of two followers.
 type deferral struct {
 	// preferred is the follower that was last the first to answer.
-	preferred         uint64
-	index, round      uint64
-	append, termCheck *peerpb.RaftMessage
-	timer             *time.Timer
-	firstDeferredTime time.Time
+	preferred                     uint64
+	index, round                  uint64
+	append, termCheck             *peerpb.RaftMessage
+	timer                         *time.Timer
+	firstDeferredTime, switchTime time.Time
 }
 
 func (d *deferral) observeResponse(response *peerpb.RaftMessage) {
 	switch {
 	case response.Type == peerpb.RaftMessage_APPEND_RESPONSE && !response.Reject && response.Index > d.index:
-		d.preferred, d.index = response.From, response.Index
+		d.index = response.Index
+		d.preferFollower(response.From)
 	case response.Type == peerpb.RaftMessage_TERM_CHECK_RESPONSE && response.ReadRound > d.round:
-		d.preferred = response.From
+		d.preferFollower(response.From)
 	}
 	d.round = max(d.round, response.ReadRound)
+}
+
+// preferFollower ignores the responses that were in flight at the last switch,
+// with which the preference would alternate forever.
+func (d *deferral) preferFollower(replicaID uint64) {
+	if replicaID != d.preferred && time.Since(d.switchTime) > 5*deferralDelay {
+		d.preferred, d.switchTime = replicaID, time.Now()
+	}
 }
 
 // deferMessageLocked reports whether it has taken over sending message.
