@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// controlSearchTimeout outlasts an election.
-	controlSearchTimeout = 5 * time.Second
+	// controlSearchTimeout outlasts an election and the new leader's first round.
+	controlSearchTimeout = 10 * time.Second
 	// controlCallTimeout covers a round in progress and the command's own orders.
 	controlCallTimeout = 30 * time.Second
 	maxRefusalRowCount = 20

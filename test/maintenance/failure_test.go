@@ -14,6 +14,8 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/verify/verifytest"
 )
 
 func TestLostRackBlocksMaintenanceAndIsRepaired(t *testing.T) {
@@ -90,6 +92,10 @@ func TestRollingRestartByPlanFailsNoCall(t *testing.T) {
 		restartCount += len(wave.Nodes)
 	}
 	require.Len(t, s.Nodes, restartCount)
+	leadsTooMany := func(node *cellindexv1.NodeStatus) bool {
+		return int(node.LeaderCount) > layout.CellCount/layout.NodeCount+1
+	}
+	s.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return !slices.ContainsFunc(status.Nodes, leadsTooMany) })
 	s.requireNoFailedCall()
 }
 
@@ -128,6 +134,21 @@ func TestNodesJoinAndReturnOnAnotherAddress(t *testing.T) {
 	require.NotEqual(t, first.Address, moved.Address)
 	s.waitUntilBalanced()
 	s.requireNoFailedCall()
+}
+
+func TestCellOfFiveReplicasCanSpareTwo(t *testing.T) {
+	region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{NodeCount: 9, RackCount: 3, CellCount: 1}, InitArguments: []string{"--replicas", "5"}})
+	voters := region.WaitUntil(devcluster.IsFullyReplicated).Cells[0].Voters
+	load := verifytest.StartLoad(t, region)
+	region.RequireCLI("maintenance", "begin", voters[0], voters[1])
+	require.Equal(t, exitRefused, region.RunCLI("maintenance", "begin", voters[2]).ExitCode)
+	region.FindNode(voters[0]).Kill()
+	region.FindNode(voters[1]).Kill()
+	load.RequireProgress()
+
+	region.RequireCLI("node", "remove", voters[0], voters[1])
+	require.Len(t, region.WaitUntil(devcluster.IsFullyReplicated).Cells[0].Voters, 5)
+	require.Zero(t, load.RequireValidHistory().Total.FailedCallCount)
 }
 
 // waitUntilBalanced waits until no copy runs, and every node answers and has
