@@ -121,7 +121,7 @@ func (m *testMachine) isolate() (reconnect func()) {
 		network.SetConditions(link.Reverse(), faultnet.Conditions{Blocked: true})
 	}
 	return func() {
-		network.ResetConnections(m.name)
+		network.ResetConnections(m.name, []string{"a", "b", "c", "w"})
 		network.Heal()
 	}
 }
