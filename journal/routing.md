@@ -1,0 +1,44 @@
+# Routing
+
+## Problem
+
+Every call needs its cell without I/O, for 60 million buckets, also while the control cell is down. One lost cell must
+affect few accounts.
+
+## Routing key
+
+The key is `hash(account, shard) ‖ hash(account, bucket)`. SipHash is keyed, so a tenant cannot aim names at one cell;
+xxhash with a seed was rejected for that reason. The account's 128-bit hash is the SipHash key of the bucket's hash,
+which avoids concatenating the two names and so any allocation. The shard is the bucket hash modulo `shards_per_account`.
+
+`BenchmarkFullRegionBalance` routes 30 buckets for each of 2 million accounts:
+
+| Cells | Fullest cell / mean | Emptiest / mean | Most accounts on one cell |
+|---|---|---|---|
+| 128 | 1.014 | 0.985 | 1.577% |
+| 4,096 | 1.113 | 0.893 | 0.054% |
+| 8,192 | 1.181 | 0.842 | 0.029% |
+
+## Map
+
+Two representations were considered: wide spans plus a separate table of moved buckets, and one flat list of span
+boundaries. The first wire format had the former. The flat list costs two entries per moved bucket, but cannot express a
+gap or an overlap, and one `overlay` function serves moves of any width. At 8,192 cells and 100,000 moved buckets it
+encodes to 5.44 MB, and the delta of one move to 64 bytes, so the simpler one stayed.
+
+`BenchmarkLookup` (hash and lookup of random buckets in that map, no allocation), on a shared, busy virtual machine:
+
+| Variant | ns per lookup |
+|---|---|
+| Binary search over 208,000 boundaries | 735 (one run) |
+| With a 16-bit prefix index | 648 to 671 (three runs) |
+
+Wrong guess: that removing 15 of 18 search steps would remove most of the time. The upper steps were cached anyway. The
+profile shows two or three cache and TLB misses of about 200 ns each, which a 6.6 MB table cannot avoid on this
+machine. With 8,192 cells and no moved buckets, hash and lookup together take about 200 ns.
+
+## Distribution
+
+A store keeps the last 256 deltas, not the last 256 maps (1.7 GB at full size). A receiver that is further behind gets
+the whole map, whose encoding all receivers share. A damaged map file is ignored, not fatal: it is a hint that any peer
+can supply again.
