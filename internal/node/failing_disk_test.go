@@ -47,6 +47,7 @@ func TestReplicaThatKeepsFailingIsRebuiltUnlessItsDiskIsFull(t *testing.T) {
 		require.NoError(t, r.putObject(testCell, "other-key"), "a stopped minority must not block writes")
 		require.EqualValues(t, 2, r.b.findReplica(testCell).ReplicaId)
 
+		r.b.disk.usedBytes.Store(0)
 		r.b.disk.fault.Store(&writeFault{testReplicaPath + "/log", func() error { return syscall.EIO }})
 		r.waitForRebuild(r.b, testCell)
 	})

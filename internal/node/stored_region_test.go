@@ -1,0 +1,229 @@
+package node
+
+import (
+	"archive/zip"
+	"bytes"
+	"flag"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/testing/protocmp"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/atomicfile"
+	"github.com/vokara/cellindex/internal/bootstrap"
+)
+
+var storedRegionOutput = flag.String("write-stored-region", "", "new `FILE` for a region in the current format; never replace an existing one")
+
+// transcriptName is the archive member that holds read requests and their
+// responses, alternating, as length-delimited messages. Every other member is
+// NODE/PATH, a file of a node's disk.
+const transcriptName = "transcript"
+
+// TestStoredRegionsOpen fails if a change makes existing data unreadable. Each
+// archive is a region that an earlier build wrote and that then lost power.
+func TestStoredRegionsOpen(t *testing.T) {
+	archivePaths, err := filepath.Glob("testdata/region-*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, archivePaths)
+	for _, archivePath := range archivePaths {
+		archive, err := zip.OpenReader(archivePath)
+		require.NoError(t, err)
+		defer archive.Close()
+		synctest.Test(t, func(t *testing.T) {
+			r := newTestRegion(t)
+			for _, machine := range r.listMachines() {
+				machine.extractDisk(archive)
+			}
+			r.startAll()
+			r.adoptStoredMap()
+			r.requireTranscript(archive)
+			for _, cell := range r.routingMap.Cells() {
+				require.True(t, r.scrubCell(cell.ID).Consistent, "%s in %s", cell.ID, archivePath)
+			}
+			for _, machine := range r.listMachines() {
+				for _, report := range machine.node.Report().Replicas {
+					require.Zero(t, report.Status.Counters.SnapshotsInstalled, "a replica was rebuilt instead of opened")
+				}
+			}
+			require.NoError(t, r.putObject(testCell, "after-upgrade"))
+		})
+	}
+}
+
+func TestWriteStoredRegion(t *testing.T) {
+	if *storedRegionOutput == "" {
+		t.Skip("requires -write-stored-region")
+	}
+	output, err := os.OpenFile(*storedRegionOutput, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	archive := zip.NewWriter(output)
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestRegion(t)
+		r.startAll()
+		_, err := (&bootstrap.Service{Pool: r.w.node.pool}).InitializeRegion(t.Context(), &cellindexv1.InitializeRegionRequest{
+			Addresses: []string{r.a.address, r.b.address, r.c.address, r.w.address},
+			CellCount: 3, ReplicaCount: 3, ShardsPerAccount: 64, GarbageGracePeriodNanoseconds: int64(time.Hour),
+		})
+		require.NoError(t, err)
+		r.adoptStoredMap()
+		r.writeTranscript(archive, r.writeEveryRecordKind())
+		r.waitUntilProblemFree()
+		for _, machine := range r.listMachines() {
+			machine.powerOff()
+			machine.archiveDisk(archive)
+		}
+	})
+	require.NoError(t, archive.Close())
+	require.NoError(t, output.Close())
+}
+
+func (r *testRegion) adoptStoredMap() {
+	r.routingMap = r.w.node.maps.Current()
+	r.waitUntilProblemFree()
+	r.connectClient()
+}
+
+func (r *testRegion) waitUntilProblemFree() {
+	r.waitUntil("the region has no problem", func() bool { return len(r.getStatus().Problems) == 0 })
+}
+
+func (r *testRegion) call(request interface{ Envelope() *cellindexv1.Request }) *cellindexv1.Response {
+	response, err := r.client.Do(r.t.Context(), request.Envelope())
+	require.NoError(r.t, err)
+	return response
+}
+
+// writeEveryRecordKind leaves one bucket in flushed tables, one moved, and one
+// only in the logs. It returns the requests that read them back.
+func (r *testRegion) writeEveryRecordKind() []*cellindexv1.Request {
+	reads := r.fillBucket(r.findBucket(1))
+	// A rebuilt replica holds its data in tables.
+	rebuilt := r.findMachine(r.getStatus().Cells[0].Leader)
+	rebuilt.powerOff()
+	rebuilt.wipeDisk()
+	rebuilt.start()
+	r.waitUntilProblemFree()
+	time.Sleep(10 * time.Second) // The control cell must observe that too.
+
+	movedBucket := r.findBucket(2)
+	reads = append(reads, r.fillBucket(movedBucket)...)
+	connection, err := r.w.node.pool.Get(r.findMachine(r.getStatus().Control.Leader).address)
+	require.NoError(r.t, err)
+	_, err = cellindexv1.NewMoveServiceClient(connection).MoveBucket(r.t.Context(), &cellindexv1.MoveBucketRequest{Account: testAccount, Bucket: movedBucket, Destination: "cell-003"})
+	require.NoError(r.t, err)
+	key := r.routingMap.Hasher().Key(testAccount, movedBucket)
+	r.waitUntil("the bucket has moved", func() bool { return r.w.node.maps.Current().Lookup(key).Cell == 3 })
+
+	reads = append(reads, r.fillBucket(r.findBucket(3))...)
+	return append(reads, (&cellindexv1.ListBucketsRequest{Account: testAccount}).Envelope())
+}
+
+// fillBucket writes versions, a delete marker, garbage, and a completed and an open upload.
+func (r *testRegion) fillBucket(bucket string) []*cellindexv1.Request {
+	const etag = "9e107d9d372bb6826bd81d3542a419d6"
+	putObject := func(key, location string) {
+		r.call(&cellindexv1.PutObjectRequest{
+			Account: testAccount, Bucket: bucket, Key: key, Size: 7, Etag: etag, Location: []byte(location), ContentType: "image/jpeg",
+			UserMetadata: map[string]string{"camera": "front"}, Tags: []*cellindexv1.Tag{{Key: "class", Value: "hot"}},
+		})
+	}
+	startUpload := func(key string) string {
+		id := r.call(&cellindexv1.CreateMultipartUploadRequest{Account: testAccount, Bucket: bucket, Key: key}).GetCreateMultipartUpload().UploadId
+		r.call(&cellindexv1.UploadPartRequest{Account: testAccount, Bucket: bucket, Key: key, UploadId: id, PartNumber: 1, Size: 9, Etag: etag, Location: []byte(key)})
+		return id
+	}
+	r.call(&cellindexv1.CreateBucketRequest{Account: testAccount, Bucket: bucket})
+	putObject("versioned", "garbage")
+	putObject("versioned", "null-version")
+	putObject("deleted", "behind-marker")
+	r.call(&cellindexv1.PutBucketVersioningRequest{Account: testAccount, Bucket: bucket, Enabled: true})
+	putObject("versioned", "current-version")
+	r.call(&cellindexv1.DeleteObjectRequest{Account: testAccount, Bucket: bucket, Key: "deleted"})
+	r.call(&cellindexv1.CompleteMultipartUploadRequest{
+		Account: testAccount, Bucket: bucket, Key: "multipart", UploadId: startUpload("multipart"), Parts: []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: etag}},
+	})
+	return []*cellindexv1.Request{
+		(&cellindexv1.ListPartsRequest{Account: testAccount, Bucket: bucket, Key: "open", UploadId: startUpload("open")}).Envelope(),
+		(&cellindexv1.ListMultipartUploadsRequest{Account: testAccount, Bucket: bucket}).Envelope(),
+		(&cellindexv1.ListObjectVersionsRequest{Account: testAccount, Bucket: bucket}).Envelope(),
+		(&cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "versioned"}).Envelope(),
+		(&cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "versioned", VersionId: "null"}).Envelope(),
+		(&cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "multipart"}).Envelope(),
+		(&cellindexv1.GetBucketUsageRequest{Account: testAccount, Bucket: bucket}).Envelope(),
+	}
+}
+
+func (r *testRegion) writeTranscript(archive *zip.Writer, requests []*cellindexv1.Request) {
+	transcript, err := archive.Create(transcriptName)
+	require.NoError(r.t, err)
+	for _, request := range requests {
+		response, err := r.client.Do(r.t.Context(), request)
+		require.NoError(r.t, err)
+		for _, message := range []proto.Message{request, response} {
+			_, err := protodelim.MarshalTo(transcript, message)
+			require.NoError(r.t, err)
+		}
+	}
+}
+
+func (r *testRegion) requireTranscript(archive fs.FS) {
+	content, err := fs.ReadFile(archive, transcriptName)
+	require.NoError(r.t, err)
+	require.NotEmpty(r.t, content)
+	for transcript := bytes.NewReader(content); transcript.Len() > 0; {
+		request, expected := &cellindexv1.Request{}, &cellindexv1.Response{}
+		require.NoError(r.t, protodelim.UnmarshalFrom(transcript, request))
+		require.NoError(r.t, protodelim.UnmarshalFrom(transcript, expected))
+		actual, err := r.client.Do(r.t.Context(), request)
+		require.NoError(r.t, err, "%v", request)
+		require.Empty(r.t, cmp.Diff(expected, actual, protocmp.Transform()), "%v", request)
+	}
+}
+
+// listFiles returns the paths of all files below directory.
+func (m *testMachine) listFiles(directory string) (filePaths []string) {
+	for _, name := range m.listDirectory(directory) {
+		entryPath := path.Join(directory, name)
+		info, err := m.disk.Stat(entryPath)
+		require.NoError(m.region.t, err)
+		if info.IsDir() {
+			filePaths = append(filePaths, m.listFiles(entryPath)...)
+		} else {
+			filePaths = append(filePaths, entryPath)
+		}
+	}
+	return filePaths
+}
+
+func (m *testMachine) archiveDisk(archive *zip.Writer) {
+	for _, filePath := range m.listFiles("/data") {
+		member, err := archive.Create(m.name + filePath)
+		require.NoError(m.region.t, err)
+		_, err = member.Write(m.readFile(filePath))
+		require.NoError(m.region.t, err)
+	}
+}
+
+func (m *testMachine) extractDisk(archive *zip.ReadCloser) {
+	t := m.region.t
+	for _, member := range archive.File {
+		if filePath, found := strings.CutPrefix(member.Name, m.name+"/"); found {
+			content, err := fs.ReadFile(archive, member.Name)
+			require.NoError(t, err)
+			require.NoError(t, m.disk.MkdirAll("/"+path.Dir(filePath), 0o750))
+			require.NoError(t, atomicfile.Write(m.disk, "/"+filePath, content))
+		}
+	}
+}
