@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/routing"
 	"github.com/vokara/cellindex/internal/wait"
 )
 
@@ -49,6 +51,36 @@ func (i *injector) drainNode(target *Machine) (stopRequesting func()) {
 
 func (i *injector) addCell(*Machine) (stopRequesting func()) {
 	return i.startOperation(&cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_ADD_CELLS, CellCount: 1})
+}
+
+func (i *injector) removeCell(*Machine) (stopRequesting func()) {
+	cell := routing.CellID(1 + i.Random.IntN(3))
+	return i.startOperation(&cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_REMOVE_CELLS, Cells: []string{cell.String()}})
+}
+
+func (i *injector) cancelMoves(*Machine) (stop func()) {
+	return i.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
+		service := cellindexv1.NewMoveServiceClient(connection)
+		listed, _ := service.ListMoves(ctx, &cellindexv1.ListMovesRequest{})
+		for _, move := range listed.GetMoves() {
+			if move.EndTime == nil {
+				_, _ = service.CancelMove(ctx, &cellindexv1.CancelMoveRequest{Id: move.Id})
+			}
+		}
+	})
+}
+
+func (i *injector) cancelDrains(*Machine) (stop func()) {
+	request := &cellindexv1.ReleaseNodesRequest{Kind: cellindexv1.Operation_DRAIN, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(i.Machines...)}}
+	return i.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
+		_, _ = cellindexv1.NewAdminServiceClient(connection).ReleaseNodes(ctx, request)
+	})
+}
+
+// shortenRepairDelay makes later faults start repairs, which further faults interrupt.
+func (i *injector) shortenRepairDelay() {
+	_, err := cellindexv1.NewAdminServiceClient(i.ConnectToControl()).UpdateAutomation(i.t.Context(), &cellindexv1.Automation{RepairDelay: durationpb.New(time.Second)})
+	require.NoError(i.t, err)
 }
 
 // waitForOperations requires every accepted operation and move to end unattended.

@@ -47,6 +47,7 @@ func runSeeds(t *testing.T, shapes []Config, test func(*testing.T, *Region)) {
 func runRandomFaults(t *testing.T, region *Region) {
 	load := region.StartLoad(region.DataMachines()...)
 	i := &injector{Region: region, buckets: load.Buckets(), writer: newBulkWriter(region), dataLossMachine: choose(region.Random, region.Machines)}
+	i.shortenRepairDelay()
 	// A move takes milliseconds, so only continuous moves are often interrupted.
 	stopMoves := i.moveBucket(nil)
 	for range stepCount {
@@ -110,6 +111,9 @@ var faultKinds = []struct {
 	{"moves", (*injector).moveBucket},
 	{"drain", (*injector).drainNode},
 	{"new cell", (*injector).addCell},
+	{"cell removal", (*injector).removeCell},
+	{"move cancellation", (*injector).cancelMoves},
+	{"drain cancellation", (*injector).cancelDrains},
 }
 
 func (i *injector) startFault() {
