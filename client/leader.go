@@ -13,9 +13,9 @@ import (
 
 const (
 	// After silenceTimeout without a result the session probes all replicas. It
-	// leaves its leader only for one with a later term, so a short timeout causes
-	// no retries when the leader is merely slow.
-	silenceTimeout = 50 * time.Millisecond
+	// leaves its leader only for one with a later term, so a leader that is merely
+	// slow causes no retries.
+	silenceTimeout = 200 * time.Millisecond
 	// After rerouteTimeout without a result, calls that another cell might own go there.
 	rerouteTimeout = 250 * time.Millisecond
 
@@ -37,6 +37,9 @@ type member struct {
 	stream *transport.Stream
 	// state is the latest answer on stream, or nil if there is none to rely on.
 	state *callpb.ReplicaState
+	// awaitsAnswer limits the search to one probe in flight on stream, so that the
+	// clients of a slow node do not add to its load.
+	awaitsAnswer bool
 	// hostsReplica is the node's latest word on the cell. It outlasts the stream,
 	// so that the session can find the node again if the map is wrong.
 	hostsReplica bool
@@ -154,7 +157,10 @@ func (s *session) findMemberLocked(stream *transport.Stream) *member {
 func (s *session) probeLocked(m *member) {
 	if stream := s.client.streams.Stream(m.address); stream != m.stream {
 		m.stream, m.state = stream, nil
+	} else if m.awaitsAnswer {
+		return
 	}
+	m.awaitsAnswer = true
 	s.message = callpb.Call{Kind: callpb.Call_PROBE, Cell: uint32(s.cell), RegionId: s.client.Map().RegionID()}
 	if err := m.stream.Send(&s.message); err != nil {
 		s.disconnectLocked(m, err)
@@ -173,7 +179,7 @@ func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb
 	case reply.Error != nil:
 		*m, s.searchFailure = member{address: m.address}, reply.Error
 	default:
-		m.state, m.hostsReplica = reply.Replica, true
+		m.state, m.hostsReplica, m.awaitsAnswer = reply.Replica, true, false
 		s.updateLeaderLocked(m)
 	}
 	if c := s.inFlight[reply.Id]; c != nil && c.termCheck != nil {

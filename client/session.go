@@ -60,7 +60,7 @@ func newSession(client *Client, cell CellID) *session {
 		cell:     cell,
 		queued:   fairqueue.New[*call](maxAccountWindow),
 		inFlight: make(map[uint64]*call),
-		throttle: throttle{retryBudget: maxRetryBudget},
+		throttle: throttle{retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
 	}
 }
 
@@ -125,6 +125,10 @@ func (s *session) submit(c *call, now time.Duration) {
 func (s *session) enqueueLocked(c *call) {
 	c.stateTime = s.now
 	s.queued.Push(c.account, c)
+	// The queue forgets the limit of a flow whenever all its calls are backing off.
+	if window := s.windows[c.account]; window != nil {
+		s.queued.SetLimit(c.account, window.size)
+	}
 }
 
 // dispatchLocked sends queued calls. Without a leader they stay queued, and only
@@ -291,7 +295,7 @@ func (s *session) tick() bool {
 	s.lock()
 	defer s.unlock()
 	s.expireCallsLocked()
-	s.releaseHeldSlotsLocked()
+	s.relaxThrottleLocked()
 	s.endBackoffsLocked()
 	s.expireTermChecksLocked()
 	s.checkProgressLocked()

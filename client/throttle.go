@@ -20,6 +20,7 @@ const (
 	// reductionInterval is about the queue delay at which a cell refuses calls, and
 	// so the time that one reduction needs to take effect.
 	reductionInterval = 250 * time.Millisecond
+	windowLifetime    = 30 * time.Second
 
 	// Each executed call adds 1 to the retry budget of its cell, and each retry of
 	// a refused call takes retryCost. A retry beyond the budget waits for unbudgetedBackoff.
@@ -34,9 +35,13 @@ type throttle struct {
 	// heldSlots has an entry for each refused call, which occupies its account's
 	// window until the next tick. Otherwise quick refusals would raise the send rate.
 	heldSlots []*accountFlow
-	// reducedWindows holds the flows whose window has shrunk since reductionTime.
-	reducedWindows map[*accountFlow]bool
-	reductionTime  time.Duration
+	// windows holds the accounts whose window is below maxAccountWindow.
+	windows map[string]*accountWindow
+}
+
+type accountWindow struct {
+	size          int
+	reductionTime time.Duration
 }
 
 // checkLimitsLocked returns the error with which to refuse a call that enters the session, or nil.
@@ -62,30 +67,45 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 // recordAdmissionLocked notes that the cell executed the attempt of c.
 func (s *session) recordAdmissionLocked(c *call) {
 	s.retryBudget = min(s.retryBudget+1, maxRetryBudget)
-	if window := c.flow.Limit(); window < maxAccountWindow &&
-		(s.now-c.stateTime < uncongestedLatency || rand.N(admissionsPerIncrease) == 0) {
-		s.queued.SetLimit(c.flow, window+1)
+	window := s.windows[c.account]
+	if window != nil && (s.now-c.stateTime < uncongestedLatency || rand.N(admissionsPerIncrease) == 0) {
+		window.size++
+		s.applyWindowLocked(c.account, window)
 	}
 }
 
 // recordOverloadLocked notes that the cell refused the attempt of c.
 func (s *session) recordOverloadLocked(c *call) {
-	if s.reducedWindows == nil || s.now-s.reductionTime >= reductionInterval {
-		s.reducedWindows, s.reductionTime = make(map[*accountFlow]bool), s.now
-	}
-	if !s.reducedWindows[c.flow] {
-		s.reducedWindows[c.flow] = true
-		s.queued.SetLimit(c.flow, max(minAccountWindow, min(c.flow.Limit(), c.flow.ActiveCount())/2))
+	window := s.windows[c.account]
+	if window == nil || s.now-window.reductionTime >= reductionInterval {
+		size := min(c.flow.Limit(), c.flow.ActiveCount()) / 2
+		s.applyWindowLocked(c.account, &accountWindow{size: max(size, minAccountWindow), reductionTime: s.now})
 	}
 	s.heldSlots = append(s.heldSlots, c.flow)
 	c.flow = nil
 }
 
-func (s *session) releaseHeldSlotsLocked() {
+func (s *session) applyWindowLocked(account string, window *accountWindow) {
+	s.queued.SetLimit(account, window.size)
+	if window.size < maxAccountWindow {
+		s.windows[account] = window
+	} else {
+		delete(s.windows, account)
+	}
+}
+
+// relaxThrottleLocked releases the held slots, and forgets an overload that has ended.
+func (s *session) relaxThrottleLocked() {
 	for _, flow := range s.heldSlots {
 		s.queued.Release(flow)
 	}
 	s.heldSlots = nil
+	for account, window := range s.windows {
+		if s.now-window.reductionTime > windowLifetime {
+			window.size = maxAccountWindow
+			s.applyWindowLocked(account, window)
+		}
+	}
 }
 
 // retryRefusedLocked never gives up, so that a stall fails no call before its timeout.

@@ -56,13 +56,8 @@ print_summary() {
 measure_sparse() {
 	start_region 8 4
 	run_generators preload
-	for variant in READS=term-check READS=read-index FRAMES_IN_FLIGHT=1 FRAMES_IN_FLIGHT=2 TRANSPORT=grpc; do
-		(
-			export "EXPERIMENT_$variant"
-			run_load sparse --rate 18750 | print_summary "$variant"
-			[[ $variant = *=read-index || $variant = *=2 ]] || run_load saturated --concurrency 512 | print_summary saturated
-		)
-	done
+	run_load sparse --rate 18750 | print_summary sparse
+	run_load saturated --concurrency 512 | print_summary saturated
 }
 
 measure_overload() {

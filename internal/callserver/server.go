@@ -8,6 +8,7 @@ package callserver
 
 import (
 	"context"
+	"os"
 	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -66,6 +67,9 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 	identity := security.IdentifyConnection(stream.TLSState())
 	if err := identity.Authorize(security.Discover); err != nil {
 		return nil, err
+	}
+	if os.Getenv("EXPERIMENT_REPLY_WINDOW") != "" {
+		stream.EnableFrameWindow()
 	}
 	return &connection{server: s, stream: stream, caller: newCaller(identity)}, nil
 }

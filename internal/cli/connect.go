@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"os"
 
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/transport"
@@ -10,8 +9,7 @@ import (
 
 // clientConfig returns the client settings that the global flags imply.
 func (e *environment) clientConfig() client.Config {
-	return client.Config{Endpoints: e.endpoints, GetTLS: e.credentials.ClientConfig, Logger: e.logger,
-		DisableTermCheck: os.Getenv("EXPERIMENT_READS") == "read-index"}
+	return client.Config{Endpoints: e.endpoints, GetTLS: e.credentials.ClientConfig, Logger: e.logger}
 }
 
 // newClient connects to the region. The caller closes the client.

@@ -114,10 +114,12 @@ func (q *Queue[T]) Release(flow *Flow[T]) {
 	q.update(flow)
 }
 
-// SetLimit changes the limit of a flow that has an active item, until the flow is empty.
-func (q *Queue[T]) SetLimit(flow *Flow[T], limit int) {
-	flow.limit = limit
-	q.update(flow)
+// SetLimit changes the limit of the flow of key for as long as that flow exists.
+func (q *Queue[T]) SetLimit(key string, limit int) {
+	if flow := q.flows[key]; flow != nil {
+		flow.limit = limit
+		q.update(flow)
+	}
 }
 
 // RemoveFunc removes the waiting items for which remove returns true. It visits

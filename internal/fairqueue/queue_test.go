@@ -84,7 +84,7 @@ func TestQueue_MatchesModel(t *testing.T) {
 			"set limit": func(t *rapid.T) {
 				flow := drawActiveFlow(t)
 				flow.limit = rapid.IntRange(1, 4).Draw(t, "limit")
-				queue.SetLimit(flow.actual, flow.limit)
+				queue.SetLimit(flow.actual.key, flow.limit)
 			},
 			"remove": func(*rapid.T) {
 				isEven := func(item int) bool { return item%2 == 0 }

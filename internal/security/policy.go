@@ -12,9 +12,6 @@ var policy = map[string][]Permission{
 
 	"/cellindex.v1.RoutingService": {Discover},
 
-	// The acceptor of each stream authorizes it further.
-	"/cellindex.peer.v1.FrameService": {Discover},
-
 	"/cellindex.v1.IndexService": {AccessData},
 
 	"/cellindex.v1.StatusService":   {Observe},

@@ -37,7 +37,6 @@ func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver)
 
 func (d Dialer) startStream(stream *Stream, greeting hello, receiver Receiver) {
 	stream.queue = greeting.encode()
-	stream.frameLimit = maxFramesInFlight
 	go func() {
 		established, err := d.connect(stream.ctx, stream.peerAddress)
 		if err != nil {
@@ -56,9 +55,6 @@ func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func (d Dialer) connect(ctx context.Context, address string) (link, error) {
-	if useGRPCStreams {
-		return d.connectGRPC(ctx, address)
-	}
 	conn, err := d.dial(ctx, address)
 	if err != nil {
 		return nil, err

@@ -18,6 +18,8 @@ type MeshConfig struct {
 	LocalAddress string
 	// Receiver is called concurrently for all streams, dialed and accepted.
 	Receiver Receiver
+	// FrameWindow applies Stream.EnableFrameWindow to dialed streams.
+	FrameWindow bool
 }
 
 // Mesh keeps a stream to each peer of a symmetric protocol, and replaces
@@ -82,6 +84,7 @@ func (m *Mesh) Stream(address string) *Stream {
 	case time.Since(peer.dialTime) >= redialInterval:
 		greeting := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
 		stream := newStream(address, m.directWrites)
+		stream.window.enabled = m.config.FrameWindow
 		m.config.Dialer.startStream(stream, greeting, m.config.Receiver)
 		m.dialedStreams.Go(func() { <-stream.Done() })
 		peer.dialed, peer.dialTime = stream, time.Now()

@@ -61,7 +61,7 @@ func (s *Stream) beginReceive() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.receiving = true
-	s.framesInFlight = 0
+	s.window.recordAnswer()
 	s.liveness.recordAnswer()
 }
 

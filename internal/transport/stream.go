@@ -77,8 +77,7 @@ type Stream struct {
 	receiving bool
 	readerID  uint64
 	liveness  liveness
-
-	frameLimit, framesInFlight int
+	window    frameWindow
 }
 
 // newStream returns a stream that queues messages until run is called.
@@ -183,6 +182,7 @@ func (s *Stream) queueLocked(message Message, size int) (err error) {
 		return ErrQueueFull
 	}
 	s.queue, err = appendMessage(s.queue, message, size)
+	s.window.recordMessage()
 	s.expectAnswerLocked()
 	return err
 }
@@ -212,7 +212,7 @@ func (s *Stream) flushLocked() {
 }
 
 func (s *Stream) needsWriterLocked() bool {
-	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil && !s.isWindowFullLocked()
+	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil && !s.window.holds(s.queue)
 }
 
 func (s *Stream) wakeWriterLocked() {
@@ -228,9 +228,8 @@ func (s *Stream) signalWriterLocked() {
 }
 
 func (s *Stream) beginWriteLocked() (frame []byte) {
-	s.countFrameLocked()
 	s.writing = true
-	frame, s.queue, s.spare = s.queue, s.spare, nil
+	frame, s.queue, s.spare = s.window.recordFrame(s.queue), s.spare, nil
 	return frame
 }
 

@@ -129,14 +129,7 @@ func TestStream_FailsWhenPeerIsSilent(t *testing.T) {
 
 func TestStream_StaysOpenWhilePeerAnswersOnlyPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := transporttest.NewNetwork()
-		server, err := Listen(ServerConfig{Network: network, Address: "peer"})
-		require.NoError(t, err)
-		server.Handle(testProtocol, newTestReceiver().accept)
-		server.Serve()
-		defer server.Stop()
-
-		stream, _ := openTestStream(t, Dialer{Network: network}, "peer")
+		stream := openInMemoryStream(t, newTestReceiver().accept)
 		for range 100 {
 			require.NoError(t, stream.Send(textMessage("no answer expected")))
 			time.Sleep(livenessInterval / 2)
@@ -144,4 +137,44 @@ func TestStream_StaysOpenWhilePeerAnswersOnlyPings(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.NoError(t, stream.Err())
 	})
+}
+
+// slowReceiver answers nothing, and reports the size of each batch.
+type slowReceiver chan int
+
+func (r slowReceiver) Closed(*Stream, error) {}
+
+func (r slowReceiver) Receive(_ *Stream, messages [][]byte) error {
+	r <- len(messages)
+	return nil
+}
+
+func TestStream_FrameWindowHoldsMessagesUntilPeerReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount = 10
+		batchSizes := make(slowReceiver)
+		stream := openInMemoryStream(t, func(*Stream) (Receiver, error) { return batchSizes, nil })
+		synctest.Wait()
+		stream.EnableFrameWindow()
+		for range messageCount {
+			require.NoError(t, stream.Send(textMessage("x")))
+			synctest.Wait()
+		}
+		heldSize := stream.QueuedSize()
+		for receivedCount := 0; receivedCount < messageCount; {
+			receivedCount += receiveValue(t, batchSizes)
+		}
+		require.Equal(t, (messageCount-2)*(recordHeaderSize+1), heldSize)
+	})
+}
+
+func openInMemoryStream(t *testing.T, acceptor Acceptor) *Stream {
+	network := transporttest.NewNetwork()
+	server, err := Listen(ServerConfig{Network: network, Address: "peer"})
+	require.NoError(t, err)
+	server.Handle(testProtocol, acceptor)
+	server.Serve()
+	t.Cleanup(server.Stop)
+	stream, _ := openTestStream(t, Dialer{Network: network}, "peer")
+	return stream
 }
