@@ -116,6 +116,9 @@ func (l *leader) checkDestination(cell *status.Cell, diskBytes uint64) error {
 	if !cell.Status.Serving {
 		return newRefusal(fmt.Sprintf("the destination, %s, is not serving", cell.ID), nil)
 	}
+	if node := cell.FindVoterWithoutData(); node != "" {
+		return newRefusal(fmt.Sprintf("the destination, %s, must first rebuild its replica on %s", cell.ID, node), nil)
+	}
 	for _, operation := range l.state.Operations {
 		if isRunning(operation) && operation.Kind == cellindexv1.Operation_REMOVE_CELLS && slices.Contains(operation.Cells, cell.Status.Id) {
 			return newRefusal(fmt.Sprintf("%s is removing %s", operation.Id, cell.ID), nil)

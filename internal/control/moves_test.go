@@ -55,6 +55,10 @@ func TestChooseDestinationTakesTheLeastUsedCellThatFits(t *testing.T) {
 	_, err = l.chooseDestination("", 1, 2<<30)
 	require.ErrorContains(t, err, "does not fit")
 
+	l.findCell(2).Status.Replicas = []*cellindexv1.CellReplicaStatus{{Node: "node-2", Voter: true, State: "missing"}}
+	_, err = l.chooseDestination("cell-002", 1, 0)
+	require.ErrorContains(t, err, "rebuild its replica on node-2")
+
 	l.findCell(2).Status.Serving = false
 	_, err = l.chooseDestination("cell-002", 1, 0)
 	require.ErrorContains(t, err, "not serving")
