@@ -22,9 +22,25 @@ const maxCreationsPerRound = 16
 
 // createPendingCells creates the replicas of new cells, and then adds the cells to the map.
 func createPendingCells(ctx context.Context, l *leader) error {
+	if len(l.state.PendingCells) == 0 {
+		return nil
+	}
+	var acceptingNodes []string
+	for _, node := range l.describeNodes(isDataNode) {
+		if node.Accepting {
+			acceptingNodes = append(acceptingNodes, node.Name)
+		}
+	}
+	isPlaceable := func(pending *cellindexv1.RoutingCell) bool { return len(subtract(pending.Nodes, acceptingNodes)) == 0 }
+	if err := l.replanPendingCells(ctx, isPlaceable); err != nil {
+		return err
+	}
 	var created []routing.Cell
 	for _, pending := range l.state.PendingCells[:min(len(l.state.PendingCells), maxCreationsPerRound)] {
 		planned := routing.Cell{ID: routing.CellID(pending.Id), Nodes: pending.Nodes}
+		if !isPlaceable(pending) {
+			break
+		}
 		if err := l.createDataCell(ctx, planned); err != nil {
 			l.obstacles[planned.ID.String()] = []string{err.Error()}
 			break
@@ -33,6 +49,29 @@ func createPendingCells(ctx context.Context, l *leader) error {
 	}
 	return l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		state.PendingCells, change.SetCells = state.PendingCells[len(created):], created
+	})
+}
+
+// replanPendingCells chooses other nodes for the cells that are not placeable any
+// more, so the guard need not know pending cells. Each gets a new ID, because some
+// of its replicas may exist already; deleteRemovedCells deletes those.
+func (l *leader) replanPendingCells(ctx context.Context, isPlaceable func(*cellindexv1.RoutingCell) bool) error {
+	layout := l.newPlanner().dataLayout
+	return l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		names := state.Operations[slices.IndexFunc(state.Operations, changesCells)].Cells
+		for _, pending := range state.PendingCells {
+			if isPlaceable(pending) {
+				continue
+			}
+			oldName, newID := routing.CellID(pending.Id).String(), routing.CellID(state.NextCellId)
+			nodes, err := layout.PlaceCell(newID, 0)
+			if err != nil {
+				l.obstacles[oldName] = []string{err.Error()}
+				return
+			}
+			names[slices.Index(names, oldName)], pending.Id, pending.Nodes = newID.String(), uint32(newID), nodes
+			state.NextCellId++
+		}
 	})
 }
 

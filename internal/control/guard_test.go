@@ -85,6 +85,25 @@ func TestPermitsOfUncommittedOperationAreReleased(t *testing.T) {
 	})
 }
 
+func TestPendingCellIsNotCreatedOnReservedOrFailedNodes(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 18, rackCount: 6, cellCount: 1}, func(t *testing.T, r *testRegion) {
+		request := &cellindexv1.StartOperationRequest{Id: "addition", Kind: cellindexv1.Operation_ADD_CELLS, CellCount: 1}
+		_, err := r.controller.StartOperation(t.Context(), request)
+		require.NoError(t, err)
+		published, err := r.controller.loadSnapshot()
+		require.NoError(t, err)
+		planned := published.state.PendingCells[0].Nodes
+		r.requireAccepted(maintenance, planned[0])
+		r.StopNodes(planned[1])
+
+		r.waitUntil("the cell exists", func() bool { return len(r.ListCells()) == 3 })
+		actual := listVoterNodes(r.ListCells()[2])
+		require.NotContains(t, actual, planned[0])
+		require.NotContains(t, actual, planned[1])
+		r.waitUntil("the operation names it", func() bool { return r.findOperation(request.Id).Cells[0] == "cell-003" })
+	})
+}
+
 func TestEveryPlannedWaveIsAccepted(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 12, rackCount: 4, cellCount: 12}, func(t *testing.T, r *testRegion) {
 		plan, err := r.controller.PlanMaintenance(t.Context(), nil)

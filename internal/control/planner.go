@@ -90,6 +90,9 @@ func (l *leader) newPlanner(leavingNodes ...string) *planner {
 	for _, cell := range l.cells {
 		cells = append(cells, describePlacement(cell, reserved))
 	}
+	for _, pending := range l.state.PendingCells {
+		cells = append(cells, placement.Cell{ID: routing.CellID(pending.Id), Nodes: pending.Nodes, Pinned: true})
+	}
 	layout := placement.NewLayout(l.describeNodes(isDataNode, leavingNodes...), cells[1:], int(l.state.ReplicaCount))
 	return &planner{leader: l, leavingNodes: leavingNodes, dataLayout: layout, controlCell: cells[0]}
 }
