@@ -90,7 +90,7 @@ func (l *leader) createDataCell(ctx context.Context, planned routing.Cell) error
 }
 
 // createReplicas bootstraps a cell that is not yet in the routing map, and so
-// cannot hold data. A majority suffices: the cell rebuilds a missing replica.
+// cannot hold data. It requires every replica, because moves fill the cell at once.
 func (l *leader) createReplicas(ctx context.Context, cell routing.Cell, incarnation uint64, effects []byte) error {
 	var nodes []routing.Node
 	var members []*peerpb.Member
@@ -103,7 +103,7 @@ func (l *leader) createReplicas(ctx context.Context, cell routing.Cell, incarnat
 	created := peer.CallAll(ctx, l.Pool, nodes, joinTimeout, func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.BootstrapReplicaResponse, error) {
 		return peerpb.NewNodeServiceClient(connection).BootstrapReplica(ctx, request)
 	})
-	if len(created) <= len(nodes)/2 {
+	if len(created) < len(nodes) {
 		return fmt.Errorf("create %s: %d of the nodes %v have created their replica", cell.ID, len(created), cell.Nodes)
 	}
 	return nil
