@@ -42,7 +42,7 @@ func TestMesh_ReplacesFailedStream(t *testing.T) {
 	first, second := startMeshMember(t), startMeshMember(t)
 	requireDelivery(t, first, second)
 	second.Stream(first.address).Close()
-	receiveValue(t, first.receiver.causes)
+	require.Error(t, receiveValue(t, first.receiver.causes))
 
 	require.Eventually(t, func() bool { return first.Stream(second.address).Err() == nil }, testTimeout, time.Millisecond)
 	requireDelivery(t, first, second)
