@@ -42,8 +42,23 @@ func (p *compactionPool) run() {
 
 // grantMostUrgent reports whether it has started a compaction.
 func (p *compactionPool) grantMostUrgent() bool {
+	if !p.acquireSlot() {
+		return false
+	}
 	p.storesMutex.Lock()
 	defer p.storesMutex.Unlock()
+	for store := p.findMostUrgentLocked(); store != nil; store = p.findMostUrgentLocked() {
+		if store.Schedule(compactionGrant{p}) {
+			return true
+		}
+	}
+	p.slotsMutex.Lock()
+	defer p.slotsMutex.Unlock()
+	p.freeSlotCount++
+	return false
+}
+
+func (p *compactionPool) findMostUrgentLocked() pebble.DBForCompaction {
 	var chosen pebble.DBForCompaction
 	var urgency pebble.WaitingCompaction
 	for _, store := range p.stores {
@@ -52,14 +67,7 @@ func (p *compactionPool) grantMostUrgent() bool {
 			chosen, urgency = store, candidate
 		}
 	}
-	if chosen == nil || !p.acquireSlot() {
-		return false
-	}
-	if chosen.Schedule(compactionGrant{p}) {
-		return true
-	}
-	compactionGrant{p}.Done()
-	return false
+	return chosen
 }
 
 func (p *compactionPool) acquireSlot() bool {
@@ -108,6 +116,10 @@ func (s *storeScheduler) Unregister() {
 	defer s.pool.storesMutex.Unlock()
 	s.pool.stores = slices.DeleteFunc(s.pool.stores, func(store pebble.DBForCompaction) bool { return store == s.store })
 }
+
+// hasBacklog uses the concurrency that Pebble asks for, which it raises with the
+// depth of L0 and the compaction debt. It takes no lock.
+func (s *storeScheduler) hasBacklog() bool { return s.store.GetAllowedWithoutPermission() > 1 }
 
 // TrySchedule leaves every grant to the pool's goroutine.
 func (s *storeScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {

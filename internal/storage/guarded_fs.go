@@ -2,6 +2,7 @@ package storage
 
 import (
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,7 +19,8 @@ import (
 // cannot be misled, because each operation of a Store checks its health.
 type guardedFS struct {
 	vfs.FS
-	health *health
+	health    *health
+	scheduler *storeScheduler
 }
 
 // guardChange runs change unless the store has failed, and never returns an error.
@@ -47,8 +49,10 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		file, err = fs.FS.Create(path, category)
 	}
 	switch {
+	case isTable && err != nil:
+		return nil, err
 	case isTable:
-		return file, err
+		return &pacedFile{file, fs.scheduler, time.Now()}, nil
 	case err != nil:
 		fs.health.fail(err)
 		return vfs.NewMem().Create("discarded", category)

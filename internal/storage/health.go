@@ -82,7 +82,7 @@ func (h *health) recordFlush(err error) {
 
 func (h *health) clearFlushError() {
 	select {
-	case <-h.flushErrors:
+	case <-h.flushErrors: //nolint:errcheck // A later attempt supersedes it.
 	default:
 	}
 }

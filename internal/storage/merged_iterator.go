@@ -22,7 +22,7 @@ type mergedIterator struct {
 func (m *mergedIterator) addWrite(write kv.Operation, bounds kv.Range) {
 	if write.Kind == kv.OperationDeleteRange {
 		m.deletedRanges = append(m.deletedRanges, kv.Range{Start: write.Key, End: write.End})
-		m.writes = slices.DeleteFunc(m.writes, func(earlier kv.Operation) bool { return covers(write, earlier.Key) })
+		m.writes = slices.DeleteFunc(m.writes, func(earlier kv.Operation) bool { return coversKey(write, earlier.Key) })
 		return
 	}
 	if !bounds.Contains(write.Key) {

@@ -14,13 +14,15 @@ const (
 	// memtableSize holds maxStoreUnflushedSize of typical effects. A store's
 	// first memtable has 256 KiB, and each full one doubles that.
 	memtableSize = 16 << 20
+	// backlogSublevelCount is twice the depth of L0 at which a compaction starts.
+	backlogSublevelCount = 8
 )
 
 // newOptions returns the Pebble options of s. journal/storage.md has the
 // measurements behind them.
-func (s *Store) newOptions(scheduler pebble.CompactionScheduler) *pebble.Options {
+func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 guardedFS{s.engine.config.FS, s.health},
+		FS:                 guardedFS{s.engine.config.FS, s.health, scheduler},
 		Cache:              s.engine.blocks,
 		FileCache:          s.engine.files,
 		Logger:             pebbleLogger{s.logger, s.health},
@@ -30,6 +32,7 @@ func (s *Store) newOptions(scheduler pebble.CompactionScheduler) *pebble.Options
 		// Store.limitUnflushedSize waits first, because Pebble's wait cannot fail.
 		MemTableStopWritesThreshold: 64,
 		L0CompactionThreshold:       8,
+		CompactionConcurrencyRange:  func() (usual, withBacklog int) { return 1, 2 },
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               128 << 20,
 		EventListener: &pebble.EventListener{
@@ -41,10 +44,12 @@ func (s *Store) newOptions(scheduler pebble.CompactionScheduler) *pebble.Options
 			},
 		},
 	}
-	options.TargetFileSizes[0] = 8 << 20
+	// Deleting a table stalls every sync on a disk that discards, for a time that grows with its size.
+	options.TargetFileSizes = [...]int64{8 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Without a write-ahead log, a crash would undo an ingestion that waits among the memtables.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.L0CompactionConcurrency = backlogSublevelCount
 	options.Experimental.CompactionScheduler = scheduler
 	options.EnsureDefaults()
 	return options

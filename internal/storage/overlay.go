@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"hash/maphash"
+	"iter"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/kv"
@@ -96,7 +97,7 @@ func (t *Transaction) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 	}
 	merged := &mergedIterator{stored: stored}
 	for _, layer := range t.overlay.layers {
-		for write := range layer.effects.All() {
+		for write := range layer.iterateWrites(0) {
 			merged.addWrite(write, bounds)
 		}
 	}
@@ -142,19 +143,19 @@ func (t *Transaction) getView() *View {
 func (t *Transaction) findWrite(hash uint64, key []byte) (last kv.Operation) {
 	offset, isWritten := t.latest[hash]
 	for _, deletionOffset := range t.rangeDeletions {
-		if deletion := t.decodeWrite(deletionOffset); deletionOffset >= offset && covers(deletion, key) {
+		if deletion := t.decodeWrite(deletionOffset); deletionOffset >= offset && coversKey(deletion, key) {
 			return deletion
 		}
 	}
 	if !isWritten {
 		return last
 	}
-	if write := t.decodeWrite(offset); covers(write, key) {
+	if write := t.decodeWrite(offset); coversKey(write, key) {
 		return write
 	}
 	// Another key has the same hash.
-	for write := range t.effects.All() {
-		if covers(write, key) {
+	for write := range t.iterateWrites(0) {
+		if coversKey(write, key) {
 			last = write
 		}
 	}
@@ -162,12 +163,27 @@ func (t *Transaction) findWrite(hash uint64, key []byte) (last kv.Operation) {
 }
 
 func (t *Transaction) decodeWrite(offset int) (write kv.Operation) {
-	for write = range t.effects[offset:].All() {
+	for write = range t.iterateWrites(offset) {
 		break
 	}
 	return write
 }
 
-func covers(write kv.Operation, key []byte) bool {
+// iterateWrites yields the writes from offset on. t has encoded them itself, so
+// an error is a bug.
+func (t *Transaction) iterateWrites(offset int) iter.Seq[kv.Operation] {
+	return func(yield func(kv.Operation) bool) {
+		for write, err := range t.effects[offset:].All() {
+			if err != nil {
+				panic(err)
+			}
+			if !yield(write) {
+				return
+			}
+		}
+	}
+}
+
+func coversKey(write kv.Operation, key []byte) bool {
 	return bytes.Equal(write.Key, key) || kv.Range{Start: write.Key, End: write.End}.Contains(key)
 }
