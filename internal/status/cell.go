@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/peerpb"
@@ -20,6 +21,7 @@ const (
 	stateStarting     = "starting"
 	stateQuarantined  = "quarantined"
 	stateSuspect      = "suspect"
+	stateRebuilding   = "rebuilding"
 	stateMissing      = "missing"
 	stateUnreachable  = "unreachable"
 )
@@ -123,10 +125,13 @@ func (c *Cell) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaSta
 		replica.State = stateUnreachable
 	case report == nil:
 		replica.State, replica.Detail = stateMissing, "the node has no files for it"
+	case report.ReplicaId > member.ReplicaId:
+		replica.State, replica.Detail = stateRebuilding, fmt.Sprintf("replica %d on the same node replaces it", report.ReplicaId)
 	case report.ReplicaId != 0 && report.ReplicaId != member.ReplicaId:
 		replica.State, replica.Detail = stateMissing, fmt.Sprintf("the node has replica %d instead", report.ReplicaId)
 	case report.Status == nil:
-		replica.State, replica.Detail = stoppedStates[report.State], report.Detail
+		replica.State = stoppedStates[report.State]
+		replica.Detail, _, _ = strings.Cut(report.Detail, "\n")
 	default:
 		replica.AppliedIndex, replica.DiskBytes = report.Status.AppliedIndex, report.DiskBytes
 		replica.State, replica.Detail = c.describeRunningMember(member, report)

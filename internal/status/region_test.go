@@ -125,6 +125,17 @@ func TestLeaderOfTheHighestTermCounts(t *testing.T) {
 	require.Equal(t, "node-5", Evaluate(routingMap, reports).Cells[0].Leader)
 }
 
+func TestRebuildInPlaceIsOneProblem(t *testing.T) {
+	routingMap := newTestMap(t, 6, 1)
+	reports := newTestReports(routingMap)
+	learner := reports["node-5"].Replicas[0]
+	learner.ReplicaId = 4
+	learner.Status.Cell.Members = append(learner.Status.Cell.Members, &peerpb.Member{ReplicaId: 4, Node: "node-5", Role: peerpb.Member_LEARNER})
+
+	expected := []string{"replica_rebuilding cell-001: replica 3 on node-5 is rebuilding: replica 4 on the same node replaces it"}
+	require.Equal(t, expected, formatProblems(Evaluate(routingMap, reports)))
+}
+
 func BenchmarkEvaluateFullRegion(b *testing.B) {
 	routingMap := newTestMap(b, 1000, 8192)
 	reports := newTestReports(routingMap, "node-7")

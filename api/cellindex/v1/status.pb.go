@@ -541,8 +541,8 @@ type CellReplicaStatus struct {
 	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Voter   bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	Healthy bool                   `protobuf:"varint,4,opt,name=healthy,proto3" json:"healthy,omitempty"`
-	// One of leader, follower, lagging, disconnected, leaderless, starting,
-	// quarantined, suspect, missing and unreachable.
+	// One of leader, follower, lagging, stalled, disconnected, leaderless, starting,
+	// quarantined, suspect, rebuilding, missing and unreachable.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The cause of an unhealthy state, if it is known.
 	Detail        string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
