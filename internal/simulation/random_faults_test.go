@@ -105,7 +105,7 @@ var faultKinds = []struct {
 	{"full disk", func(_ *injector, target *Machine) func() { return target.FillDisk() }},
 	{"disk errors", (*injector).failDiskOperations},
 	{"wipe", func(i *injector, _ *Machine) func() { i.dataLossMachine.WipeDisk(); return i.dataLossMachine.Start }},
-	{"corruption", func(i *injector, _ *Machine) func() { i.dataLossMachine.CorruptDisk(); return i.dataLossMachine.Start }},
+	{"corruption", (*injector).corruptDisk},
 	{"rollback", (*injector).rollBackDisk},
 	{"write burst", func(i *injector, _ *Machine) func() { return i.writer.startBurst() }},
 	{"moves", (*injector).moveBucket},
@@ -179,6 +179,14 @@ func (i *injector) failDiskOperations(target *Machine) (repair func()) {
 		return nil
 	})
 	return func() { disk.SetHook(nil) }
+}
+
+// corruptDisk first lets the node repair earlier damage to its identity file. With
+// both copies corrupt, a node refuses to start until an operator empties its directory.
+func (i *injector) corruptDisk(*Machine) (restart func()) {
+	i.dataLossMachine.Start()
+	i.dataLossMachine.CorruptDisk()
+	return i.dataLossMachine.Start
 }
 
 // rollBackDisk copies a disk now, and restores the copy when the fault ends. That
