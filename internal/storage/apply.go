@@ -116,7 +116,9 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 		return batch.Delete(operation.Key, nil)
 	default:
 		s.sizeUntilFlush -= rangeDeletionCost
-		state.rows.DeleteRange(kv.Range{Start: operation.Key, End: operation.End}, state.applied.index)
+		bounds := kv.Range{Start: operation.Key, End: operation.End}
+		s.sweeper.recordRangeDeletion(bounds)
+		state.rows.DeleteRange(bounds, state.applied.index)
 		return batch.DeleteRange(operation.Key, operation.End, nil)
 	}
 }

@@ -3,10 +3,12 @@ package storage
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -125,6 +127,27 @@ func TestScanAcrossTombstonesHasThemCompacted(t *testing.T) {
 		}
 		require.Greater(t, countSteps(), minTombstoneRunLength)
 		require.Zero(t, countSteps())
+	})
+}
+
+func TestIdleStoreFlushesOnlyLargeRangeDeletions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const valueSize = 1 << 20
+		store, value := openStore(t, vfs.NewMem()), make([]byte, valueSize)
+		_, _ = rand.Read(value)
+		for number := range minReclaimedSize/valueSize + 2 {
+			// Bypassing Apply omits the applied key, so the table lies wholly inside testKeys.
+			require.NoError(t, store.db.Set(makeKey(number), value, pebble.NoSync))
+		}
+		require.NoError(t, store.db.Compact(t.Context(), testKeys.Start, testKeys.End, false))
+
+		applyNext(t, store, func(effects *kv.Batch) { effects.DeleteRange(kv.PrefixRange(makeKey(0))) })
+		time.Sleep(2 * reclaimDelay)
+		require.Zero(t, store.FlushedIndex())
+
+		applyNext(t, store, func(effects *kv.Batch) { effects.DeleteRange(testKeys) })
+		time.Sleep(2 * reclaimDelay)
+		require.Less(t, store.DiskUsage(), uint64(valueSize))
 	})
 }
 
