@@ -11,6 +11,10 @@ at most one node. For 128 cells on 36 nodes in 3 racks that is a 12 × 12 Latin 
 
 Repairs, drains and rebalancing use only the greedy step, because each of their moves copies data.
 
+Two mistakes showed in tests of the whole control cell. Rebalancing at first accepted no move that made the counts uneven, so
+overlap stayed at 2 after 6 nodes had grown to 12; a move that removes overlap may now go to a node with an equal count.
+Five replicas used the rack limit of two although six racks existed, so two lost racks stopped cells; distinct racks are now preferred.
+
 The penalty of a node is computed from the cells on the replica's peers, not from a matrix of node pairs. The same code then
 covers five replicas, where the limit is on triples.
 

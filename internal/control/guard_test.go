@@ -40,6 +40,22 @@ func TestUnknownNameFailsTheWholeRequest(t *testing.T) {
 	})
 }
 
+func TestRepeatedIDReturnsItsOperationOnlyForTheSameNodes(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		request := r.newRequest(maintenance, "node-01")
+		expected, err := r.controller.StartOperation(t.Context(), request)
+		require.NoError(t, err)
+		r.replaceLeader()
+		actual, err := r.controller.StartOperation(t.Context(), request)
+		require.NoError(t, err)
+		require.True(t, expected.EqualVT(actual))
+
+		request.Selector.Racks = []string{"rack-2"}
+		_, err = r.controller.StartOperation(t.Context(), request)
+		require.Equal(t, codes.AlreadyExists, grpcstatus.Code(err))
+	})
+}
+
 func TestReservationSurvivesLeaderAndRepairDelay(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
 		voters := r.listFirstCellVoters()

@@ -60,22 +60,24 @@ func (l *leader) selectNodes(selector *cellindexv1.NodeSelector) ([]string, erro
 			return nil, grpcstatus.Errorf(codes.NotFound, "the region has no node %q", name)
 		}
 	}
-	var rackNodes []string
 	for _, rack := range selector.GetRacks() {
-		previousCount := len(rackNodes)
-		for _, node := range l.routingMap.Nodes() {
-			if node.Rack == rack {
-				rackNodes = append(rackNodes, node.Name)
-			}
-		}
-		if len(rackNodes) == previousCount {
+		if len(l.listNodesInRacks(rack)) == 0 {
 			return nil, grpcstatus.Errorf(codes.NotFound, "the region has no rack %q", rack)
 		}
 	}
-	if len(selector.GetNodes())+len(rackNodes) == 0 {
+	if len(selector.GetNodes())+len(selector.GetRacks()) == 0 {
 		return nil, grpcstatus.Error(codes.InvalidArgument, "selector is empty, expected a node or a rack")
 	}
-	return unite(selector.Nodes, rackNodes), nil
+	return unite(selector.Nodes, l.listNodesInRacks(selector.Racks...)), nil
+}
+
+func (l *leader) listNodesInRacks(racks ...string) (names []string) {
+	for _, node := range l.routingMap.Nodes() {
+		if slices.Contains(racks, node.Rack) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // countReplicas counts the voters and learners on the sorted nodes. The last
@@ -116,6 +118,9 @@ func finishNodeOperations(ctx context.Context, l *leader) error {
 
 // ReleaseNodes implements cellindexv1.AdminServiceServer.
 func (c *Controller) ReleaseNodes(ctx context.Context, request *cellindexv1.ReleaseNodesRequest) (*cellindexv1.NodeSelector, error) {
+	if request.Kind != cellindexv1.Operation_DRAIN && !permitsStop(request.Kind) {
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "kind is %s, expected DRAIN, REMOVE or MAINTENANCE", request.Kind)
+	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.NodeSelector, error) {
 		nodes, err := l.selectNodes(request.Selector)
 		if err != nil || request.DryRun {

@@ -34,7 +34,7 @@ func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.St
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Operation, error) {
 		for _, operation := range l.state.Operations {
 			if operation.Id == request.Id {
-				return operation, nil
+				return operation, l.checkRepetition(operation, request)
 			}
 		}
 		operation := &cellindexv1.Operation{Id: request.Id, Kind: request.Kind, State: cellindexv1.Operation_RUNNING, StartTime: timestamppb.Now()}
@@ -52,6 +52,15 @@ func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.St
 			return nil, grpcstatus.Errorf(codes.InvalidArgument, "kind is %s, expected an operation", request.Kind)
 		}
 	})
+}
+
+// checkRepetition keeps a reused ID from looking like a permission for other nodes.
+func (l *leader) checkRepetition(operation *cellindexv1.Operation, request *cellindexv1.StartOperationRequest) error {
+	nodes := slices.Concat(request.Selector.GetNodes(), l.listNodesInRacks(request.Selector.GetRacks()...))
+	if request.Kind != operation.Kind || len(subtract(nodes, operation.Nodes)) > 0 {
+		return grpcstatus.Errorf(codes.AlreadyExists, "id %q belongs to a %s of %v, expected a new id", request.Id, operation.Kind, slices.Concat(operation.Nodes, operation.Cells))
+	}
+	return nil
 }
 
 // addOperation appends operation and forgets the oldest finished ones.

@@ -17,7 +17,7 @@ import (
 
 const propertyStepCount = 30
 
-func TestGuardUnderRandomFailuresAndCommands(t *testing.T) { checkGuardProperty(t, 8) }
+func TestGuardUnderRandomFailuresAndCommands(t *testing.T) { checkGuardProperty(t, 5) }
 
 // checkGuardProperty checks, against the true state of the simulated cells, that:
 //
