@@ -105,8 +105,9 @@ func (s *nodeService) ChangeCell(ctx context.Context, request *peerpb.ChangeCell
 
 func applyChange(ctx context.Context, leader *replica.Replica, request *peerpb.ChangeCellRequest) error {
 	epoch := request.ControlEpoch
-	if epoch == replica.NoControlEpoch {
-		return fmt.Errorf("%w: control_epoch is 0", replica.ErrStaleControlEpoch)
+	// A leadership transfer commits nothing, so this is its only check of the epoch.
+	if minEpoch := max(leader.Descriptor().ControlEpoch, replica.NoControlEpoch+1); epoch < minEpoch {
+		return fmt.Errorf("%w: control_epoch is %d, expected at least %d", replica.ErrStaleControlEpoch, epoch, minEpoch)
 	}
 	switch change := request.Change.(type) {
 	case *peerpb.ChangeCellRequest_ReplaceMember_:
@@ -121,9 +122,6 @@ func applyChange(ctx context.Context, leader *replica.Replica, request *peerpb.C
 	case *peerpb.ChangeCellRequest_FenceControlEpoch_:
 		return leader.FenceControlEpoch(ctx, epoch)
 	case *peerpb.ChangeCellRequest_TransferLeadership_:
-		if err := leader.FenceControlEpoch(ctx, epoch); err != nil {
-			return err
-		}
 		return leader.TransferLeadership(ctx, change.TransferLeadership.GetReplicaId())
 	}
 	return status.Error(codes.InvalidArgument, "change is absent, or newer than this node")
