@@ -127,7 +127,7 @@ func (s *session) enqueueLocked(c *call) {
 	s.queued.Push(c.account, c)
 	// The queue forgets the limit of a flow whenever all its calls are backing off.
 	if window := s.windows[c.account]; window != nil {
-		s.queued.SetLimit(c.account, window.size)
+		s.applyWindowLocked(c.account, window)
 	}
 }
 
@@ -141,6 +141,9 @@ func (s *session) dispatchLocked() {
 		case c.expiryTime <= s.now:
 			s.queued.Release(flow)
 			s.expireLocked(c)
+		case s.isTooLateLocked(c):
+			s.queued.Release(flow)
+			s.failLocked(c, errTooLate)
 		default:
 			s.sendLocked(c, flow)
 		}
@@ -200,9 +203,7 @@ func sendCall(stream *transport.Stream, message *callpb.Call) error {
 // endAttemptLocked removes c from inFlight. The caller must finish, queue or forward it.
 func (s *session) endAttemptLocked(c *call) {
 	delete(s.inFlight, c.id)
-	if c.flow != nil {
-		s.queued.Release(c.flow)
-	}
+	s.queued.Release(c.flow)
 	c.attempt = attempt{}
 }
 

@@ -17,31 +17,34 @@ const (
 	minAccountWindow      = 2
 	admissionsPerIncrease = 16
 	uncongestedLatency    = 50 * time.Millisecond
-	// reductionInterval is about the queue delay at which a cell refuses calls, and
-	// so the time that one reduction needs to take effect.
-	reductionInterval = 250 * time.Millisecond
-	windowLifetime    = 30 * time.Second
+	windowLifetime        = 30 * time.Second
+
+	// A refusal also pauses the account. The cell has more of its calls queued than
+	// it executes in minPauseDuration, so the pause costs no throughput. The pause
+	// doubles while no call is executed.
+	minPauseDuration = 100 * time.Millisecond
+	maxPauseDuration = 500 * time.Millisecond
 
 	// Each executed call adds 1 to the retry budget of its cell, and each retry of
 	// a refused call takes retryCost. A retry beyond the budget waits for unbudgetedBackoff.
 	unbudgetedBackoff = 500 * time.Millisecond
 	retryCost         = 4
-	maxRetryBudget    = 4 * maxAccountWindow * retryCost
+	maxRetryBudget    = maxAccountWindow * retryCost
 )
+
+var errTooLate = cellindexv1.NewError(cellindexv1.Error_OVERLOADED, "the call has waited for three quarters of its timeout")
 
 // throttle is the part of a session that reacts to overload.
 type throttle struct {
 	retryBudget int
-	// heldSlots has an entry for each refused call, which occupies its account's
-	// window until the next tick. Otherwise quick refusals would raise the send rate.
-	heldSlots []*accountFlow
 	// windows holds the accounts whose window is below maxAccountWindow.
 	windows map[string]*accountWindow
 }
 
 type accountWindow struct {
-	size          int
-	reductionTime time.Duration
+	size int
+	// resumeTime ends the latest pause. pauseDuration is the length of the next.
+	resumeTime, pauseDuration time.Duration
 }
 
 // checkLimitsLocked returns the error with which to refuse a call that enters the session, or nil.
@@ -64,11 +67,21 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 	return nil
 }
 
+// isTooLateLocked reports whether a call of a throttled account has spent most of
+// its timeout in the queue. The cell would execute it after its caller has left.
+func (s *session) isTooLateLocked(c *call) bool {
+	return c.expiryTime-s.now < (c.expiryTime-c.startTime)/4 && s.windows[c.account] != nil
+}
+
 // recordAdmissionLocked notes that the cell executed the attempt of c.
 func (s *session) recordAdmissionLocked(c *call) {
 	s.retryBudget = min(s.retryBudget+1, maxRetryBudget)
 	window := s.windows[c.account]
-	if window != nil && (s.now-c.stateTime < uncongestedLatency || rand.N(admissionsPerIncrease) == 0) {
+	if window == nil {
+		return
+	}
+	window.pauseDuration = minPauseDuration
+	if s.now-c.stateTime < uncongestedLatency || rand.N(admissionsPerIncrease) == 0 {
 		window.size++
 		s.applyWindowLocked(c.account, window)
 	}
@@ -77,34 +90,34 @@ func (s *session) recordAdmissionLocked(c *call) {
 // recordOverloadLocked notes that the cell refused the attempt of c.
 func (s *session) recordOverloadLocked(c *call) {
 	window := s.windows[c.account]
-	if window == nil || s.now-window.reductionTime >= reductionInterval {
-		size := min(c.flow.Limit(), c.flow.ActiveCount()) / 2
-		s.applyWindowLocked(c.account, &accountWindow{size: max(size, minAccountWindow), reductionTime: s.now})
+	if window == nil {
+		window = &accountWindow{size: maxAccountWindow, pauseDuration: minPauseDuration}
+	} else if c.stateTime < window.resumeTime {
+		return // The attempt was sent before the latest reduction.
 	}
-	s.heldSlots = append(s.heldSlots, c.flow)
-	c.flow = nil
+	window.size = max(min(window.size, c.flow.ActiveCount())/2, minAccountWindow)
+	window.resumeTime = s.now + addJitter(window.pauseDuration)
+	window.pauseDuration = min(2*window.pauseDuration, maxPauseDuration)
+	s.applyWindowLocked(c.account, window)
 }
 
 func (s *session) applyWindowLocked(account string, window *accountWindow) {
-	s.queued.SetLimit(account, window.size)
-	if window.size < maxAccountWindow {
-		s.windows[account] = window
-	} else {
+	s.windows[account] = window
+	switch {
+	case s.now < window.resumeTime:
+		s.queued.SetLimit(account, 0)
+	case window.size < maxAccountWindow && s.now-window.resumeTime < windowLifetime:
+		s.queued.SetLimit(account, window.size)
+	default:
+		s.queued.SetLimit(account, maxAccountWindow)
 		delete(s.windows, account)
 	}
 }
 
-// relaxThrottleLocked releases the held slots, and forgets an overload that has ended.
+// relaxThrottleLocked ends the pauses and windows whose time has passed.
 func (s *session) relaxThrottleLocked() {
-	for _, flow := range s.heldSlots {
-		s.queued.Release(flow)
-	}
-	s.heldSlots = nil
 	for account, window := range s.windows {
-		if s.now-window.reductionTime > windowLifetime {
-			window.size = maxAccountWindow
-			s.applyWindowLocked(account, window)
-		}
+		s.applyWindowLocked(account, window)
 	}
 }
 

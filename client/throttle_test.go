@@ -63,13 +63,13 @@ func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		region.takeAttempts()
 
-		const tickCount = 100
+		const quietCallCount = 100
 		quietAccount := region.findAccount(1, account)
-		for range tickCount {
+		for range quietCallCount {
 			requireGet(t, c, quietAccount, 0)
-			time.Sleep(tickInterval)
+			time.Sleep(time.Second / quietCallCount)
 		}
-		require.LessOrEqual(t, len(region.takeAttempts())-tickCount, (tickCount+1)*minAccountWindow)
+		require.LessOrEqual(t, len(region.takeAttempts())-quietCallCount, 5*minAccountWindow)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := c.PutObject(ctx, newPut(account))
@@ -80,11 +80,11 @@ func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 func TestClient_RetriesSlowlyWhenBudgetIsSpent(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := region.connect(Config{}), region.findAccount(1)
-		c.getSession(1).retryBudget = 3 * retryCost
+		c.getSession(1).retryBudget = 0
 		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
 		results := startPuts(c, account, 1)
 		time.Sleep(unbudgetedBackoff / 2)
-		require.Len(t, region.takeAttempts(), 4)
+		require.Len(t, region.takeAttempts(), 1)
 		requireFailure(t, <-results, cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
 	})
 }

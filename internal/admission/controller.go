@@ -18,8 +18,9 @@ type watched interface {
 
 // Controller holds what the queues of one node share.
 type Controller struct {
-	idle    idleWaiter
-	workers sync.WaitGroup
+	idle        idleWaiter
+	workers     sync.WaitGroup
+	workerCount atomic.Int32
 
 	// One timer serves all queues and runs only after an inline execution: a timer
 	// per execution would wake the runtime's poller about once per call.

@@ -12,6 +12,8 @@ import (
 const (
 	// A call is refused if it would wait this long behind those of its own account.
 	maxQueueDelay = 250 * time.Millisecond
+	// A shorter backlog means that the cell is slow, not that the account is busy.
+	minRefusedBacklog = 8
 
 	// maxHeldSize bounds the memory of a cell's queued and active calls, each of
 	// which counts as its encoded size plus callOverhead. An account that has
@@ -177,7 +179,7 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 		switch {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)
-		case hasBacklog && ticket.estimateDelay(oldest) > maxQueueDelay:
+		case queuedCount >= minRefusedBacklog && ticket.estimateDelay(oldest) > maxQueueDelay:
 			q.refuseLocked(ticket, errAccountBacklog)
 		case q.heldSize >= maxHeldSize, hasBacklog && q.heldSize >= maxBacklogSize:
 			q.refuseLocked(ticket, errQueueFull)

@@ -10,9 +10,10 @@ const (
 	// Preemption inflates the measured time just when batching matters most.
 	minBatchCost = 8
 
-	// maxWorkers bounds the concurrent disk reads of a cell, and the goroutines
-	// that a stalled disk can block.
-	maxWorkers = 32
+	// maxWorkers bounds the concurrent disk reads of a node. A cell may have
+	// reservedWorkers regardless, because a stalled cell can hold all the others.
+	maxWorkers      = 32
+	reservedWorkers = 4
 
 	// A short yield shows that cores are unused or that workers wait for the disk,
 	// and in both cases another worker helps. A long one shows that other work
@@ -35,7 +36,8 @@ func (q *Queue[C]) getBatchCostLocked() int {
 }
 
 func (q *Queue[C]) addWorkerLocked() {
-	if q.stats.Workers < maxWorkers {
+	if q.stats.Workers < reservedWorkers || q.controller.workerCount.Load() < maxWorkers {
+		q.controller.workerCount.Add(1)
 		q.stats.Workers++
 		q.batchStartTime = time.Now()
 		q.controller.workers.Go(q.runWorker)
@@ -53,6 +55,7 @@ func (q *Queue[C]) runWorker() {
 	q.mutex.Lock()
 	defer q.unlock()
 	defer func() { q.stats.Workers-- }()
+	defer q.controller.workerCount.Add(-1)
 
 	var batch []C
 	now := time.Now()
@@ -83,7 +86,8 @@ func (q *Queue[C]) endSliceLocked() time.Duration {
 		yieldDuration = q.yieldLocked()
 	}
 	guaranteedWorkers := (processorCount + 1) / 2
-	if yieldDuration > busyYieldDuration && q.stats.Workers > guaranteedWorkers {
+	isOverLimit := q.stats.Workers > reservedWorkers && q.controller.workerCount.Load() > maxWorkers
+	if isOverLimit || yieldDuration > busyYieldDuration && q.stats.Workers > guaranteedWorkers {
 		return 0
 	}
 	mayGrow := yieldDuration < idleYieldDuration || q.stats.Workers < guaranteedWorkers

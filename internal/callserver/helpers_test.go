@@ -51,17 +51,23 @@ func (f *fakeCell) Submit(calls ...*cell.Call) {
 // testNode serves two fake cells over loopback TLS.
 type testNode struct {
 	t          testing.TB
+	network    transport.Network
 	address    string
 	authority  security.KeyPair
 	routingMap *routing.Map
+	server     *Server
 }
 
 func startTestNode(t testing.TB, observeFirstCell func(*cell.Call)) *testNode {
+	return startTestNodeOn(t, transport.TCP{}, observeFirstCell)
+}
+
+func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell func(*cell.Call)) *testNode {
 	authority, err := security.CreateAuthority(2 * time.Hour)
 	require.NoError(t, err)
-	node := &testNode{t: t, authority: authority}
+	node := &testNode{t: t, network: network, authority: authority}
 	credentials := node.issue(security.Identity{Name: "node-1", Role: security.RoleNode}, "127.0.0.1")
-	listener, err := transport.Listen(transport.ServerConfig{Address: "127.0.0.1:0", TLS: credentials.ServerConfig("h2")})
+	listener, err := transport.Listen(transport.ServerConfig{Network: network, Address: "127.0.0.1:0", TLS: credentials.ServerConfig("h2")})
 	require.NoError(t, err)
 	node.address, node.routingMap = listener.Address(), newTestMap(t, "region-1", listener.Address())
 	maps := mapstore.Open(mapstore.Config{})
@@ -72,9 +78,10 @@ func startTestNode(t testing.TB, observeFirstCell func(*cell.Call)) *testNode {
 	server := New(Config{
 		Maps:     maps,
 		FindCell: func(id routing.CellID) Cell { return cells[id] },
-		Dialer:   transport.Dialer{TLS: credentials.ClientConfig},
+		Dialer:   transport.Dialer{Network: network, TLS: credentials.ClientConfig},
 		Address:  node.address,
 	})
+	node.server = server
 	t.Cleanup(server.Close)
 	t.Cleanup(listener.Stop)
 	listener.Handle(callpb.Protocol, server.Accept)
@@ -111,7 +118,7 @@ func (n *testNode) issue(identity security.Identity, hosts ...string) *security.
 
 func (n *testNode) newClientConfig(role security.Role, accounts ...string) client.Config {
 	credentials := n.issue(security.Identity{Name: "caller", Role: role, Accounts: accounts})
-	return client.Config{Endpoints: []string{n.address}, GetTLS: credentials.ClientConfig, CallTimeout: testTimeout}
+	return client.Config{Endpoints: []string{n.address}, Network: n.network, GetTLS: credentials.ClientConfig, CallTimeout: testTimeout}
 }
 
 func (n *testNode) connect(config client.Config) *client.Client {

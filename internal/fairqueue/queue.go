@@ -25,9 +25,6 @@ type Flow[T any] struct {
 // Len returns the number of waiting items.
 func (f *Flow[T]) Len() int { return len(f.items) - f.head }
 
-// Limit returns the largest number of items that Pop makes active at a time.
-func (f *Flow[T]) Limit() int { return f.limit }
-
 // ActiveCount returns the number of active items.
 func (f *Flow[T]) ActiveCount() int { return f.activeCount }
 

@@ -29,8 +29,15 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.listeners[address] = bufconn.Listen(socketBufferSize)
-	return n.listeners[address], nil
+	return namedListener{n.listeners[address], address}, nil
 }
+
+type namedListener struct {
+	net.Listener
+	address string
+}
+
+func (l namedListener) Addr() net.Addr { return &net.UnixAddr{Name: l.address} }
 
 // Dial implements transport.Network.
 func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {

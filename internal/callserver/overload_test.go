@@ -1,0 +1,64 @@
+package callserver
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/transport/transporttest"
+)
+
+// Clients and admission form one control loop. This runs it on a simulated
+// clock against a disk of fixed capacity.
+func TestOverloadedCellStaysBusyAndRefusesFewCalls(t *testing.T) {
+	const (
+		callDuration   = 2 * time.Millisecond
+		overloadFactor = 3
+		capacity       = 5000 // Calls in the whole run.
+	)
+	for _, accountCount := range []int{1, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := make(chan struct{}, 1)
+			node := startTestNodeOn(t, transporttest.NewNetwork(), func(*cell.Call) {
+				disk <- struct{}{}
+				time.Sleep(callDuration)
+				<-disk
+			})
+			config := node.newClientConfig(security.RoleFrontend)
+			clients := []*client.Client{node.connect(config), node.connect(config), node.connect(config)}
+			var requests []*cellindexv1.Request
+			for i := 0; len(requests) < accountCount; i++ {
+				if account := strconv.Itoa(i); clients[0].Locate(account, testBucket) == 1 {
+					requests = append(requests, newGet(account).Envelope())
+				}
+			}
+
+			var successCount atomic.Int64
+			popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, uint64(accountCount-1))
+			for range capacity {
+				for i := range overloadFactor {
+					clients[i].Start(requests[popularity.Uint64()], client.DefaultCallTimeout, func(_ *cellindexv1.Response, err error) {
+						if err == nil {
+							successCount.Add(1)
+						}
+					})
+				}
+				time.Sleep(callDuration)
+			}
+
+			refusedCount := node.server.Stats()[1].RefusedCalls
+			t.Logf("%d accounts: %d successes and %d refusals at a capacity of %d", accountCount, successCount.Load(), refusedCount, capacity)
+			require.Greater(t, successCount.Load(), int64(capacity*9/10))
+			require.Less(t, refusedCount, uint64(capacity/5))
+		})
+	}
+}
