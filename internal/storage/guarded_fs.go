@@ -61,6 +61,14 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 }
 
+func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readFile{file}, nil
+}
+
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {
 	directory, err := fs.FS.OpenDir(path)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 )
 
 const (
@@ -46,6 +47,9 @@ func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 	}
 	// Deleting a table stalls every sync on a disk that discards, for a time that grows with its size.
 	options.TargetFileSizes = [...]int64{8 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20}
+	// Pebble's default escalates to the kernel's readahead, which may be many MiB. See also readFile.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Without a write-ahead log, a crash would undo an ingestion that waits among the memtables.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
