@@ -35,7 +35,6 @@ type Log struct {
 	// record is the next record: space for its header, then the unsynced operations.
 	record []byte
 	spares sparePool
-	syncer dataSyncer
 
 	// filesMu is read-locked during reads of segment files, and locked to close one.
 	filesMu sync.RWMutex
@@ -74,7 +73,7 @@ func (l *Log) Sync() error {
 	if err != nil {
 		return err
 	}
-	endOffset, err := active.writeRecord(l.record, l.syncer)
+	endOffset, err := active.writeRecord(l.record)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", l.getSegmentPath(active.sequence), err)
 	}
@@ -115,8 +114,7 @@ func (l *Log) Close() error {
 	_ = l.spares.awaitPreparation() // A spare holds no data.
 	l.filesMu.Lock()
 	defer l.filesMu.Unlock()
-	errs := []error{l.syncer.close()}
-	l.syncer = blockingSyncer{} // A second Close must not release the kernel's resources again.
+	var errs []error
 	for _, segment := range l.segments {
 		errs = append(errs, segment.file.Close())
 	}

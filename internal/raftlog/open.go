@@ -28,7 +28,7 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 }
 
 func newLog(fs vfs.FS, directory, verb string, initialize func(*Log) error) (*Log, error) {
-	l := &Log{fs: fs, directory: directory, record: make([]byte, recordHeaderSize), syncer: newDataSyncer(fs)}
+	l := &Log{fs: fs, directory: directory, record: make([]byte, recordHeaderSize)}
 	if err := initialize(l); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s log %s: %w", verb, directory, err), l.Close())
 	}

@@ -35,12 +35,12 @@ type segment struct {
 }
 
 // writeRecord syncs record at the end of the segment, and returns its end offset.
-func (s *segment) writeRecord(record []byte, syncer dataSyncer) (endOffset int64, err error) {
+func (s *segment) writeRecord(record []byte) (endOffset int64, err error) {
 	finishRecord(record, s.header.Salt)
 	if _, err := s.file.WriteAt(record, s.size); err != nil {
 		return 0, err
 	}
-	if err := syncer.syncData(s.file); err != nil {
+	if err := s.file.SyncData(); err != nil {
 		return 0, err
 	}
 	endOffset = s.size + int64(len(record))

@@ -115,6 +115,7 @@ func (r *Replica) reportAppliedLocked(responses []*raftpb.Message) {
 		r.stepRaftLocked(response)
 		r.log.evictEntries(response.Entries[len(response.Entries)-1].GetIndex())
 	}
+	r.takeOverLocked()
 }
 
 // applyObserver is told of each entry as soon as the store includes it.

@@ -38,6 +38,9 @@ type election struct {
 	lostLeader uint64
 	// campaignCount and voteCount count since a leader was last known.
 	campaignCount, voteCount int
+	// takeover is nil or a leader's order to campaign, received at takeoverTick.
+	takeover     *peerpb.RaftMessage
+	takeoverTick uint64
 }
 
 // ReportDisconnected tells the replica that the connection to address has
@@ -51,7 +54,7 @@ func (r *Replica) ReportDisconnected(address string) {
 			case r.leading != nil:
 				r.leading.peers.byID[id].connected = false
 				r.raft.ReportUnreachable(id)
-			case id == r.softState.Lead && !usesLease:
+			case id == r.softState.Lead:
 				r.forgetLeaderLocked()
 			}
 		}
@@ -98,6 +101,18 @@ func (r *Replica) campaignLocked() {
 		r.election.campaignCount++
 		_ = r.raft.Campaign() // It only ever returns nil.
 	}
+}
+
+// takeOverLocked follows the order of a leader that transfers its leadership.
+// Raft ignores that order while a committed system entry is unapplied, so it is
+// repeated after each apply, until the term changes or the leader gives up.
+func (r *Replica) takeOverLocked() {
+	e := &r.election
+	if e.takeover == nil || e.takeover.Term < r.hardState.GetTerm() || r.tickCount-e.takeoverTick >= electionTicks {
+		e.takeover = nil
+		return
+	}
+	r.stepPeerMessageLocked(e.takeover)
 }
 
 // awaitElectionResultLocked gives the candidate that received this replica's

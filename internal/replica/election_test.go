@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
@@ -85,6 +86,23 @@ func TestFailedTransferResumesWrites(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		putValues(t, leader, "key", 1)
 		require.ErrorContains(t, <-result, "did not take over")
+	})
+}
+
+// slowMachine takes 50 ms to apply an entry.
+type slowMachine struct{ replicatest.StatelessMachine }
+
+func (slowMachine) Applied(uint64, kv.Batch) error {
+	time.Sleep(50 * time.Millisecond)
+	return nil
+}
+
+func TestTransferSucceedsWhileSuccessorAppliesSystemEntry(t *testing.T) {
+	options := replicatest.Options{NewStateMachine: func(*node) replica.StateMachine { return slowMachine{} }}
+	runGroup(t, options, func(t *testing.T, _ *group, leader *node) {
+		putValues(t, leader, "key", 1)
+		require.NoError(t, leader.Replica().FenceControlEpoch(newContext(t), 1))
+		require.NoError(t, leader.Replica().TransferLeadership(newContext(t), 2))
 	})
 }
 

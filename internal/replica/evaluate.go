@@ -7,16 +7,33 @@ import (
 	"github.com/vokara/cellindex/internal/kv"
 )
 
+// minPipelinedCommandCount is the smallest batch that is worth the messages and
+// syncs of a second entry in flight.
+const minPipelinedCommandCount = 16
+
 // evaluation is the task of turning commands into one log entry.
 type evaluation struct {
 	lead     *leadership
 	commands []Command
 }
 
+// canEvaluateLocked limits the entries that are evaluated and not yet applied.
+// Commands that arrive meanwhile share the next entry, so batches grow with the
+// load and no timer is needed. See journal/replication-messages.md.
 func (r *Replica) canEvaluateLocked() bool {
 	lead := r.leading
-	return lead != nil && lead.serving && !lead.transferring && len(lead.queued) > 0 &&
-		len(lead.evaluated)+len(lead.proposed) < maxEntriesInFlight
+	if lead == nil || !lead.serving || lead.transferring || len(lead.queued) == 0 {
+		return false
+	}
+	switch len(lead.evaluated) + len(lead.proposed) {
+	case 0:
+		return true
+	case 1:
+		// A function shares its entry with no other command, so waiting gains nothing.
+		return len(lead.queued) >= minPipelinedCommandCount || isFunctionCommand(lead.queued[0])
+	default:
+		return false
+	}
 }
 
 // beginEvaluationLocked takes the machine lock and the next commands. A function

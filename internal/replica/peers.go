@@ -72,7 +72,6 @@ func (r *Replica) observeResponseLocked(response *peerpb.RaftMessage) *peer {
 	}
 	peer := r.leading.peers.byID[response.From]
 	if peer != nil {
-		r.leading.deferral.observeResponse(response)
 		peer.connected = true
 		peer.lastResponseTick = r.tickCount
 		peer.answeredReadRound = max(peer.answeredReadRound, response.ReadRound)

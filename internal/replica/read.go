@@ -9,6 +9,10 @@ import (
 	"github.com/vokara/cellindex/internal/peerpb"
 )
 
+// maxTermChecksInFlight limits the unconfirmed rounds for which the leader sends
+// messages of their own. Reads that arrive meanwhile share the next round.
+const maxTermChecksInFlight = 2
+
 // readQueue holds the reads that wait for proof of leadership.
 //
 // The leader numbers rounds within its term. Every message to a follower
@@ -39,11 +43,8 @@ func (r *Replica) ConfirmRead(term uint64, complete func(error)) {
 	queued := false
 	r.update(func() {
 		if lead := r.leading; lead != nil && lead.serving && lead.term == term {
-			if queued = true; usesLease && r.hasLeaseLocked() {
-				r.callbacks = append(r.callbacks, func() { complete(nil) })
-				return
-			}
 			lead.reads.waiting = append(lead.reads.waiting, pendingRead{lead.reads.sentRound + 1, complete})
+			queued = true
 		}
 	})
 	if !queued {
@@ -95,7 +96,7 @@ func (r *Replica) advanceReadsLocked() {
 		r.counters.ReadRounds++
 		r.callbacks = append(r.callbacks, func() { completeReads(confirmed, nil) })
 	}
-	if len(reads.waiting) > 0 && !usesLease {
+	if len(reads.waiting) > 0 {
 		r.sendTermChecksLocked()
 	}
 }

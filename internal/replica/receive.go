@@ -39,8 +39,11 @@ func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
 		r.receiveFromFollowerLocked(message)
 	case peerpb.RaftMessage_VOTE, peerpb.RaftMessage_PRE_VOTE:
 		r.receiveVoteRequestLocked(message)
-	case peerpb.RaftMessage_VOTE_RESPONSE, peerpb.RaftMessage_PRE_VOTE_RESPONSE, peerpb.RaftMessage_TIMEOUT_NOW:
+	case peerpb.RaftMessage_VOTE_RESPONSE, peerpb.RaftMessage_PRE_VOTE_RESPONSE:
 		r.stepPeerMessageLocked(message)
+	case peerpb.RaftMessage_TIMEOUT_NOW:
+		r.election.takeover, r.election.takeoverTick = message, r.tickCount
+		r.takeOverLocked()
 	case peerpb.RaftMessage_TERM_CHECK:
 		r.answerTermCheckLocked(message)
 	case peerpb.RaftMessage_TERM_CHECK_RESPONSE:
@@ -106,7 +109,7 @@ func (r *Replica) receiveFromFollowerLocked(message *peerpb.RaftMessage) {
 func (r *Replica) receiveVoteRequestLocked(message *peerpb.RaftMessage) {
 	// A replica becomes a voter only after it has installed a snapshot. An empty
 	// one that is asked to vote has lost its disk, and with it its earlier votes.
-	if r.log.appliedIndex == 0 || (usesLease && r.tickCount < electionTicks) {
+	if r.log.appliedIndex == 0 {
 		return
 	}
 	if message.Type == peerpb.RaftMessage_VOTE {

@@ -19,7 +19,7 @@ type outbox struct {
 
 // sendRaftLocked sends a message of the Raft library, with this package's additions.
 func (r *Replica) sendRaftLocked(source *raftpb.Message) {
-	if !sendsCommitNotices && r.isCommitNoticeLocked(source) {
+	if r.isCommitNoticeLocked(source) {
 		return
 	}
 	message := &r.outbox.message
@@ -62,9 +62,6 @@ func (r *Replica) annotateLeaderMessageLocked(message *peerpb.RaftMessage) {
 	if r.leading == nil || r.leading.term != message.Term {
 		return
 	}
-	if usesLease && message.Type == peerpb.RaftMessage_HEARTBEAT {
-		r.renewLeaseLocked()
-	}
 	message.ReadRound = r.attachReadRoundLocked(message.To)
 	if message.Type == peerpb.RaftMessage_HEARTBEAT {
 		message.Index = r.getReplicatedIndexLocked()
@@ -73,12 +70,6 @@ func (r *Replica) annotateLeaderMessageLocked(message *peerpb.RaftMessage) {
 
 // sendLocked fills in the sender of message and queues it.
 func (r *Replica) sendLocked(message *peerpb.RaftMessage) {
-	if deferralDelay == 0 || !r.deferMessageLocked(message) {
-		r.queueMessageLocked(message)
-	}
-}
-
-func (r *Replica) queueMessageLocked(message *peerpb.RaftMessage) {
 	address := r.getAddressLocked(message.To)
 	if address == "" {
 		return

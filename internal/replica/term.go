@@ -61,10 +61,8 @@ type leadership struct {
 	evaluated []*proposal
 	proposed  []*proposal
 
-	reads    readQueue
-	lease    lease
-	deferral deferral
-	peers    peerSet
+	reads readQueue
+	peers peerSet
 	// recentCommits holds the commit index at each of the last ticks.
 	recentCommits [maxLagTicks]uint64
 

@@ -78,7 +78,7 @@ func (r *Replica) chooseSuccessorLocked(requestedID uint64) uint64 {
 }
 
 func (r *Replica) startTransferLocked(successor uint64) {
-	r.leading.transferring, r.leading.lease.revoked = true, true
+	r.leading.transferring = true
 	r.raft.TransferLeader(successor)
 }
 
