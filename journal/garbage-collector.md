@@ -23,4 +23,4 @@ mix for 6 s, three alternating runs.
 | Calls/s in a closed loop | 86,500, 102,900, 89,100 | 85,300, 89,700, 91,500 |
 
 The expected gain was CPU, and none is measurable. The tuner stays for the 30% lower GET tail. PUT p99 was 5 to 545 ms with either
-setting; the runs began right after the preload, and the cause was not identified.
+setting, probably because of the failed leadership transfers in [node-restart.md](node-restart.md).
