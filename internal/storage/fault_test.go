@@ -93,6 +93,7 @@ func (l *lifecycle) ingestSnapshot(store *Store) error {
 }
 
 func TestPowerLossBetweenEveryTwoOperations(t *testing.T) {
+	t.Parallel()
 	type crash struct {
 		disk         *faultfs.FS
 		durableIndex uint64
@@ -118,6 +119,7 @@ func TestPowerLossBetweenEveryTwoOperations(t *testing.T) {
 // An error must neither hang the store nor end the process, and must not be
 // followed by a false report of durability.
 func TestErrorInEachOperation(t *testing.T) {
+	t.Parallel()
 	exported := newLifecycle(t).exported
 	for _, errorCount := range []int64{1, 1 << 40} {
 		for firstError, isReached := int64(1), true; isReached; firstError++ {

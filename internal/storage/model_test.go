@@ -32,6 +32,7 @@ func requireEqualReads(t *rapid.T, expected, actual kv.Reader) {
 
 // Old and new views read, and so fill, the same row cache.
 func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		store, model := openStore(t, vfs.NewMem()), kvtest.NewStore()
 		require.NoError(t, store.Apply(1, 1))

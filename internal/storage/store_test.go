@@ -169,6 +169,7 @@ func TestDamagedOrIncompleteSnapshotIsRejected(t *testing.T) {
 }
 
 func TestSnapshotOfSeveralTables(t *testing.T) {
+	t.Parallel()
 	const valueSize = 8 * targetChunkSize
 	source, destination := openStore(t, vfs.NewMem()), openStore(t, vfs.NewMem())
 	for number := range targetTableSize/valueSize + 1 {
