@@ -151,6 +151,8 @@ type attempt struct {
 	id        uint64
 	flow      *accountFlow
 	termCheck *termCheck
+	// follower is nil if the call was sent to the leader.
+	follower *member
 }
 
 func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {

@@ -46,6 +46,12 @@ type Config struct {
 	// a round trip and costs the client one more message. Set it if the client is
 	// much closer to leaders than to followers. See journal/read-confirmation.md.
 	DisableTermCheck bool
+	// FollowerReads spreads object reads and listings over the replicas of a
+	// three-replica cell. They stay linearizable. A saturated cell then serves about
+	// 1.4 times the standard mix and 3 times the listings. It is off because such a
+	// read takes a second round trip and fills three caches with the same data. Set
+	// it for a bucket that saturates its leader. See journal/follower-reads.md.
+	FollowerReads bool
 
 	// Network defaults to TCP. Tests replace it to inject faults.
 	Network Network

@@ -51,7 +51,7 @@ type leaderSearch struct {
 	members []*member
 	// leader is nil or a copy of the member as it claimed leadership.
 	//
-	// Invariant: every call in flight was sent on leader.stream.
+	// Invariant: every call in flight was sent on leader.stream, except follower reads.
 	leader *member
 	// leaderContactTime is when the leader last answered a probe.
 	leaderContactTime time.Duration

@@ -29,6 +29,10 @@ func (s *session) handleReply(stream *transport.Stream, reply *callpb.Reply) {
 	if c == nil {
 		return
 	}
+	if c.follower != nil {
+		s.handleFollowerReplyLocked(c, reply)
+		return
+	}
 	s.learnRouteLocked(c, reply)
 	if reply.Unconfirmed != nil && c.termCheck != nil {
 		s.holdUnconfirmedLocked(c, reply)

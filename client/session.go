@@ -49,6 +49,8 @@ type session struct {
 	voterCount int
 	// mayHoldReads is false if no read in flight waits only for followers.
 	mayHoldReads bool
+	// mayAwaitFollowers is false if no call in flight was sent to a follower.
+	mayAwaitFollowers bool
 
 	leaderSearch
 	throttle
@@ -160,6 +162,9 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 	c.stateTime = s.now
 	if c.attemptCount++; c.attemptCount > 1 {
 		s.client.counters.retries.Add(1)
+	}
+	if s.sendToFollowerLocked(c) {
+		return
 	}
 	c.updateDeadline(s.client.routes, s.now)
 	s.startTermCheckLocked(c)
@@ -299,6 +304,7 @@ func (s *session) tick() bool {
 	s.relaxThrottleLocked()
 	s.endBackoffsLocked()
 	s.expireTermChecksLocked()
+	s.expireFollowerReadsLocked()
 	s.checkProgressLocked()
 	s.monitored = s.callCount > 0
 	return s.monitored

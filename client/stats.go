@@ -14,10 +14,12 @@ type Stats struct {
 	FailedTermChecks uint64
 	// RefusedCalls counts the calls that failed at once because their queue was too long.
 	RefusedCalls uint64
+	// FollowerReads counts the reads that a follower answered.
+	FollowerReads uint64
 }
 
 type counters struct {
-	retries, redirects, leadersLost, failedTermChecks, refusedCalls atomic.Uint64
+	retries, redirects, leadersLost, failedTermChecks, refusedCalls, followerReads atomic.Uint64
 }
 
 // Stats returns the current counts.
@@ -28,5 +30,6 @@ func (c *Client) Stats() Stats {
 		LeadersLost:      c.counters.leadersLost.Load(),
 		FailedTermChecks: c.counters.failedTermChecks.Load(),
 		RefusedCalls:     c.counters.refusedCalls.Load(),
+		FollowerReads:    c.counters.followerReads.Load(),
 	}
 }

@@ -98,6 +98,8 @@ type Call struct {
 	// Allows the leader to answer a read without confirming its leadership. The
 	// client probes followers at the same time; see Reply.unconfirmed.
 	AllowUnconfirmed bool `protobuf:"varint,10,opt,name=allow_unconfirmed,json=allowUnconfirmed,proto3" json:"allow_unconfirmed,omitempty"`
+	// Allows a follower to answer an object read, after it has caught up with the leader.
+	AllowFollower bool `protobuf:"varint,12,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	// With PROBE, if set: a node of any other region answers with an error.
 	RegionId      string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -200,6 +202,13 @@ func (x *Call) GetReportSpan() bool {
 func (x *Call) GetAllowUnconfirmed() bool {
 	if x != nil {
 		return x.AllowUnconfirmed
+	}
+	return false
+}
+
+func (x *Call) GetAllowFollower() bool {
+	if x != nil {
+		return x.AllowFollower
 	}
 	return false
 }
@@ -467,7 +476,7 @@ var File_internal_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xc2\x03\n" +
+	"\x1ainternal/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xe9\x03\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -481,7 +490,8 @@ const file_internal_callpb_call_proto_rawDesc = "" +
 	"\vreport_span\x18\t \x01(\bR\n" +
 	"reportSpan\x12+\n" +
 	"\x11allow_unconfirmed\x18\n" +
-	" \x01(\bR\x10allowUnconfirmed\x12\x1b\n" +
+	" \x01(\bR\x10allowUnconfirmed\x12%\n" +
+	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12\x1b\n" +
 	"\tregion_id\x18\v \x01(\tR\bregionId\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXECUTE\x10\x00\x12\t\n" +

@@ -33,6 +33,7 @@ func (m *Call) CloneVT() *Call {
 	r.CommitDeadline = m.CommitDeadline
 	r.ReportSpan = m.ReportSpan
 	r.AllowUnconfirmed = m.AllowUnconfirmed
+	r.AllowFollower = m.AllowFollower
 	r.RegionId = m.RegionId
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Request }); ok {
@@ -185,6 +186,9 @@ func (this *Call) EqualVT(that *Call) bool {
 		return false
 	}
 	if this.RegionId != that.RegionId {
+		return false
+	}
+	if this.AllowFollower != that.AllowFollower {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -343,6 +347,16 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowFollower {
+		i--
+		if m.AllowFollower {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.RegionId) > 0 {
 		i -= len(m.RegionId)
@@ -750,6 +764,9 @@ func (m *Call) SizeVT() (n int) {
 	l = len(m.RegionId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AllowFollower {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1170,6 +1187,26 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RegionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowFollower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

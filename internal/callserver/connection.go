@@ -19,6 +19,8 @@ type connection struct {
 	caller caller
 	// frame is reused by each Receive, and replaced when one stalls.
 	frame *frame
+	// followerReads holds the calls of the current Receive that bypass frame.
+	followerReads []*call
 }
 
 func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
@@ -47,6 +49,8 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 			received.fail(cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED, "call has unknown kind %d", kind))
 		}
 	}
+	startFollowerReads(c.followerReads)
+	c.followerReads = c.followerReads[:0]
 	c.frame.run()
 	return nil
 }
@@ -67,7 +71,11 @@ func (c *connection) addToFrame(received *call, size int, now time.Time) *cellin
 		return newNotHostedError(cellID)
 	}
 	received.prepare(executor, routingMap.Hasher(), size, now)
-	c.frame.add(received)
+	if received.message.AllowFollower {
+		c.followerReads = append(c.followerReads, received)
+	} else {
+		c.frame.add(received)
+	}
 	return nil
 }
 

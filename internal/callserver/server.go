@@ -27,6 +27,8 @@ import (
 type Cell interface {
 	// Submit starts calls. It may block on the replica's disk.
 	Submit(calls ...*cell.Call)
+	// PrepareFollowerReads must not block; see cell.Cell.
+	PrepareFollowerReads(calls []*cell.Call, submit func())
 	// TermState must not block.
 	TermState() *replica.TermState
 }

@@ -32,6 +32,8 @@ type Call struct {
 	cell     *Cell
 	// leader is the Leader that evaluated a mutation.
 	leader *Leader
+	// currentFollower is the replica whose store was current after the call began.
+	currentFollower *Cell
 	// next links the reads that share a confirmation.
 	next *Call
 }
@@ -60,7 +62,7 @@ type Result struct {
 func (c *Cell) Submit(calls ...*Call) {
 	term, leader := c.TermState(), c.leader.Load()
 	if !term.Serving || leader == nil || !c.storeUsers.TryRLock() {
-		c.failAsFollower(calls)
+		c.submitAsFollower(calls)
 		return
 	}
 	defer c.storeUsers.RUnlock()

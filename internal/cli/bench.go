@@ -106,7 +106,7 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 			return err
 		}
 	}
-	target, err := connectGenerator(ctx, env)
+	target, err := o.connectGenerator(ctx, env)
 	if err != nil {
 		return err
 	}

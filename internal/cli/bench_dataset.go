@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/bench"
 	"github.com/vokara/cellindex/internal/bench/workload"
 )
@@ -22,9 +23,10 @@ const generatorGCPercent = 800
 
 // datasetOptions holds the flags that select a data set and one generator's share of it.
 type datasetOptions struct {
-	workload    string
-	objectCount int
-	share       bench.Share
+	workload      string
+	objectCount   int
+	share         bench.Share
+	followerReads bool
 }
 
 func (o *datasetOptions) addFlags(flags *pflag.FlagSet) {
@@ -32,6 +34,7 @@ func (o *datasetOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.objectCount, "objects", 1_000_000, "Objects in the data set")
 	flags.IntVar(&o.share.Index, "generator-index", 0, "Index of this generator, from 0")
 	flags.IntVar(&o.share.Count, "generator-count", 1, "Number of generators that share the work")
+	flags.BoolVar(&o.followerReads, "follower-reads", false, "Spread reads over all replicas of a cell")
 }
 
 func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
@@ -44,11 +47,13 @@ func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
 }
 
 // connectGenerator returns the target of a generator. The caller closes it.
-func connectGenerator(ctx context.Context, env *environment) (bench.RegionTarget, error) {
+func (o *datasetOptions) connectGenerator(ctx context.Context, env *environment) (bench.RegionTarget, error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(generatorGCPercent)
 	}
-	regionClient, err := env.newClient(ctx)
+	config := env.clientConfig()
+	config.FollowerReads = o.followerReads
+	regionClient, err := client.New(ctx, config)
 	return bench.RegionTarget{Client: regionClient}, err
 }
 
@@ -58,7 +63,7 @@ func (o *datasetOptions) runJob(ctx context.Context, env *environment, job datas
 	if err != nil {
 		return err
 	}
-	target, err := connectGenerator(ctx, env)
+	target, err := o.connectGenerator(ctx, env)
 	if err != nil {
 		return err
 	}

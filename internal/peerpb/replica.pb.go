@@ -95,6 +95,8 @@ const (
 	RaftMessage_TERM_CHECK_RESPONSE RaftMessage_Type = 65
 	RaftMessage_DIGEST_REQUEST      RaftMessage_Type = 66
 	RaftMessage_DIGEST_RESPONSE     RaftMessage_Type = 67
+	RaftMessage_READ_INDEX          RaftMessage_Type = 68
+	RaftMessage_READ_INDEX_RESPONSE RaftMessage_Type = 69
 )
 
 // Enum value maps for RaftMessage_Type.
@@ -114,6 +116,8 @@ var (
 		65: "TERM_CHECK_RESPONSE",
 		66: "DIGEST_REQUEST",
 		67: "DIGEST_RESPONSE",
+		68: "READ_INDEX",
+		69: "READ_INDEX_RESPONSE",
 	}
 	RaftMessage_Type_value = map[string]int32{
 		"UNSPECIFIED":         0,
@@ -130,6 +134,8 @@ var (
 		"TERM_CHECK_RESPONSE": 65,
 		"DIGEST_REQUEST":      66,
 		"DIGEST_RESPONSE":     67,
+		"READ_INDEX":          68,
+		"READ_INDEX_RESPONSE": 69,
 	}
 )
 
@@ -524,7 +530,8 @@ type RaftMessage struct {
 	RejectHint uint64       `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte       `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// From a leader, its latest read confirmation round. To a leader, the
-	// highest round that the sender has received in term.
+	// highest round that the sender has received in term. In READ_INDEX and its
+	// response, the ID of the follower's round.
 	ReadRound uint64 `protobuf:"varint,14,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
 	// In HEARTBEAT_RESPONSE: the sender's log or state machine makes no progress.
 	Stalled bool `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
@@ -1411,7 +1418,7 @@ const file_internal_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xee\x05\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x97\x06\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1432,7 +1439,7 @@ const file_internal_peerpb_replica_proto_rawDesc = "" +
 	"read_round\x18\x0e \x01(\x04R\treadRound\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\bR\astalled\x12\x1f\n" +
 	"\vregion_hash\x18\x10 \x01(\x06R\n" +
-	"regionHash\"\x84\x02\n" +
+	"regionHash\"\xad\x02\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1449,7 +1456,10 @@ const file_internal_peerpb_replica_proto_rawDesc = "" +
 	"TERM_CHECK\x10@\x12\x17\n" +
 	"\x13TERM_CHECK_RESPONSE\x10A\x12\x12\n" +
 	"\x0eDIGEST_REQUEST\x10B\x12\x13\n" +
-	"\x0fDIGEST_RESPONSE\x10C\"K\n" +
+	"\x0fDIGEST_RESPONSE\x10C\x12\x0e\n" +
+	"\n" +
+	"READ_INDEX\x10D\x12\x17\n" +
+	"\x13READ_INDEX_RESPONSE\x10E\"K\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12\x12\n" +

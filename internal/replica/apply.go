@@ -93,6 +93,7 @@ func (r *Replica) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Me
 			return
 		}
 		applied = lead.takeProposals(last.GetIndex())
+		r.answerReadIndexRequestsLocked()
 		if slices.ContainsFunc(entries, isSystemEntry) {
 			r.broadcastHeartbeatLocked()
 		}

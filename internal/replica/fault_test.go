@@ -25,10 +25,11 @@ type counterHistory struct {
 	t  *testing.T
 	mu sync.Mutex
 	// observed is the highest value that a completed call has returned.
-	observed     int
-	acknowledged map[int]bool
-	unknownCount int
-	readCount    int
+	observed          int
+	acknowledged      map[int]bool
+	unknownCount      int
+	leaderReadCount   int
+	followerReadCount int
 }
 
 func (h *counterHistory) getObserved() int {
@@ -55,20 +56,29 @@ func (h *counterHistory) incrementCounter(r *replica.Replica) {
 
 func (h *counterHistory) readCounter(n *node, r *replica.Replica) {
 	floor, state := h.getObserved(), r.TermState()
+	result := make(chan error, 1)
 	if !state.Serving {
-		return
+		if r.AwaitReadIndex(func(err error) { result <- err }); <-result != nil {
+			return
+		}
 	}
 	view := n.Store().NewView()
 	value, err := readCounter(view, "counter")
 	view.Close()
 	assert.NoError(h.t, err)
-	result := make(chan error, 1)
-	r.ConfirmRead(state.Term, func(err error) { result <- err })
-	if <-result == nil {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		assert.GreaterOrEqual(h.t, value, floor, "stale read")
-		h.observed, h.readCount = max(h.observed, value), h.readCount+1
+	if state.Serving {
+		if r.ConfirmRead(state.Term, func(err error) { result <- err }); <-result != nil {
+			return
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	assert.GreaterOrEqual(h.t, value, floor, "stale read; leader: %t", state.Serving)
+	h.observed = max(h.observed, value)
+	if state.Serving {
+		h.leaderReadCount++
+	} else {
+		h.followerReadCount++
 	}
 }
 
@@ -191,7 +201,10 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		require.GreaterOrEqual(t, final, floor)
 		require.LessOrEqual(t, final, len(history.acknowledged)+history.unknownCount, "a refused increment took effect")
 		require.Greater(t, len(history.acknowledged), 100)
-		require.Greater(t, history.readCount, 100)
+		require.Greater(t, history.leaderReadCount, 100)
+		if options.VoterCount == 3 {
+			require.Greater(t, history.followerReadCount, 100)
+		}
 	})
 }
 

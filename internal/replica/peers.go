@@ -28,6 +28,7 @@ type peer struct {
 	matchIndex uint64
 
 	sentReadRound, answeredReadRound uint64
+	readIndexRequest                 readIndexRequest
 	// probeAllowed is true while raft handles a response that calls for a probe.
 	probeAllowed bool
 	// catchingUp is true while entries are read from disk for the member.

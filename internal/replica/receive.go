@@ -48,6 +48,10 @@ func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
 		r.answerTermCheckLocked(message)
 	case peerpb.RaftMessage_TERM_CHECK_RESPONSE:
 		r.observeResponseLocked(message)
+	case peerpb.RaftMessage_READ_INDEX:
+		r.receiveReadIndexRequestLocked(message)
+	case peerpb.RaftMessage_READ_INDEX_RESPONSE:
+		r.receiveReadIndexLocked(message)
 	case peerpb.RaftMessage_DIGEST_REQUEST:
 		r.answerDigestRequestLocked(message)
 	case peerpb.RaftMessage_DIGEST_RESPONSE:

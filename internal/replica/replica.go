@@ -36,13 +36,14 @@ type Replica struct {
 	mu   sync.Mutex
 	raft *raft.RawNode
 	// hardState and softState mirror raft as of the last Ready.
-	hardState *raftpb.HardState
-	softState raft.SoftState
-	log       logView
-	writer    logWriter
-	machine   machine
-	election  election
-	following following
+	hardState     *raftpb.HardState
+	softState     raft.SoftState
+	log           logView
+	writer        logWriter
+	machine       machine
+	election      election
+	following     following
+	followerReads followerReads
 	// leading is nil unless the replica is the leader.
 	leading *leadership
 	// addresses holds the address from which each peer last sent a message. It
@@ -127,6 +128,7 @@ func (r *Replica) advanceLocked() {
 		r.queueUnsyncedCommitsLocked()
 		r.advanceReadsLocked()
 	}
+	r.advanceFollowerReadsLocked()
 	if !r.machine.busy && r.hasMachineTaskLocked() {
 		signal(r.machine.wake)
 	}
@@ -203,6 +205,7 @@ func (r *Replica) failLocked(cause error) {
 	r.softState = raft.SoftState{}
 	r.endLeadershipLocked()
 	r.publishTermStateLocked()
+	r.failFollowerReadsLocked()
 }
 
 // signal wakes the receiver of a channel with capacity 1.

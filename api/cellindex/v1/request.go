@@ -140,3 +140,9 @@ func (r *Request) StartKey() (key [routingKeySize]byte, spanScoped bool) {
 	}
 	return key, true
 }
+
+// IsObjectRead reports whether the request gets or lists objects. The answer to
+// such a request does not depend on span time, so a follower can give it.
+func (r *Request) IsObjectRead() bool {
+	return r.GetGetObject() != nil || r.GetListObjects() != nil || r.GetListObjectVersions() != nil
+}

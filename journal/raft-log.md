@@ -1,0 +1,49 @@
+# The Raft log's files and syncs
+
+**Problem.** Every write waits for a sync, and at a few hundred writes per second and cell almost nothing batches. In a profile
+of a node at 9,000 calls/s on 8 cells, writing the log took 31% of the process's CPU, and Go's monitor thread, which polls while a
+goroutine is in a system call, another 16%. The log must also tell a torn write, which is discarded, from corruption, which is not.
+
+## Format
+
+Everything between two syncs is one record, so at most one record can be torn, and a valid record behind an invalid one proves
+corruption. Records start with a salt that is drawn for each use of a file, so a recycled file needs no erasing. After each sync an
+unsynced empty record, the seal, gives the last record a successor.
+
+The test that cuts the power between every two file operations found one bug. A torn record that `Open` had discarded came back after
+a second crash, because the next record supplied identical bytes for its missing block. `Open` now overwrites it with a seal.
+
+## Cost of a sync
+
+`BenchmarkSync`, one 400-byte entry per sync, three alternating runs on a shared virtual machine with ext4:
+
+| Variant | µs per sync | Process CPU µs | Dirty KiB accounted per sync |
+|---|---|---|---|
+| Growing file | 331–393 | 209–234 | 4 |
+| Zero-filled or recycled segments (chosen) | 181–218 | 109–139 | 5 |
+| The same without the seal | 156–227 | 103–127 | 5 |
+| Zeros written 1 MiB at a time instead of 4 KiB | 181–208 | 114–135 | 872 |
+
+I expected the last variant to be slower, because Linux then caches the file in large folios. It only inflates the accounting.
+
+## Asynchronous syncs: a gain that was not one
+
+A throw-away program with 8 logs and about 2,000 syncs/s measured process CPU per sync, of which 85 µs is waking up. The machine was busy.
+
+| `pwrite` + `fdatasync` | `O_DIRECT` + `O_DSYNC` | io_uring | io_uring + `O_DIRECT` | Linux AIO `fdatasync` |
+|---|---|---|---|---|
+| 312–341 µs | 330–368 | 305–311 | 213–229 | 167–201 |
+
+AIO went into the product as commit 238817e. Three nodes of 2 cores, 8 cells, 9,000 calls/s, on a machine that ran nothing else
+but whose host was busy:
+
+| Variant | Process CPU µs per call | Non-idle time of the six cores, µs per call |
+|---|---|---|
+| Blocking | 245, 268, 274 | 305, 312, 325 |
+| AIO | 193, 217, 230 | 314, 324, 335 |
+| Blocking, `GOMAXPROCS=4` | 274, 295, 301 | 300, 335, 343 |
+
+AIO lowers the figure that `cellindex bench` reports by a fifth and frees no CPU: the work moves to kernel threads. It was removed.
+What helps is fewer syncs; see [replication-messages.md](replication-messages.md).
+
+Not built: one log shared by a node's replicas. It would batch syncs across cells, and make one corrupt file a fault of all of them.
