@@ -77,6 +77,22 @@ func (i *injector) cancelDrains(*Machine) (stop func()) {
 	})
 }
 
+// wipeControlNodes returns the operator's recovery, which starts by ending all other faults.
+func (i *injector) wipeControlNodes(*Machine) (recoverControl func()) {
+	for _, machine := range i.ControlMachines() {
+		restartWiped(machine)
+	}
+	return func() {
+		i.endAllFaults()
+		time.Sleep(witnessPeriod)
+		observer := i.WaitUntil("any node answers", func(*cellindexv1.RegionStatus) bool { return true }).Observer
+		// The call is refused if enough of the control cell has moved to other nodes.
+		_, err := cellindexv1.NewAdminServiceClient(i.Connect(i.FindMachine(observer))).RecoverControl(i.t.Context(), &cellindexv1.RecoverControlRequest{})
+		i.logger.Info("requested the recovery of the control cell", "error", err)
+		i.ConnectToControl()
+	}
+}
+
 // shortenRepairDelay makes later faults start repairs, which further faults interrupt.
 func (i *injector) shortenRepairDelay() {
 	_, err := cellindexv1.NewAdminServiceClient(i.ConnectToControl()).UpdateAutomation(i.t.Context(), &cellindexv1.Automation{RepairDelay: durationpb.New(time.Second)})

@@ -46,7 +46,13 @@ func runSeeds(t *testing.T, shapes []Config, test func(*testing.T, *Region)) {
 
 func runRandomFaults(t *testing.T, region *Region) {
 	load := region.StartLoad(region.DataMachines()...)
-	i := &injector{Region: region, buckets: load.Buckets(), writer: newBulkWriter(region), dataLossMachine: choose(region.Random, region.Machines)}
+	frontEnd := startFrontEnd(t, region)
+	i := &injector{
+		Region:          region,
+		buckets:         append(load.Buckets(), account+"/"+bucket),
+		writer:          newBulkWriter(region),
+		dataLossMachine: choose(region.Random, region.Machines),
+	}
 	i.shortenRepairDelay()
 	// A move takes milliseconds, so only continuous moves are often interrupted.
 	stopMoves := i.moveBucket(nil)
@@ -64,6 +70,7 @@ func runRandomFaults(t *testing.T, region *Region) {
 
 	load.RequireProgress()
 	report := load.RequireValidHistory()
+	frontEnd.requireFinalResolutions()
 	// The first scrub finds the corruption that nothing has read yet.
 	region.ScrubCells()
 	region.RequireEqualReplicas()
@@ -107,6 +114,7 @@ var faultKinds = []struct {
 	{"wipe", func(i *injector, _ *Machine) func() { i.dataLossMachine.WipeDisk(); return i.dataLossMachine.Start }},
 	{"corruption", (*injector).corruptDisk},
 	{"rollback", (*injector).rollBackDisk},
+	{"loss of the control nodes", (*injector).wipeControlNodes},
 	{"write burst", func(i *injector, _ *Machine) func() { return i.writer.startBurst() }},
 	{"moves", (*injector).moveBucket},
 	{"drain", (*injector).drainNode},
@@ -137,7 +145,9 @@ func (i *injector) endAllFaults() {
 	i.StartAll()
 }
 
-func (i *injector) listHosts() []string { return append(ListHosts(i.Machines...), ClientHosts...) }
+func (i *injector) listHosts() []string {
+	return slices.Concat(ListHosts(i.Machines...), ClientHosts, []string{frontEndHost, dataPlaneHost})
+}
 
 func (i *injector) splitHosts(*Machine) (heal func()) {
 	var sides [2][]string
