@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -9,16 +10,18 @@ import (
 
 const overloadRetryDelay = 200 * time.Millisecond
 
-// bulkTarget repeats refused calls until their deadline, because the generators
-// of a bulk load together exceed what a cell admits.
+// bulkTarget repeats refused calls, because the generators of a bulk load
+// together exceed what a cell admits. A refusal shows that the cell is alive, so
+// each attempt gets a new deadline.
 type bulkTarget struct {
 	Target
+	ctx context.Context
 }
 
 func (t bulkTarget) Submit(request *cellindexv1.Request, deadline time.Time, done func(*cellindexv1.Response, error)) {
 	t.Target.Submit(request, deadline, func(response *cellindexv1.Response, err error) {
-		if errors.Is(err, cellindexv1.Error_OVERLOADED) && time.Until(deadline) > overloadRetryDelay {
-			time.AfterFunc(overloadRetryDelay, func() { t.Submit(request, deadline, done) })
+		if errors.Is(err, cellindexv1.Error_OVERLOADED) && t.ctx.Err() == nil {
+			time.AfterFunc(overloadRetryDelay, func() { t.Submit(request, time.Now().Add(bulkTimeout), done) })
 			return
 		}
 		done(response, err)

@@ -16,7 +16,7 @@ const (
 	// calls in flight span several cells.
 	chunkSize       = 256
 	bulkConcurrency = 4096
-	bulkTimeout     = 30 * time.Second
+	bulkTimeout     = 2 * time.Minute
 )
 
 // ProgressFunc receives the number of objects done, about once a second and at the end.
@@ -124,7 +124,7 @@ func runObjectCalls(ctx context.Context, target Target, chunks []chunk, progress
 
 // runCalls runs calls concurrently and stops at the first failure.
 func runCalls(ctx context.Context, target Target, calls iter.Seq[workload.Call]) error {
-	target = bulkTarget{target}
+	target = bulkTarget{target, ctx}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	limiter := make(callLimiter, bulkConcurrency)
