@@ -8,7 +8,6 @@ package callserver
 
 import (
 	"context"
-	"os"
 	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -69,9 +68,6 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 	identity := security.IdentifyConnection(stream.TLSState())
 	if err := identity.Authorize(security.Discover); err != nil {
 		return nil, err
-	}
-	if os.Getenv("EXPERIMENT_REPLY_WINDOW") != "" {
-		stream.EnableFrameWindow()
 	}
 	return &connection{server: s, stream: stream, caller: newCaller(identity)}, nil
 }
