@@ -247,7 +247,8 @@ func (s *session) expireLocked(c *call) {
 		message += ": " + c.failure.Message
 	}
 	reason := cellindexv1.Error_UNAVAILABLE
-	if c.failure.GetReason() == cellindexv1.Error_OVERLOADED {
+	expiredInQueue := c.attemptCount == 0 && s.now >= c.expiryTime && s.isServingLocked()
+	if expiredInQueue || c.failure.GetReason() == cellindexv1.Error_OVERLOADED {
 		reason = cellindexv1.Error_OVERLOADED
 	}
 	c.expired = true

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -10,14 +11,15 @@ import (
 const (
 	// The window of an account is the number of its calls in flight to one cell.
 	// It is halved when the cell refuses a call, so the excess of an overload is
-	// refused in the client, where it costs the cell nothing. It grows by one for
-	// every admissionsPerIncrease executed calls, or for every call once their
-	// latency shows that the cell's queue has drained.
-	maxAccountWindow      = 2048
-	minAccountWindow      = 2
-	admissionsPerIncrease = 16
-	uncongestedLatency    = 50 * time.Millisecond
-	windowLifetime        = 30 * time.Second
+	// refused in the client, where it costs the cell nothing. Per round trip it grows
+	// by windowGrowthFactor times its square root, which is relatively more for a
+	// small window, so the clients of an account converge to equal shares. It
+	// doubles instead while the latency shows that the cell's queue has drained.
+	maxAccountWindow   = 2048
+	minAccountWindow   = 2
+	windowGrowthFactor = 0.5
+	uncongestedLatency = 50 * time.Millisecond
+	windowLifetime     = 30 * time.Second
 
 	// A refusal also pauses the account. The cell has more of its calls queued than
 	// it executes in minPauseDuration, so the pause costs no throughput. The pause
@@ -81,7 +83,7 @@ func (s *session) recordAdmissionLocked(c *call) {
 		return
 	}
 	window.pauseDuration = minPauseDuration
-	if s.now-c.stateTime < uncongestedLatency || rand.N(admissionsPerIncrease) == 0 {
+	if s.now-c.stateTime < uncongestedLatency || rand.Float64()*math.Sqrt(float64(window.size)) < windowGrowthFactor {
 		window.size++
 		s.applyWindowLocked(c.account, window)
 	}

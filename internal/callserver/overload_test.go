@@ -17,8 +17,18 @@ import (
 	"github.com/vokara/cellindex/internal/transport/transporttest"
 )
 
-// Clients and admission form one control loop. This runs it on a simulated
-// clock against a disk of fixed capacity.
+// Clients and admission form one control loop. These tests run it on a simulated clock.
+
+// startSlowNode returns a node whose first cell executes one call per callDuration.
+func startSlowNode(t *testing.T, callDuration time.Duration) *testNode {
+	disk := make(chan struct{}, 1)
+	return startTestNodeOn(t, transporttest.NewNetwork(), func(*cell.Call) {
+		disk <- struct{}{}
+		time.Sleep(callDuration)
+		<-disk
+	})
+}
+
 func TestOverloadedCellStaysBusyAndRefusesFewCalls(t *testing.T) {
 	const (
 		callDuration   = 2 * time.Millisecond
@@ -27,12 +37,7 @@ func TestOverloadedCellStaysBusyAndRefusesFewCalls(t *testing.T) {
 	)
 	for _, accountCount := range []int{1, 100} {
 		synctest.Test(t, func(t *testing.T) {
-			disk := make(chan struct{}, 1)
-			node := startTestNodeOn(t, transporttest.NewNetwork(), func(*cell.Call) {
-				disk <- struct{}{}
-				time.Sleep(callDuration)
-				<-disk
-			})
+			node := startSlowNode(t, callDuration)
 			config := node.newClientConfig(security.RoleFrontend)
 			clients := []*client.Client{node.connect(config), node.connect(config), node.connect(config)}
 			var requests []*cellindexv1.Request
