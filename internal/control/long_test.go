@@ -13,9 +13,9 @@ import (
 
 func TestGuardUnderManyRandomFailuresAndCommands(t *testing.T) { checkGuardProperty(t, 1000) }
 
-// denseTopology has cells of 1.6 million objects, about 160 MiB. It assumes that
-// every copy gets only half of a node's default 32 MiB/s.
-var denseTopology = topology{nodeCount: 48, rackCount: 8, cellCount: 128, copyDuration: 10 * time.Second}
+// denseTopology has cells of 1.6 million objects, which took at most 22 s to copy
+// while two copies shared a node's default bandwidth.
+var denseTopology = topology{nodeCount: 48, rackCount: 8, cellCount: 128, copyDuration: 22 * time.Second}
 
 func TestCopyLimitsAllowDrainOfThirtyPercentInFiveMinutes(t *testing.T) {
 	for seed := range uint64(10) {

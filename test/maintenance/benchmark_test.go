@@ -14,8 +14,8 @@ const baselineDuration = 10 * time.Second
 // BenchmarkRepairAndDrain loses a rack, lets it return, and then drains 30% of the nodes.
 func BenchmarkRepairAndDrain(b *testing.B) {
 	s := startScenario(b)
+	s.stopStandardLoad()
 	measure := func(name string, run func()) {
-		require.Zero(b, s.stopStandardLoad().ErrorCount)
 		s.startStandardLoad()
 		startTime := time.Now()
 		run()
@@ -23,14 +23,15 @@ func BenchmarkRepairAndDrain(b *testing.B) {
 		summary := s.stopStandardLoad()
 		require.Zero(b, summary.ErrorCount)
 		b.ReportMetric(float64(summary.Total.Region.P99), name+"-p99-ms")
-		s.startStandardLoad()
 	}
 	measure("baseline", func() { time.Sleep(baselineDuration) })
 
 	s.RequireCLI("automation", "repair-delay", "1s")
 	rack := s.listRack("rack-4")
-	s.kill(rack...)
-	measure("repair", func() { s.waitUntilEvacuated(rack) })
+	measure("repair", func() {
+		s.kill(rack...)
+		s.waitUntilEvacuated(rack)
+	})
 	s.start(rack...)
 	measure("refill", s.waitUntilBalanced)
 

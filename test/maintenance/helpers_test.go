@@ -60,15 +60,12 @@ func (s *scenario) listRack(rack string) (nodes []string) {
 	return nodes
 }
 
-// chooseThirtyPercent returns random data nodes that include a majority of the
-// first cell, and that leave a node in every rack.
+// chooseThirtyPercent returns random data nodes that include a majority of the first cell.
 func (s *scenario) chooseThirtyPercent() []string {
 	chosen := slices.Clone(s.initial.Cells[0].Voters[:2])
-	for len(chosen)*10 < layout.NodeCount*3 {
-		node := s.Nodes[rand.N(layout.NodeCount)]
-		remaining := slices.DeleteFunc(s.listRack(node.Rack), func(name string) bool { return slices.Contains(chosen, name) })
-		if len(remaining) > 1 && slices.Contains(remaining, node.Name) {
-			chosen = append(chosen, node.Name)
+	for _, index := range rand.Perm(layout.NodeCount) {
+		if name := s.Nodes[index].Name; len(chosen)*10 < layout.NodeCount*3 && !slices.Contains(chosen, name) {
+			chosen = append(chosen, name)
 		}
 	}
 	s.t.Logf("chose %v", chosen)
