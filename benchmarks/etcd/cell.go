@@ -30,7 +30,9 @@ func (e *experiment) startCell(ctx context.Context) (*system, error) {
 		return nil, err
 	}
 	e.addCleanup(region.Stop)
-	regionClient, err := client.New(ctx, region.ClientConfig())
+	config := region.ClientConfig()
+	config.FollowerReads = e.followerReads
+	regionClient, err := client.New(ctx, config)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/kv"
@@ -21,8 +22,9 @@ import (
 
 const (
 	connectionsPerMember = 2
-	// maxCallsInFlight stays below the backlog at which etcd refuses writes.
+	// maxCallsInFlight keeps the preload from overloading etcd.
 	maxCallsInFlight = 2048
+	retryDelay       = 20 * time.Millisecond
 
 	objectKeyspace    = "o"
 	directoryKeyspace = "d"
@@ -64,7 +66,7 @@ func (t *etcdTarget) waitUntilServing(ctx context.Context) error {
 	for remaining := t.connections; len(remaining) > 0; {
 		if _, err := etcdserverpb.NewKVClient(remaining[0]).Range(ctx, request); err == nil {
 			remaining = remaining[1:]
-		} else if !wait.Sleep(ctx, 100*time.Millisecond) {
+		} else if !wait.Sleep(ctx, retryDelay) {
 			return err
 		}
 	}
@@ -83,8 +85,17 @@ func (t *etcdTarget) Submit(request *cellindexv1.Request, deadline time.Time, do
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
 		bucket := etcdBucket{t, etcdserverpb.NewKVClient(connection), request.Account() + "/" + request.Bucket() + "/"}
-		done(bucket.execute(ctx, request))
+		response, err := bucket.execute(ctx, request)
+		for isRefusal(err) && wait.Sleep(ctx, retryDelay) {
+			response, err = bucket.execute(ctx, request)
+		}
+		done(response, err)
 	}()
+}
+
+// isRefusal compares the message, because etcd sends this error with varying codes.
+func isRefusal(err error) bool {
+	return err != nil && status.Convert(err).Message() == "etcdserver: too many requests"
 }
 
 // etcdBucket addresses one bucket through one connection. An etcd key is a

@@ -31,7 +31,7 @@ type options struct {
 	objectCount, coresPerMember     int
 	roundCount, concurrency         int
 	warmup, duration, p99Limit      time.Duration
-	skipEtcd                        bool
+	skipEtcd, followerReads         bool
 }
 
 func parseOptions() (o options) {
@@ -46,6 +46,7 @@ func parseOptions() (o options) {
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "Measured time of each run")
 	flag.DurationVar(&o.p99Limit, "p99-limit", 0, "Find the highest open-loop rate with this p99, instead of the maximum rate")
 	flag.BoolVar(&o.skipEtcd, "skip-etcd", false, "Measure only cellindex, to compare two of its versions")
+	flag.BoolVar(&o.followerReads, "follower-reads", false, "Spread reads over the cell's replicas, as they always are for etcd")
 	flag.Parse()
 	return o
 }
