@@ -64,7 +64,8 @@ measure_overload() {
 	start_region 1 2
 	run_generators preload
 	run_load peak --concurrency 256 | tee "$directory/peak" | print_summary peak
-	run_load overload --rate "$(jq '.achieved_rate * 3' "$directory/peak")" | print_summary "3x overload"
+	# Clients queue calls for seconds, so a short run would count only their backlog from the warm-up.
+	run_load overload --warmup 6s --duration 20s --rate "$(jq '.achieved_rate * 3' "$directory/peak")" | print_summary "3x overload"
 }
 
 # One bucket overloads its cell, which shares every node with three other cells.
