@@ -76,6 +76,17 @@ func TestElectionCompletesWhenVotesTakeLongerThanTimeout(t *testing.T) {
 	})
 }
 
+func TestSplitVoteResolvesInNextTerm(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		term := leader.Replica().TermState().Term
+		g.Isolate(leader)
+		for _, n := range g.ListOthers(leader) {
+			n.Replica().Step("", &peerpb.RaftMessage{Type: peerpb.RaftMessage_TIMEOUT_NOW, Incarnation: 1, From: 1, To: n.ReplicaID(), Term: term})
+		}
+		require.Equal(t, term+2, g.WaitForLeader(leader).Replica().TermState().Term)
+	})
+}
+
 func TestFailedTransferResumesWrites(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
