@@ -38,7 +38,8 @@ All ranges overlap the first, so none of these is proven here. On one saturated 
 
 ## Real machines
 
-`small` layout, 37,500 calls/s, single noisy runs of 15 s on nodes that were 75 to 85% busy, some shortly after a restart.
+`small` layout, 37,500 calls/s, single noisy runs of 15 s on nodes that were 75 to 85% busy, some shortly after a restart. The
+deferred follower is its first version.
 
 | Reads confirmed by | Variant | GET p50 / p99 ms | PUT p50 / p99 ms | Process µs per call |
 |---|---|---|---|---|
@@ -57,7 +58,7 @@ All ranges overlap the first, so none of these is proven here. On one saturated 
   and syncs, which is what the real nodes ran out of. The 16 was not tuned.
 - No deferred follower. It makes every write depend on one follower's tail, and the real runs had both its best and its worst result.
   Its first version saved nothing at 3,000 writes/s: with two entries in flight the preferred follower changed with every response.
-- No lease. It trusts a clock, rules out the election right after a closed connection, and was no faster than the best run with the
+- No lease. It trusts a clock, rules out the election right after a closed connection, and its one run was about equal to the best with the
   [client's term check](read-confirmation.md).
 
 The leader's own read confirmation replaces the library's ReadIndex, which broadcasts a heartbeat for each request. It is a round

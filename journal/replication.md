@@ -45,6 +45,10 @@ A replaced voter is demoted to a learner before it is removed. Replicas act on a
 and a commit index is synced only with the next entry. Removing the voter in the entry that leaves the joint configuration would let it
 delete its data while a power loss could still return the others to a configuration that needs it.
 
+The demotion has a liveness trap, which 1,000 random schedules did not hit and a directed test does. If the leader dies after telling only
+the demoted member of that commit, the others still need its vote, it refuses because its log is longer, and it cannot campaign. A refused
+pre-vote now carries the sender's applied entry, from which the others learn the commit.
+
 A permit commits a probe entry and counts the voters that sync it. Heartbeats would count a voter that failed 100 ms ago, or whose disk hangs.
 
 ## Do the tests catch bugs?

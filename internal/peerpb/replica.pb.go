@@ -522,8 +522,9 @@ type RaftMessage struct {
 	// In VOTE and PRE_VOTE, the candidate's last entry. In APPEND, the entry
 	// that precedes entries. In HEARTBEAT, index is the last entry that no
 	// member needs any more.
-	LogTerm    uint64       `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index      uint64       `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	LogTerm uint64 `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index   uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	// In a PRE_VOTE_RESPONSE that rejects, the sender's applied entry, with log_term.
 	Commit     uint64       `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	Entries    []*RaftEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
 	Reject     bool         `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`

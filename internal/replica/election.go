@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vokara/cellindex/internal/peerpb"
 )
@@ -130,6 +131,25 @@ func (r *Replica) yieldToPreCandidateLocked() {
 	if time.Until(r.election.deadline) < campaignRetryDelay {
 		r.scheduleCampaignLocked(campaignRetryDelay)
 	}
+}
+
+// learnCommitFromVoterLocked commits the entry that a replica which refuses a
+// pre-vote has applied, if the local log has it.
+//
+// A leader can die after telling only a demoted voter that the joint
+// configuration has ended. The others would then wait for a vote that it refuses
+// if its log is longer, and it would never campaign itself.
+func (r *Replica) learnCommitFromVoterLocked(response *peerpb.RaftMessage) {
+	term, err := r.log.Term(response.Commit)
+	// The view may not match raft's log while a write is in progress.
+	isInLog := err == nil && term == response.LogTerm && !r.writer.busy
+	if !isInLog || response.Commit <= r.hardState.GetCommit() || r.softState.Lead != raft.None || r.softState.RaftState == raft.StateCandidate {
+		return
+	}
+	// The library accepts a commit index only from a leader.
+	r.stepRaftLocked(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &response.From, Term: r.hardState.Term, Commit: &response.Commit})
+	r.forgetLeaderLocked()
+	r.drainReadyLocked()
 }
 
 // observeVoteRequestLocked shortens the wait after a split vote.

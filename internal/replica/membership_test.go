@@ -83,6 +83,24 @@ func TestReplacementResumesAfterFailureAtEachStep(t *testing.T) {
 	}
 }
 
+// Only the demoted member learns that the joint configuration has ended, and it
+// has the longest log. It cannot campaign, and refuses the vote that the others need.
+func TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		const demotionVersion = 4
+		r, demoted := leader.Replica(), g.Nodes()[1]
+		startReplacement(t, leader, 2, g.AddNode())
+		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) fate {
+			return fate{Drop: r.Descriptor().Version == demotionVersion && to != demoted}
+		})
+		g.WaitUntil("the member is demoted", func() bool { return demoted.Replica().Descriptor().Version == demotionVersion })
+		time.Sleep(10 * time.Millisecond)
+		leader.Crash()
+		g.SetFilter(nil)
+		waitForMembers(g, 1, 3, 4)
+	})
+}
+
 func TestWipedReplicaFailsAndIsRebuiltInPlace(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		putValues(t, leader, "key", 3)

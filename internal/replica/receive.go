@@ -41,6 +41,7 @@ func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
 		r.receiveVoteRequestLocked(message)
 	case peerpb.RaftMessage_VOTE_RESPONSE, peerpb.RaftMessage_PRE_VOTE_RESPONSE:
 		r.stepPeerMessageLocked(message)
+		r.learnCommitFromVoterLocked(message)
 	case peerpb.RaftMessage_TIMEOUT_NOW:
 		r.election.takeover, r.election.takeoverTick = message, r.tickCount
 		r.takeOverLocked()

@@ -36,6 +36,8 @@ func (r *Replica) sendRaftLocked(source *raftpb.Message) {
 	case peerpb.RaftMessage_PRE_VOTE_RESPONSE:
 		if !message.Reject {
 			r.yieldToPreCandidateLocked()
+		} else if term, err := r.log.Term(r.log.appliedIndex); err == nil {
+			message.Commit, message.LogTerm = r.log.appliedIndex, term
 		}
 	}
 	r.sendLocked(message)
