@@ -1,28 +1,38 @@
 TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS):$(PATH)
 
+MODULES := . examples/s3gateway benchmarks/etcd
+
+# Many packages start whole regions, so fewer run at once than there are cores.
+TEST_FLAGS := -p $(shell expr 2 + `nproc 2>/dev/null || echo 1` / 8)
+
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build test test-long test-s3gateway lint generate
+.PHONY: bench-etcd build test test-long test-s3gateway lint tidy generate
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
 
 test:
-	go test -race ./...
+	go test $(TEST_FLAGS) -race -timeout 30m ./...
 	go test ./internal/simulation
 
 test-long:
-	go test -tags long -timeout 3h ./...
+	go test $(TEST_FLAGS) -tags long -timeout 3h ./...
 
 test-s3gateway:
-	go -C examples/s3gateway test -mod=mod -timeout 30m ./...
+	go -C examples/s3gateway test -timeout 30m ./...
 
 lint:
 	@$(call install-tool,golangci-lint,github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0)
-	go vet -tags long ./...
-	golangci-lint run ./...
+	for module in $(MODULES); do \
+		(cd $$module && go vet -tags long ./... && golangci-lint run ./...) || exit; \
+	done
+
+# The other modules depend on this one, so a change to go.mod requires this target.
+tidy:
+	for module in $(MODULES); do go -C $$module mod tidy || exit; done
 
 generate:
 	@$(call install-tool,buf,github.com/bufbuild/buf/cmd/buf@v1.75.0)
@@ -48,7 +58,7 @@ dist:
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
 	cd dist && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 
-# ARGS takes the flags that "bin/bench-etcd -help" lists. -mod=mod follows this module's dependencies.
+# ARGS takes the flags that "bin/bench-etcd -help" lists.
 bench-etcd: build
-	go -C benchmarks/etcd build -mod=mod -o ../../bin/bench-etcd .
+	go -C benchmarks/etcd build -o ../../bin/bench-etcd .
 	@bin/bench-etcd $(ARGS)
