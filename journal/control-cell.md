@@ -1,0 +1,51 @@
+# The control cell
+
+**Problem.** Drains, repairs and reservations must survive the loss of their coordinator at any step, two commands must never
+count on the same spare voter, and 1,000 nodes with 8,192 cells must fit one small machine.
+
+All figures are exploratory. They come from a shared 32-core AMD EPYC machine with a load average of 70 to 140.
+
+## Design
+
+| Option | Result |
+|---|---|
+| Replicate each step of an operation | Not built. It copies state that the cells own, and the copy can disagree after a crash |
+| Nodes push heartbeats, and commands use the latest | Not built. A command could be judged on reports from before its predecessor |
+| Replicate only intent, and collect every report before each round and command (chosen) | A new leader resumes by running a round. A command takes 1 to 2 s at 1,000 nodes |
+
+A drain stops nothing, so it may hold the majority of a healthy cell. Judging it like a stop would refuse a random 30% of the nodes.
+
+## Mistakes in the first version
+
+| Mistake | Found by | Fix |
+|---|---|---|
+| A cell with too few voters got another learner in every round of the copy | Reading; a test fails without the fix | Learners count as members |
+| Each join collected all reports and published a map | Reading | Waiting joins share both: 300 joins took 2,694 reports in all |
+| Drained nodes that were switched off counted as a mass failure, which throttled repair indefinitely | Reading | Only unreserved nodes with replicas count |
+| Reports are not simultaneous, so a leadership transfer could look like an outage and cause a refusal | Reading | Up to three observations while a reachable voter is unhealthy |
+| The repair delay ran during maintenance, so `maintenance end` could start copies for a node that was booting | Reading | The delay starts at the release |
+| A cell that was planned but not yet created could end up with its majority on reserved nodes | Whole-region simulation | It is placed again under a new ID. Refusing the request instead would make a dead planned node impossible to remove |
+| After `control recover`, the three old replicas returned and ran on as a fenced group | Whole-region simulation | The new cell moves back to control-only nodes, which supersedes them |
+
+## The guard's property test
+
+The simulated cells grant every permit, because the real cells' own check would hide a faulty guard. Each of 8 seeds
+fails when reservations are ignored. Of the first 2,000 seeds 2 failed, because the test assumed an order among concurrent
+requests. It now judges each against all accepted ones, which is stricter, and 1,000 seeds pass, including those two.
+
+## 1,000 nodes
+
+`docs/maintenance.md` has the results. A report is 15 KiB, so a round reads 15 MiB; the pause between rounds grows with the
+region and is 4 s here. The pause and the copy limit bound the drain, and the CPU does not.
+
+The first run showed 1,660 MiB after the restart, which looked like 1,000 full maps being encoded at once. The measurement was
+wrong: `getrusage` in a child includes the parent's memory at the fork. `VmHWM` shows 378 MiB.
+
+On one core, a new leader lost its leadership during its first round in 3 of 4 cold starts, presumably to its 1,000 TLS
+handshakes. The next leader kept it each time. No data call depends on this, and it is not fixed.
+
+## Copy limits
+
+A replica of 1.6 million objects takes about 170 MiB. The guess was 10 s per copy with two copies sharing a node's 32 MiB/s.
+Measured: 9 to 13 s alone, and 12 to 22 s shared. With 22 s for every copy, the limits of two copies per node and one per two
+nodes still meet the targets for 48 nodes in simulation, so they were not raised.
