@@ -49,3 +49,7 @@ handshakes. The next leader kept it each time. No data call depends on this, and
 A replica of 1.6 million objects takes about 170 MiB. The guess was 10 s per copy with two copies sharing a node's 32 MiB/s.
 Measured: 9 to 13 s alone, and 12 to 22 s shared. With 22 s for every copy, the limits of two copies per node and one per two
 nodes still meet the targets for 48 nodes in simulation, so they were not raised.
+
+The target of at most 1.5 times the normal p99 during a drain was not shown. On 8 nodes, one run had 14.8 ms before, 22.3 ms
+during and 7.6 ms after; another had 32 ms before and 134 ms during, and ended at a load average of 280.
+These runs cannot separate the drain from the machine's other work.
