@@ -100,7 +100,7 @@ var faultKinds = []struct {
 	{"kill", func(_ *injector, target *Machine) func() { target.Kill(); return target.Start }},
 	{"shutdown", func(_ *injector, target *Machine) func() { target.Shutdown(); return target.Start }},
 	{"power loss", func(_ *injector, target *Machine) func() { PowerOff(target); return target.Start }},
-	{"region power loss", func(i *injector, _ *Machine) func() { PowerOff(i.Machines...); i.StartAll(); return func() {} }},
+	{"region power loss", (*injector).cutRegionPower},
 	{"isolation", (*injector).Isolate},
 	{"deposition", (*injector).Depose},
 	{"partition", (*injector).splitHosts},
@@ -143,6 +143,24 @@ func (i *injector) endAllFaults() {
 		i.endFault(0)
 	}
 	i.StartAll()
+}
+
+// cutRegionPower first stalls most disks, so that a write which is acknowledged too
+// early is still unsynced. It leaves target off, whose disk may be the only one to have it.
+func (i *injector) cutRegionPower(target *Machine) (startTarget func()) {
+	for _, machine := range i.Machines {
+		if machine != target {
+			machine.StallDisk()
+		}
+	}
+	i.sleepUpTo(500 * time.Millisecond)
+	PowerOff(i.Machines...)
+	for _, machine := range i.Machines {
+		if machine != target {
+			machine.Start()
+		}
+	}
+	return target.Start
 }
 
 func (i *injector) listHosts() []string {
