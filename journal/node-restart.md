@@ -5,7 +5,7 @@ Unless stated otherwise, figures are from an otherwise idle 32-core EPYC machine
 ## Order of work after a restart
 
 Replays run in cell order on every node, concurrently with the witness check. Counted at the file system interface, a node with
-8 nearly empty replicas issues 78 syncs until all of its cells are healthy, and 3 per second when idle, of which one is the generation.
+8 nearly empty replicas issues 86 syncs until all of its cells are healthy, and 3 per second when idle, of which one is the generation.
 
 Compactions were first released as soon as every replica knew a leader. After a power loss on real machines, they then wrote
 20 to 130 MB/s per node while cold reads needed the disk for 15 to 25 s. They now wait another 20 s. The gain of that change by itself
@@ -37,7 +37,8 @@ repeats an ignored order.
 | 400 | 0.9 | 7.6 | 14.0 | 25 ms |
 | 1,000 | 0.9 | 14.0 | 21.8 | 47 ms |
 
-Every node called one control node per second as a witness. The region now makes at most 200 such calls per second.
+Every node called one control node per second as a witness. The region now makes at most 200 such calls per second. With that
+limit, one run of 400 nodes on a busy machine measured 4.5% for a control follower and 10.3% for the leader.
 
 ## Rebuild
 
