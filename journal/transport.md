@@ -46,6 +46,9 @@ A limit of one frame gave the best figures. As first built it put a ping in ever
 write, whose reply comes later. The final form closes the window only on a busy stream, and never holds a frame of 32 KiB or more.
 The ping matters: a window that only replies could open would let one hung cell block the connection for all others.
 
+A node sent 6,300 frames/s to 3 clients for 3,800 received, so the same window on replies may pay. Commit c619880 has it behind
+a switch. It was never measured and is removed.
+
 Raft streams have no window, because each replica already limits its rounds in flight.
 
 ## Many connections

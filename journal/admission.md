@@ -1,0 +1,55 @@
+# Admission and overload
+
+**Problem.** A call is cheapest on the goroutine that read it from the socket. But that goroutine serves all cells of the node,
+so a stalled or flooded cell must not keep it. Overload must cost the flooding account only, and must not lower goodput.
+
+## Where a call runs
+
+| Option | Outcome |
+|---|---|
+| A goroutine per call, or always a worker | Not built. One more wake-up per call, which [transport.md](transport.md) puts at about 30 µs |
+| Always inline | Not built. One stalled disk blocks every cell on the connection |
+| Inline while the cell uses under half a core, otherwise its own workers (chosen) | A watchdog gives the connection a new reader if an inline call takes 10 to 20 ms |
+
+Busy workers yield through the network poller, because `runtime.Gosched` does not make the runtime poll sockets.
+
+## What went wrong
+
+Each row is a version that passed its unit tests.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A saturated leader used 136% of 2 cores | Probably: an idle processor's thread answered the yield, and its wake-up time looked like load | No yield while a processor is idle. The gain was within the noise of the machine |
+| A closed loop of 2,048 calls had 1.4% errors | The node refused on the age of the oldest queued call, which stays high until the queue is empty. Windows collapsed | Scale that age by how much the queue has shrunk: 0 errors |
+| On real machines 1 to 8% of calls failed with 15 to 20% of CPU idle | The same collapse. Also suspected: yields could take half of the only worker's time. The client gave up after a fixed second | Yields take a fifth at most; a cell keeps workers for half the cores; a call waits for half its timeout |
+| After a power loss a cell executed 1,400 calls/s and refused 12,000 | An account's window was forgotten whenever all its calls were backing off, and small windows of many accounts add up | Windows persist; a refusal also pauses the account; a backlog under 8 calls is not refused |
+| Simulated 3x overload gave 83 to 85% goodput | Calls were sent just before their timeout and executed after it | A throttled call with under a quarter of its timeout left fails in the client: 98 to 100% |
+| 3 of 32 clients of one account starved | Windows grew in proportion to their size, which preserves inequality | Growth by the square root. In simulation the worst client rose from 6–17% to 39% of an equal share; refusals with 100 accounts rose from 7% to 12% |
+
+Reads and writes of an account first had separate queues, so that writes waiting for a move would not delay reads. Under overload
+that gives writes half of the turns instead of a quarter. They now share one queue.
+
+The last two rows were reproduced in seconds once clients and admission ran together on a simulated clock against a disk of fixed
+capacity (`internal/callserver/overload_test.go`). That test should have been written first.
+
+## Results
+
+`test/request-path.sh overload neighbor` at commit f757f1e: 3 nodes of 2 pinned cores, TLS, 8 generators, an otherwise idle
+32-core AMD EPYC machine, three runs.
+
+| Measure | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Peak of one cell, closed loop of 2,048, calls/s | 83,074 | 79,709 | 89,171 |
+| Successful calls/s at 3 times that rate | 84,555 | 90,461 | 94,276 |
+| p99 of other cells without a flood, ms | 2.6 | 2.4 | 2.3 |
+| The same while one bucket is offered 500,000 calls/s | 7.5 | 7.7 | 8.8 |
+| p99 of other accounts in the flooded cell, ms | 15.6 | 15.7 | 23.4 |
+| Failed calls of other cells and accounts | 0 | 0 | 0 |
+
+- Goodput meets its target of 90%. A run of 4 s showed only 35% (on a loaded machine), and the flood in `neighbor` reads low too:
+  calls count by their scheduled time, and the cell spends those seconds on calls that clients queued during the warm-up.
+- **An unchanged p99 is missed** when all cells share the same three small nodes. Not profiled. Admission controls only reads and
+  evaluation; the flooded cell's apply, flushes and garbage collection use the same two cores. Keeping a core free for other
+  cells is the next thing to try, at the price of a lower peak for a hot cell.
+- The accepted calls of an overloading account wait up to three quarters of their timeout. A shorter limit failed calls during
+  stalls on real machines, and bridging a stall was judged more important.
