@@ -48,7 +48,7 @@ type Config struct {
 	DisableTermCheck bool
 	// FollowerReads spreads object reads and listings over the replicas of a
 	// three-replica cell. They stay linearizable. A saturated cell then serves about
-	// 1.4 times the standard mix and 3 times the listings. It is off because such a
+	// 1.4 times the standard mix, and gains more on listings. It is off because such a
 	// read takes a second round trip and fills three caches with the same data. Set
 	// it for a bucket that saturates its leader. See journal/follower-reads.md.
 	FollowerReads bool
