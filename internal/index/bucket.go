@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
@@ -47,7 +48,7 @@ func (b *bucketWriter) clearKeyspace(space keyspace, keyCount int64) error {
 		return nil
 	}
 	var storageKeys [][]byte
-	err := scanRange(b.reader, bounds, func(storageKey, _ []byte) error {
+	err := kv.Scan(b.reader, bounds, func(storageKey, _ []byte) error {
 		storageKeys = append(storageKeys, bytes.Clone(storageKey))
 		return nil
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
@@ -80,7 +81,7 @@ func assembleParts(stored partSet, listed []*cellindexv1.CompletedPart) (assembl
 			return nil
 		}
 		if part.number != remaining[0].PartNumber || !part.etag.matches(remaining[0].Etag) {
-			return errStopScan
+			return kv.ErrStopScan
 		}
 		if remaining = remaining[1:]; len(remaining) > 0 && part.size < minPartSize && tooSmall == nil {
 			tooSmall = cellindexv1.Errorf(cellindexv1.Error_ENTITY_TOO_SMALL,
@@ -155,10 +156,10 @@ func hashCompletionRequest(request *cellindexv1.CompleteMultipartUploadRequest) 
 // number by the bucket's busiest retention period without a background task.
 func (b *bucketWriter) recordCompletion(upload sequence, request *cellindexv1.CompleteMultipartUploadRequest, response *cellindexv1.CompleteMultipartUploadResponse) error {
 	var expiredKeys [][]byte
-	err := scanRange(b.reader, encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)), func(storageKey, value []byte) error {
+	err := kv.Scan(b.reader, encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)), func(storageKey, value []byte) error {
 		oldest, err := decodeCompletion(value)
 		if err == nil && (oldest.expiry >= b.spanTime || len(expiredKeys) == maxExpiredPerCompletion) {
-			return errStopScan
+			return kv.ErrStopScan
 		}
 		expiredKeys = append(expiredKeys, bytes.Clone(storageKey))
 		return err

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"github.com/vokara/cellindex/internal/kv"
 )
 
 // ErrCorrupt is wrapped by the error for a stored key or value that cannot be decoded.
@@ -78,24 +76,4 @@ func (d *decoder) finish(recordType string, encoded []byte) error {
 		return newCorruptionError(recordType, encoded)
 	}
 	return nil
-}
-
-// errStopScan ends scanRange early without an error.
-var errStopScan = errors.New("stop scan")
-
-// scanRange calls visit for each key in bounds. Its arguments are valid only during the call.
-func scanRange(reader kv.Reader, bounds kv.Range, visit func(key, value []byte) error) error {
-	iterator, err := reader.NewIterator(bounds)
-	if err != nil {
-		return err
-	}
-	for valid := iterator.SeekGE(bounds.Start); valid; valid = iterator.Next() {
-		if err = visit(iterator.Key(), iterator.Value()); err != nil {
-			break
-		}
-	}
-	if readErr := iterator.Close(); readErr != nil || errors.Is(err, errStopScan) {
-		return readErr
-	}
-	return err
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
@@ -82,7 +83,7 @@ func FuzzDecoders(f *testing.F) {
 	seed.createUpload("k")
 	seed.evaluator.Flush(seed.store)
 	for _, space := range Keyspaces() {
-		require.NoError(f, scanRange(seed.store, encodeSpanRange(space, routing.FullSpan), func(key, value []byte) error {
+		require.NoError(f, kv.Scan(seed.store, encodeSpanRange(space, routing.FullSpan), func(key, value []byte) error {
 			f.Add(bytes.Clone(key))
 			f.Add(bytes.Clone(value))
 			return nil

@@ -169,7 +169,7 @@ func (f *fixture) moveToNewStore() (keyCount int) {
 	f.evaluator.Flush(f.store)
 	destination := kvtest.NewStore()
 	for _, space := range Keyspaces() {
-		require.NoError(f.t, scanRange(f.store, encodeSpanRange(space, routing.FullSpan), func(key, value []byte) error {
+		require.NoError(f.t, kv.Scan(f.store, encodeSpanRange(space, routing.FullSpan), func(key, value []byte) error {
 			destination.Set(key, value)
 			keyCount++
 			return nil

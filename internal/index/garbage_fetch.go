@@ -121,7 +121,7 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 		}
 		err := partSet{f.view, first.routingKey, item.upload}.scan(firstPart, func(part *partRecord) error {
 			if addRecord(part.number, part.location, part.size); f.hasEnded() {
-				return errStopScan
+				return kv.ErrStopScan
 			}
 			return nil
 		})

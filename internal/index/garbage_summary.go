@@ -25,7 +25,7 @@ func SummarizeGarbage(view kv.Reader, span routing.Span) (GarbageSummary, error)
 	var summary GarbageSummary
 	var bucket bucketReader
 	var oldest garbageChunk
-	err = scanRange(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
+	err = kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil || bucket.usage.garbage.count == 0 {
 			return err
 		}

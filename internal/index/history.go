@@ -83,7 +83,7 @@ func (b *bucketReader) scanHistory(key string, firstSlot sequence, visit func(*v
 		End:   encodeShiftedKey(historyKeyspace, b.routingKey, key+"\x00"),
 	}
 	var scanned version
-	return scanRange(b.reader, bounds, func(_, value []byte) error {
+	return kv.Scan(b.reader, bounds, func(_, value []byte) error {
 		if err := scanned.decode(value); err != nil || scanned.isNullPointer {
 			return err
 		}
@@ -187,7 +187,7 @@ func (b *bucketWriter) removeVersion(key string, removed *entry) error {
 	var promoted entry
 	err := b.scanHistory(key, removed.sequence, func(older *version) error {
 		promoted = entry{version: older.clone(), found: true}
-		return errStopScan
+		return kv.ErrStopScan
 	})
 	if err != nil || !promoted.found {
 		return err

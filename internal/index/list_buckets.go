@@ -26,7 +26,7 @@ func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRe
 	prefix := []byte(request.Prefix)
 	var bucket bucketReader
 	scannedCount := 0
-	err = scanRange(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
+	err = kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil {
 			return err
 		}
@@ -36,7 +36,7 @@ func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRe
 		}
 		if scannedCount++; scannedCount == maxScannedBucketCount {
 			span.Last = bucket.routingKey
-			return errStopScan
+			return kv.ErrStopScan
 		}
 		return nil
 	})

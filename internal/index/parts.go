@@ -76,7 +76,7 @@ func (s partSet) find(number int32) (part partRecord, found bool, err error) {
 // scan visits the parts from number first, which is between 1 and maxPartNumber.
 func (s partSet) scan(first int32, visit func(*partRecord) error) error {
 	var part partRecord
-	return scanRange(s.reader, kv.Range{Start: s.encodeKey(first), End: s.encodeKey(maxPartNumber + 1)}, func(storageKey, value []byte) error {
+	return kv.Scan(s.reader, kv.Range{Start: s.encodeKey(first), End: s.encodeKey(maxPartNumber + 1)}, func(storageKey, value []byte) error {
 		number, err := decodePartKey(storageKey)
 		if err != nil {
 			return err
@@ -152,7 +152,7 @@ func selectParts(parts partSet, partCount int64, request *cellindexv1.GetObjectR
 		described.Offset = offset
 		offset += part.size
 		if selected = append(selected, described); len(selected) == cap(selected) {
-			return errStopScan
+			return kv.ErrStopScan
 		}
 		return nil
 	})

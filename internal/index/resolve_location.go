@@ -63,7 +63,7 @@ func (s *locationSearch) searchReferences(key string) error {
 	if err := s.scanHistory(key, latestMarkerSlot, s.searchVersion); err != nil {
 		return err
 	}
-	return scanRange(s.reader, encodeShiftedRange(uploadKeyspace, s.routingKey, key, key+"\x00"), func(_, value []byte) error {
+	return kv.Scan(s.reader, encodeShiftedRange(uploadKeyspace, s.routingKey, key, key+"\x00"), func(_, value []byte) error {
 		upload, err := decodeUpload(value)
 		if err != nil {
 			return err
@@ -74,7 +74,7 @@ func (s *locationSearch) searchReferences(key string) error {
 
 func (s *locationSearch) searchGarbage() error {
 	var chunk garbageChunk
-	return scanRange(s.reader, encodeSpanRange(garbageKeyspace, routing.SingleKeySpan(s.routingKey)), func(_, value []byte) error {
+	return kv.Scan(s.reader, encodeSpanRange(garbageKeyspace, routing.SingleKeySpan(s.routingKey)), func(_, value []byte) error {
 		err := chunk.decode(value)
 		for i := 0; err == nil && i < len(chunk.items); i++ {
 			err = s.searchHolder(chunk.items[i].location, chunk.items[i].upload)

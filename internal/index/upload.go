@@ -2,6 +2,7 @@ package index
 
 import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
@@ -100,7 +101,7 @@ func (b *bucketWriter) abortMultipartUpload(request *cellindexv1.AbortMultipartU
 func (b *bucketWriter) abortAllUploads() error {
 	bounds := encodeSpanRange(uploadKeyspace, routing.SingleKeySpan(b.routingKey))
 	var uploads []uploadRecord
-	err := scanRange(b.reader, bounds, func(_, value []byte) error {
+	err := kv.Scan(b.reader, bounds, func(_, value []byte) error {
 		upload, err := decodeUpload(value)
 		uploads = append(uploads, upload)
 		return err
@@ -128,7 +129,7 @@ func (b *bucketReader) listParts(request *cellindexv1.ListPartsRequest) (*cellin
 	err = b.openParts(upload.sequence).scan(request.PartNumberMarker+1, func(part *partRecord) error {
 		if len(response.Parts) == limit {
 			response.IsTruncated, response.NextPartNumberMarker = true, response.Parts[limit-1].PartNumber
-			return errStopScan
+			return kv.ErrStopScan
 		}
 		response.Parts = append(response.Parts, part.describe())
 		return nil
