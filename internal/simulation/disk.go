@@ -22,14 +22,21 @@ const meanLogSyncDuration = 2 * time.Millisecond
 // them and a power loss finds unsynced entries. Other operations stay instantaneous:
 // Pebble holds a mutex during some, and a goroutine that waits for a mutex stops the
 // simulated clock.
-func delayLogSyncs(disk vfs.FS, seed uint64) vfs.FS {
-	delay := errorfs.RandomLatency(nil, meanLogSyncDuration, int64(seed), 0)
-	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+func (m *Machine) delayLogSyncs() vfs.FS {
+	delay := errorfs.RandomLatency(nil, meanLogSyncDuration, m.region.Random.Int64(), 0)
+	return errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, "/log/") {
+			time.Sleep(time.Duration(m.extraSyncDuration.Load()))
 			return delay.MaybeError(operation)
 		}
 		return nil
 	}))
+}
+
+// SlowDownSyncs adds duration to each sync of a Raft log until restore is called.
+func (m *Machine) SlowDownSyncs(duration time.Duration) (restore func()) {
+	m.extraSyncDuration.Store(int64(duration))
+	return func() { m.extraSyncDuration.Store(0) }
 }
 
 // Disk returns the current disk. A power loss replaces it with one without faults.

@@ -31,7 +31,8 @@ type Machine struct {
 	rack          string
 	isControlOnly bool
 	disk          *faultfs.FS
-	clockOffset   atomic.Int64
+	// These two hold a time.Duration.
+	clockOffset, extraSyncDuration atomic.Int64
 	// process is nil unless the node is running.
 	process *process
 }
@@ -67,7 +68,7 @@ func (m *Machine) Start() {
 		CacheSizeBytes: cacheSizeBytes,
 		Logger:         m.region.logger,
 		AuditOutput:    io.Discard,
-		FS:             delayLogSyncs(disk, m.region.Random.Uint64()),
+		FS:             m.delayLogSyncs(),
 		Network:        endpoint,
 		WallClock:      func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 	})

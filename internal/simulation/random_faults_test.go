@@ -109,6 +109,7 @@ var faultKinds = []struct {
 	{"connection resets", (*injector).resetConnections},
 	{"clock jump", (*injector).stepClock},
 	{"stalled disk", func(_ *injector, target *Machine) func() { return target.StallDisk() }},
+	{"slow disk", func(i *injector, target *Machine) func() { return target.SlowDownSyncs(i.drawDelay()) }},
 	{"full disk", func(_ *injector, target *Machine) func() { return target.FillDisk() }},
 	{"disk errors", (*injector).failDiskOperations},
 	{"wipe", func(i *injector, _ *Machine) func() { i.dataLossMachine.WipeDisk(); return i.dataLossMachine.Start }},
@@ -145,12 +146,12 @@ func (i *injector) endAllFaults() {
 	i.StartAll()
 }
 
-// cutRegionPower first stalls most disks, so that a write which is acknowledged too
+// cutRegionPower first slows down most disks, so that a write which is acknowledged too
 // early is still unsynced. It leaves target off, whose disk may be the only one to have it.
 func (i *injector) cutRegionPower(target *Machine) (startTarget func()) {
 	for _, machine := range i.Machines {
 		if machine != target {
-			machine.StallDisk()
+			defer machine.SlowDownSyncs(300 * time.Millisecond)()
 		}
 	}
 	i.sleepUpTo(500 * time.Millisecond)
@@ -182,7 +183,7 @@ func (i *injector) chooseLinks() []faultnet.Link {
 }
 
 func (i *injector) delayLinks(*Machine) (restore func()) {
-	return i.DegradeLinks(i.chooseLinks(), faultnet.Conditions{Jitter: 10 * time.Millisecond << i.Random.IntN(8)})
+	return i.DegradeLinks(i.chooseLinks(), faultnet.Conditions{Jitter: i.drawDelay()})
 }
 
 func (i *injector) resetConnections(target *Machine) (end func()) {
@@ -229,6 +230,9 @@ func (i *injector) rollBackDisk(*Machine) (restore func()) {
 		time.Sleep(witnessPeriod)
 	}
 }
+
+// drawDelay spans the range from a few round trips to more than an election timeout.
+func (i *injector) drawDelay() time.Duration { return 10 * time.Millisecond << i.Random.IntN(8) }
 
 func (i *injector) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(i.Random.Int64N(int64(limit))))
