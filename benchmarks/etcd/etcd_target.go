@@ -143,6 +143,7 @@ func (b etcdBucket) putObject(ctx context.Context, request *cellindexv1.PutObjec
 	directoryKey := b.encodeKey(directoryKeyspace, request.Key[:strings.LastIndexByte(request.Key, '/')+1])
 	if _, isIndexed := b.target.indexedDirectories.LoadOrStore(string(directoryKey), true); !isIndexed {
 		if _, err := b.client.Put(ctx, &etcdserverpb.PutRequest{Key: directoryKey}); err != nil {
+			b.target.indexedDirectories.Delete(string(directoryKey))
 			return err
 		}
 	}

@@ -128,6 +128,7 @@ func (r *ReceivedSnapshot) writeTable(input io.Reader) (isLast bool, err error) 
 		return false, err
 	}
 	r.paths = append(r.paths, path)
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: options.BytesPerSync})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(len(options.Levels)-1, r.store.db.TableFormat()))
 	defer func() { err = errors.Join(err, table.Close()) }()
 	for size := 0; size < targetTableSize; {
