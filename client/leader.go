@@ -23,6 +23,9 @@ const (
 	// by probeIntervalDivisor, which bounds the share that the client adds to it.
 	probeIntervalDivisor = 16
 	maxProbeInterval     = 250 * time.Millisecond
+	// After probeTimeout an unanswered probe is repeated. A stream to a machine that has
+	// lost power can stay open until something more is sent on it.
+	probeTimeout = time.Second
 
 	// maxMembers bounds the nodes that a session remembers beyond those in the map.
 	maxMembers = 8
@@ -37,9 +40,9 @@ type member struct {
 	stream *transport.Stream
 	// state is the latest answer on stream, or nil if there is none to rely on.
 	state *callpb.ReplicaState
-	// awaitsAnswer limits the search to one probe in flight on stream, so that the
-	// clients of a slow node do not add to its load.
-	awaitsAnswer bool
+	// probeExpiryTime is 0 unless a probe awaits its answer. No other is sent on stream
+	// before then, so that the clients of a slow node do not add to its load.
+	probeExpiryTime time.Duration
 	// hostsReplica is the node's latest word on the cell. It outlasts the stream,
 	// so that the session can find the node again if the map is wrong.
 	hostsReplica bool
@@ -157,10 +160,10 @@ func (s *session) findMemberLocked(stream *transport.Stream) *member {
 func (s *session) probeLocked(m *member) {
 	if stream := s.client.streams.Stream(m.address); stream != m.stream {
 		m.stream, m.state = stream, nil
-	} else if m.awaitsAnswer {
+	} else if s.now < m.probeExpiryTime {
 		return
 	}
-	m.awaitsAnswer = true
+	m.probeExpiryTime = s.now + probeTimeout
 	s.message = callpb.Call{Kind: callpb.Call_PROBE, Cell: uint32(s.cell), RegionId: s.client.Map().RegionID()}
 	if err := m.stream.Send(&s.message); err != nil {
 		s.disconnectLocked(m, err)
@@ -179,7 +182,7 @@ func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb
 	case reply.Error != nil:
 		*m, s.searchFailure = member{address: m.address}, reply.Error
 	default:
-		m.state, m.hostsReplica, m.awaitsAnswer = reply.Replica, true, false
+		m.state, m.hostsReplica, m.probeExpiryTime = reply.Replica, true, 0
 		s.updateLeaderLocked(m)
 	}
 	if c := s.inFlight[reply.Id]; c != nil && c.termCheck != nil {

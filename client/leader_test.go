@@ -90,3 +90,13 @@ func TestClient_KeepsRequestIDAndDeadlineOfCaller(t *testing.T) {
 		requireGet(t, c, account, 1)
 	})
 }
+
+func TestClient_RepeatsProbeThatWasLostOnAnOpenStream(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, leader := region.connect(Config{}), region.cells[1].nodes[0]
+		region.update(func() { leader.silent = true })
+		results := startPuts(c, region.findAccount(1), 1)
+		region.update(func() { leader.silent = false })
+		require.NoError(t, <-results)
+	})
+}
