@@ -31,6 +31,7 @@ type options struct {
 	objectCount, coresPerMember     int
 	roundCount, concurrency         int
 	warmup, duration, p99Limit      time.Duration
+	rate                            float64
 	skipEtcd, followerReads         bool
 }
 
@@ -44,6 +45,7 @@ func parseOptions() (o options) {
 	flag.IntVar(&o.concurrency, "concurrency", 1024, "Calls in flight at the maximum rate")
 	flag.DurationVar(&o.warmup, "warmup", 2*time.Second, "Unmeasured load before each run")
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "Measured time of each run")
+	flag.Float64Var(&o.rate, "rate", 0, "Offer this many calls per second, instead of the maximum rate")
 	flag.DurationVar(&o.p99Limit, "p99-limit", 0, "Find the highest open-loop rate with this p99, instead of the maximum rate")
 	flag.BoolVar(&o.skipEtcd, "skip-etcd", false, "Measure only cellindex, to compare two of its versions")
 	flag.BoolVar(&o.followerReads, "follower-reads", false, "Spread reads over the cell's replicas, as they always are for etcd")

@@ -26,7 +26,7 @@ func (e *experiment) measureRound(ctx context.Context, measured *system) (err er
 	if e.p99Limit > 0 {
 		summary, err = e.findHighestRate(ctx, measured)
 	} else {
-		summary, err = e.runLoad(ctx, measured, bench.RunConfig{Concurrency: e.concurrency})
+		summary, err = e.runLoad(ctx, measured, bench.RunConfig{Rate: e.rate, Concurrency: e.concurrency})
 	}
 	if err == nil && summary.ErrorCount > 0 {
 		err = fmt.Errorf("%d calls failed: %q", summary.ErrorCount, summary.ErrorSamples)
