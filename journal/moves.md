@@ -59,3 +59,22 @@ Ingestion saves most of the CPU and disk writes, but its syncs sit in the apply 
 and every other write of the cell would wait behind it. Tables that are built outside the apply path
 and ingested rarely would avoid that. That design is not built, and is the next step for disks on
 which compaction bandwidth is the limit.
+
+## Batches in flight
+
+`BenchmarkMoveUnderLoad` with 4 million objects on an otherwise idle machine, three alternating runs
+each. The last two rows ran later, on newer code and a quieter host, so compare only within a pair.
+
+| Variant | Move | Longest write | p99 of other buckets: before; during |
+|---|---|---|---|
+| 4 batches (kept) | 11.7, 12.7, 14.5 s | 29 to 42 ms | 4.4 to 7.1; 30 to 32 ms |
+| 12 batches | 10.2, 10.7, 10.9 s | 53 to 105 ms | 3.8 to 4.6; 63 to 67 ms |
+| 2 batches | 9.4, 9.4, 14.2 s | 20 to 44 ms | 2.7 to 3.1; 14 to 23 ms |
+| 4 batches, 20 MiB/s | 30.0, 32.1, 33.6 s | 21 to 24 ms | 3.1 to 3.3; 6.4 to 7.7 ms |
+
+Other writes queue behind the window, so a larger one buys 16% of the time for twice the p99. Two
+batches look best on loopback. Four are kept because two would cap the copy near 40 MiB/s at a round
+trip of 3 ms; that is an estimate. No setting met the goal of 1.5 times the p99: the copy shares the
+destination's log and flushes with its other buckets. In one run with 2 batches the moved bucket's own
+p99 was 332 ms, against 5 to 34 ms in the other eleven. No write took over 36 ms during that move, and
+the cause was not found.
