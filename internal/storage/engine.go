@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,11 +51,12 @@ type EngineConfig struct {
 
 // Engine holds what the stores of one node share. It is safe for concurrent use.
 type Engine struct {
-	config      EngineConfig
-	rows        *rowcache.Cache
-	blocks      *pebble.Cache
-	files       *pebble.FileCache
-	compactions *compactionPool
+	config          EngineConfig
+	rows            *rowcache.Cache
+	blocks          *pebble.Cache
+	files           *pebble.FileCache
+	compactions     *compactionPool
+	readChunkBudget atomic.Int64
 
 	mutex            sync.Mutex
 	storeCount       int
@@ -74,6 +76,7 @@ func NewEngine(config EngineConfig) *Engine {
 		compactions:      newCompactionPool(max(1, runtime.GOMAXPROCS(0)/2)),
 		releaseAllowance: func() {},
 	}
+	e.readChunkBudget.Store(config.CacheSize / readChunkSize)
 	e.addToStoreCount(0)
 	return e
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,8 +20,9 @@ import (
 // cannot be misled, because each operation of a Store checks its health.
 type guardedFS struct {
 	vfs.FS
-	health    *health
-	scheduler *storeScheduler
+	health          *health
+	scheduler       *storeScheduler
+	readChunkBudget *atomic.Int64
 }
 
 // guardChange runs change unless the store has failed, and never returns an error.
@@ -66,7 +68,7 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	if err != nil {
 		return nil, err
 	}
-	return readFile{file}, nil
+	return &readFile{File: file, chunkBudget: fs.readChunkBudget}, nil
 }
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {

@@ -23,7 +23,7 @@ const (
 // measurements behind them.
 func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 guardedFS{s.engine.config.FS, s.health, scheduler},
+		FS:                 guardedFS{s.engine.config.FS, s.health, scheduler, &s.engine.readChunkBudget},
 		Cache:              s.engine.blocks,
 		FileCache:          s.engine.files,
 		Logger:             pebbleLogger{s.logger, s.health},

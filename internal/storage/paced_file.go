@@ -11,9 +11,6 @@ const (
 	backgroundTimeSlice = time.Millisecond
 	// backgroundPause only has to be long enough to park the goroutine.
 	backgroundPause = 50 * time.Microsecond
-
-	// minReadaheadSize is Pebble's third and largest step, after 64 and 128 KiB.
-	minReadaheadSize = 256 << 10
 )
 
 // pacedFile is a table that a flush or compaction writes. The Go scheduler polls
@@ -33,15 +30,4 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 		f.sliceStart = time.Now()
 	}
 	return f.File.Write(data)
-}
-
-// readFile reads ahead only for long scans. Pebble asks for readahead after
-// three adjacent blocks, which is where a typical LIST ends.
-type readFile struct{ vfs.File }
-
-func (f readFile) Prefetch(offset, size int64) error {
-	if size < minReadaheadSize {
-		return nil
-	}
-	return f.File.Prefetch(offset, size)
 }
