@@ -10,14 +10,13 @@ import (
 	"github.com/vokara/cellindex/internal/callpb"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/transport"
 )
 
 type ticket = admission.Ticket[*call]
 
 // call holds what each layer needs for one call, in one pooled object.
 type call struct {
-	stream     *transport.Stream
+	sender     *replySender
 	executor   *executor
 	message    callpb.Call
 	ticket     ticket
@@ -29,9 +28,10 @@ type call struct {
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
 // newCall returns a call that is valid until its reply is sent.
-func newCall(stream *transport.Stream) *call {
+func newCall(sender *replySender) *call {
 	c := callPool.Get().(*call)
-	c.stream = stream
+	c.sender = sender
+	sender.pendingCallCount.Add(1)
 	return c
 }
 
@@ -97,10 +97,7 @@ func (c *call) fail(failure *cellindexv1.Error) {
 
 func (c *call) sendReply() {
 	c.reply.Id, c.reply.Cell = c.message.Id, c.message.Cell
-	// The client retries the calls of a closed stream, but would wait for a dropped reply.
-	if err := c.stream.Send(&c.reply); err != nil {
-		c.stream.Close()
-	}
+	c.sender.sendReply(&c.reply, c.ticket.ArrivalTime)
 	*c = call{}
 	callPool.Put(c)
 }

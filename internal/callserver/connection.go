@@ -15,7 +15,7 @@ import (
 // connection is the transport.Receiver of one client.
 type connection struct {
 	server *Server
-	stream *transport.Stream
+	replySender
 	caller caller
 	// frame is reused by each Receive, and replaced when one stalls.
 	frame *frame
@@ -32,7 +32,7 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		if len(message) > callpb.MaxCallSize {
 			return fmt.Errorf("call has %d bytes, expected at most %d", len(message), callpb.MaxCallSize)
 		}
-		received := newCall(c.stream)
+		received := newCall(&c.replySender)
 		if err := received.message.UnmarshalVT(message); err != nil {
 			return fmt.Errorf("decode call: %w", err)
 		}

@@ -69,7 +69,7 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 	if err := identity.Authorize(security.Discover); err != nil {
 		return nil, err
 	}
-	return &connection{server: s, stream: stream, caller: newCaller(identity)}, nil
+	return &connection{server: s, replySender: replySender{stream: stream}, caller: newCaller(identity)}, nil
 }
 
 // Do serves a unary gRPC call for a bucket of any cell. It authorizes the

@@ -74,10 +74,11 @@ type Stream struct {
 	// link. It gives the right up only when queue is empty or receiving is true.
 	writing bool
 	// receiving is true during Receive. The reader flushes afterwards.
-	receiving bool
-	readerID  uint64
-	liveness  liveness
-	window    frameWindow
+	receiving    bool
+	readerID     uint64
+	liveness     liveness
+	window       frameWindow
+	delayedFlush delayedFlush
 }
 
 // newStream returns a stream that queues messages until run is called.
@@ -229,6 +230,7 @@ func (s *Stream) signalWriterLocked() {
 
 func (s *Stream) beginWriteLocked() (frame []byte) {
 	s.writing = true
+	s.delayedFlush.cancel()
 	frame, s.queue, s.spare = s.window.recordFrame(s.queue), s.spare, nil
 	return frame
 }
