@@ -25,7 +25,8 @@ const (
 	// the leader confirms many reads, and is cheaper than a probe for each.
 	maxTermCheckConcurrency = 32
 	// termCheckTimeout is how long a read waits for followers after the leader has answered.
-	termCheckTimeout = 10 * time.Millisecond
+	// It exceeds the pause between frames on a congested path.
+	termCheckTimeout = 50 * time.Millisecond
 	// followerSearchInterval separates the probe rounds of a session that has a
 	// leader but too few followers.
 	followerSearchInterval = time.Second

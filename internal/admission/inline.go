@@ -11,7 +11,7 @@ import (
 // frequent or slow enough to amortize the wake-up of a worker.
 const (
 	inlineShare    = 0.5
-	maxInlineBurst = time.Millisecond
+	maxInlineBurst = 5 * time.Millisecond
 )
 
 // StallHandler is told when an inline execution has blocked its goroutine.

@@ -78,6 +78,7 @@ type Stream struct {
 	readerID     uint64
 	liveness     liveness
 	window       frameWindow
+	pacer        framePacer
 	delayedFlush delayedFlush
 }
 
@@ -231,6 +232,7 @@ func (s *Stream) signalWriterLocked() {
 func (s *Stream) beginWriteLocked() (frame []byte) {
 	s.writing = true
 	s.delayedFlush.cancel()
+	s.window.paused = s.startPauseLocked()
 	frame, s.queue, s.spare = s.window.recordFrame(s.queue), s.spare, nil
 	return frame
 }
