@@ -13,7 +13,8 @@ const (
 	// as. Below it, leaders are spread by number.
 	idleCellWeight = 1000
 	// transferCooldown is the minimum time between two transfers of one cell for balance.
-	transferCooldown = time.Minute
+	// It is short, because a failover can overload a node at any time.
+	transferCooldown = 10 * time.Second
 	// minLeaderUptime keeps leaders off a node that restarts repeatedly.
 	minLeaderUptime = 10 * time.Second
 	// loadTimeConstant smooths a cell's load. A new leader reports none at first,

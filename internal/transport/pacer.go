@@ -10,7 +10,7 @@ const (
 	// toleratedQueueingDelay, and at most maxPause.
 	toleratedQueueingDelay = 2 * time.Millisecond
 	pauseRatio             = 4
-	maxPause               = 20 * time.Millisecond
+	maxPause               = 32 * time.Millisecond
 
 	queueingSampleInterval = 50 * time.Millisecond
 )
