@@ -22,6 +22,8 @@ const (
 	bucketCooldown = time.Hour
 	// The balancer starts no move while maxBalancerMoves moves of any origin run.
 	maxBalancerMoves = 2
+	// balancerBytesPerSecond limits what a move adds to a cell that is already busy.
+	balancerBytesPerSecond = 20 << 20
 )
 
 // balanceBuckets moves buckets out of cells that stay above their limits.
@@ -53,11 +55,12 @@ func balanceBuckets(ctx context.Context, l *leader) (err error) {
 			cells = slices.DeleteFunc(cells, func(cell balancer.Cell) bool { return cell.ID == move.Destination })
 			delete(l.overloadedSince, source.ID)
 			err = errors.Join(err, l.startMove(ctx, &cellindexv1.Move{
-				Span:        routing.SingleKeySpan(move.Bucket.Key).Proto(),
-				Account:     move.Bucket.Account,
-				Bucket:      move.Bucket.Name,
-				Destination: move.Destination.String(),
-				Reason:      "balancer: " + move.Reason,
+				Span:           routing.SingleKeySpan(move.Bucket.Key).Proto(),
+				Account:        move.Bucket.Account,
+				Bucket:         move.Bucket.Name,
+				Destination:    move.Destination.String(),
+				BytesPerSecond: balancerBytesPerSecond,
+				Reason:         "balancer: " + move.Reason,
 			}))
 		}
 	}

@@ -76,11 +76,10 @@ type loadAverage struct {
 
 // averageLoad adds the latest report of cell to its average, and returns that.
 func (l *leader) averageLoad(cell *status.Cell) float64 {
-	average, found := l.loadAverages[cell.ID]
-	if found {
-		weight := min(1, float64(time.Since(average.updatedAt))/float64(loadTimeConstant))
-		average.callsPerSecond += weight * (cell.Status.CallsPerSecond - average.callsPerSecond)
-	}
+	// The first report has weight 1, so a new control leader does not take every cell for idle.
+	average := l.loadAverages[cell.ID]
+	weight := min(1, float64(time.Since(average.updatedAt))/float64(loadTimeConstant))
+	average.callsPerSecond += weight * (cell.Status.CallsPerSecond - average.callsPerSecond)
 	l.loadAverages[cell.ID] = loadAverage{average.callsPerSecond, time.Now()}
 	return average.callsPerSecond
 }
