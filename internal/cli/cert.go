@@ -44,6 +44,7 @@ func newCertIssueCommand(env *environment) *cobra.Command {
 		Short: "Issue a certificate for a node, front end, operator or viewer",
 		Long: `Write ca.crt, tls.crt and tls.key to DIR, for use with --certs-dir. Issuing
 into the directory of a running process renews its certificate without a restart.
+An existing ca.crt keeps its other authorities.
 
 Roles:
   node      Hosts replicas. Requires --hosts.

@@ -1,11 +1,13 @@
 package security
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 )
@@ -34,7 +36,8 @@ func LoadAuthority(directory string) (KeyPair, error) {
 }
 
 // IssueToDirectory issues a certificate and writes the files that
-// LoadCredentials reads. It replaces an existing certificate.
+// LoadCredentials reads. It replaces an existing certificate, and keeps the
+// authorities that directory already trusts.
 func IssueToDirectory(directory string, authority KeyPair, request CertificateRequest) error {
 	pair, err := IssueCertificate(authority, request)
 	if err != nil {
@@ -43,7 +46,20 @@ func IssueToDirectory(directory string, authority KeyPair, request CertificateRe
 	if err := saveKeyPair(directory, certificateFile, privateKeyFile, pair); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, authorityCertificateFile), authority.Certificate, 0o644)
+	return addTrustedAuthority(filepath.Join(directory, authorityCertificateFile), authority.Certificate)
+}
+
+// addTrustedAuthority adds certificate to the PEM file at path unless it is there.
+// During a rotation, peers still present certificates of the file's other authorities.
+func addTrustedAuthority(path string, certificate []byte) error {
+	trusted, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if bytes.Contains(trusted, certificate) {
+		return nil
+	}
+	return renameio.WriteFile(path, slices.Concat(certificate, trusted), 0o644)
 }
 
 func saveKeyPair(directory, certificateName, keyName string, pair KeyPair) error {

@@ -100,6 +100,17 @@ func TestCredentialsReload(t *testing.T) {
 	require.NoError(t, err, "a damaged directory must leave the previous files in use")
 }
 
+func TestReissuedDirectoryTrustsBothAuthorities(t *testing.T) {
+	directory, nodeIdentity := t.TempDir(), Identity{Name: "node-1", Role: RoleNode}
+	previous, replacement := newAuthority(t), newAuthority(t)
+	for _, authority := range []KeyPair{previous, replacement, replacement} {
+		issueCredentials(t, directory, authority, nodeIdentity, "127.0.0.1")
+	}
+	actual, err := os.ReadFile(filepath.Join(directory, authorityCertificateFile))
+	require.NoError(t, err)
+	require.Equal(t, string(replacement.Certificate)+string(previous.Certificate), string(actual))
+}
+
 func TestSaveAuthorityKeepsExistingAuthority(t *testing.T) {
 	directory, expected := t.TempDir(), newAuthority(t)
 	require.NoError(t, SaveAuthority(directory, expected))
