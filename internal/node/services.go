@@ -45,7 +45,9 @@ func (n *Node) registerServices() error {
 	peerpb.RegisterHostServiceServer(server, n.host)
 	peerpb.RegisterGossipServiceServer(server, n.gossip)
 	peerpb.RegisterTransferServiceServer(server, n.moves)
-	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	healthServer := health.NewServer()
+	healthServer.SetServingStatus(cellindexv1.IndexService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
+	grpc_health_v1.RegisterHealthServer(server, healthServer)
 	reflection.Register(server)
 	return nil
 }

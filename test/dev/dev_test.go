@@ -170,9 +170,11 @@ func connect(t *testing.T, address string) *grpc.ClientConn {
 
 func requireReflectionAndHealth(t *testing.T, address string) {
 	connection := connect(t, address)
-	health, err := healthpb.NewHealthClient(connection).Check(t.Context(), &healthpb.HealthCheckRequest{})
-	require.NoError(t, err, address)
-	require.Equal(t, healthpb.HealthCheckResponse_SERVING, health.Status, address)
+	for _, service := range []string{"", "cellindex.v1.IndexService"} {
+		health, err := healthpb.NewHealthClient(connection).Check(t.Context(), &healthpb.HealthCheckRequest{Service: service})
+		require.NoError(t, err, address)
+		require.Equal(t, healthpb.HealthCheckResponse_SERVING, health.Status, address)
+	}
 
 	stream, err := reflectionpb.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
 	require.NoError(t, err)
