@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,4 +44,15 @@ func TestStream_PacesFramesByQueueingDelay(t *testing.T) {
 			require.Equal(t, expectedFrameCount, congested.frameCount, "queueing delay %s", queueingDelay)
 		})
 	}
+}
+
+func TestFrameWindow_PacedFrameEndsWithPing(t *testing.T) {
+	message := textMessage("x")
+	frame, err := appendMessage(nil, message, message.SizeVT())
+	require.NoError(t, err)
+	expected := appendRecordHeader(slices.Clone(frame), recordPing, 0)
+
+	window := frameWindow{enabled: true, delayed: true, paused: true}
+	require.Equal(t, expected, window.recordFrame(frame))
+	require.False(t, window.closed)
 }

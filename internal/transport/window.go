@@ -40,14 +40,17 @@ func (w *frameWindow) recordMessage() { w.delayed = w.delayed || w.closed || w.p
 
 func (w *frameWindow) recordAnswer() { w.unanswered, w.closed = false, false }
 
-// recordFrame returns frame, with a ping if it closes the window.
+// recordFrame returns frame, with a ping if the stream is busy. A paced frame needs
+// it too: TCP would otherwise delay its acknowledgement until the first reply, and
+// the pacer would take the duration of a write for queueing delay.
 func (w *frameWindow) recordFrame(frame []byte) []byte {
 	if hasPayload := len(frame) > recordHeaderSize; !w.enabled || !hasPayload {
 		return frame
 	}
-	w.closed = w.isBusy() && !w.paused
+	busy := w.isBusy()
+	w.closed = busy && !w.paused
 	w.unanswered, w.delayed = true, false
-	if w.closed {
+	if busy {
 		return appendRecordHeader(frame, recordPing, 0)
 	}
 	return frame
