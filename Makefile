@@ -6,6 +6,10 @@ MODULES := . examples/s3gateway benchmarks/etcd
 # Many packages start whole regions, so fewer run at once than there are cores.
 TEST_FLAGS := -p $(shell expr 2 + `nproc 2>/dev/null || echo 1` / 8)
 
+# Go 1.26 runs all timers of a synctest bubble on one race detector context, and
+# crashes if two threads fire timers at once. These packages therefore get one thread.
+SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
+
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
@@ -15,7 +19,8 @@ build:
 	go build -o bin/cellindex ./cmd/cellindex
 
 test:
-	go test $(TEST_FLAGS) -race -timeout 30m ./...
+	go test -race -timeout 30m -cpu 1 $(SYNCTEST_PACKAGES)
+	go test $(TEST_FLAGS) -race -timeout 30m $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./...))
 	go test ./internal/simulation
 
 test-long:
