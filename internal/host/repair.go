@@ -110,6 +110,11 @@ func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replic
 	if index < 0 || chooseRepair(status.Cell, status.Members[index], peer.report) != createLearner {
 		return nil
 	}
+	if hasActiveMemberOn(status, peer.node.Name) {
+		// The replica to be rebuilt has recovered. Its successor would stop it for good,
+		// although the cell's majority may now depend on it.
+		return i.replica.CancelReplacement(ctx, replica.NoControlEpoch)
+	}
 	_, err := peer.client.CreateLearner(ctx, &peerpb.CreateLearnerRequest{
 		Target:    i.newTarget(peer.node.Name),
 		BootId:    peer.bootID,
@@ -117,4 +122,10 @@ func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replic
 		ReplicaId: replicaID,
 	})
 	return err
+}
+
+func hasActiveMemberOn(status *peerpb.ReplicaStatus, node string) bool {
+	return slices.ContainsFunc(status.Members, func(progress *peerpb.MemberProgress) bool {
+		return progress.Active && status.Cell.FindMember(progress.ReplicaId).Node == node
+	})
 }

@@ -73,3 +73,18 @@ func TestDiskReserveOfAFollowerRefusesOnlyNewData(t *testing.T) {
 		r.waitUntil("writes resume", func() bool { return r.putObject(testCell, "resumed") == nil })
 	})
 }
+
+func TestRebuildSparesAFailingReplicaThatRecoversAndIsNeeded(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.b.disk.fault.Store(&writeFault{"/log", func() error { return syscall.EIO }})
+		require.NoError(t, r.putObject(testCell, "key"))
+		r.waitUntil("the rebuild has begun", func() bool { return r.a.findReplica(testCell).Status.Cell.Replacement != nil })
+
+		r.c.powerOff()
+		r.c.wipeDisk()
+		r.b.disk.fault.Store(nil)
+		r.c.start()
+		r.waitUntilHealthy()
+		r.requireKeys(testCell, "key")
+	})
+}
