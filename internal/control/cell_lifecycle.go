@@ -110,10 +110,14 @@ func (l *leader) createReplicas(ctx context.Context, cell routing.Cell, incarnat
 }
 
 // deleteRemovedCells asks nodes to delete their replicas of cells that have left
-// the map. A node refuses unless its replica owns nothing.
+// the map. A node refuses unless its replica owns nothing. It is asked only once it
+// holds that map, or a recovered control cell could list a cell that has no replicas.
 func deleteRemovedCells(ctx context.Context, l *leader) error {
 	requests := map[string]*peerpb.DeleteCellRequest{}
 	for name, report := range l.reports {
+		if routing.ParseVersion(report.RoutingMapVersion).Compare(l.routingMap.Version()) < 0 {
+			continue
+		}
 		for _, hosted := range report.Replicas {
 			_, isInMap := l.routingMap.Cell(routing.CellID(hosted.CellId))
 			isPending := func(pending *cellindexv1.RoutingCell) bool { return pending.Id == hosted.CellId }
