@@ -47,7 +47,7 @@ func planRegion(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.No
 	if err != nil {
 		return nil, err
 	}
-	effectsByCell, err := newInitialEffects(request, routingMap, nodes)
+	effectsByCell, err := newInitialEffects(request, routingMap)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func chooseRegionID(request *cellindexv1.InitializeRegionRequest, nodes []*peerp
 	return strings.ToLower(rand.Text()) + suffix, nil
 }
 
-func newInitialEffects(request *cellindexv1.InitializeRegionRequest, routingMap *routing.Map, _ []*peerpb.NodeReport) (_ map[routing.CellID]kv.Batch, err error) {
+func newInitialEffects(request *cellindexv1.InitializeRegionRequest, routingMap *routing.Map) (_ map[routing.CellID]kv.Batch, err error) {
 	effectsByCell := map[routing.CellID]kv.Batch{}
 	for route := range routingMap.Routes() {
 		if effectsByCell[route.Cell], err = cell.InitialEffects(route.Cell, time.Duration(request.GarbageGracePeriodNanoseconds), route.Span); err != nil {
