@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/bits"
 	"testing"
 	"time"
 
@@ -57,10 +58,12 @@ func TestClient_OutlastsTemporaryRefusal(t *testing.T) {
 
 func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, account := connectAndWrite(t, region, Config{})
+		c, account := connectAndWrite(t, region, Config{CallTimeout: MaxCommitTimeout})
 		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
 		startPuts(c, account, 2000)
-		time.Sleep(3 * time.Second)
+		// The window is halved once per pause, and jitter lengthens a pause by up to half.
+		halvingCount := bits.TrailingZeros(maxAccountWindow / minAccountWindow)
+		time.Sleep(time.Duration(halvingCount) * maxPauseDuration * 3 / 2)
 		region.takeAttempts()
 
 		const quietCallCount = 100
