@@ -64,11 +64,16 @@ func (l *leader) checkMajorities(operation *cellindexv1.Operation) error {
 			judged = append(judged, reserved.describeHealth(cell))
 		}
 	}
-	violations := placement.CheckStop(judged, operation.Nodes)
+	return l.checkStop(judged, operation.Nodes, reserved)
+}
+
+// checkStop returns a refusal if stopping nodes leaves one of the judged cells without a majority.
+func (l *leader) checkStop(judged []placement.CellHealth, nodes []string, reserved reservations) error {
+	violations := placement.CheckStop(judged, nodes)
 	if len(violations) == 0 {
 		return nil
 	}
-	refusal := &cellindexv1.Refusal{SafeNodes: placement.LargestSafeSubset(judged, operation.Nodes)}
+	refusal := &cellindexv1.Refusal{SafeNodes: placement.LargestSafeSubset(judged, nodes)}
 	for _, violation := range violations {
 		cell := l.findCell(violation.Cell)
 		detail := &cellindexv1.Refusal_Cell{
@@ -139,11 +144,17 @@ func (l *leader) planWaves() (*cellindexv1.MaintenancePlan, error) {
 	}
 	waves, blocked := placement.PlanWaves(cells, l.describeNodes(anyNode))
 	if len(blocked) > 0 {
-		return nil, l.checkMajorities(&cellindexv1.Operation{Kind: cellindexv1.Operation_MAINTENANCE, Nodes: unite(blocked, nil)})
+		return nil, l.checkStop(slices.DeleteFunc(cells, survivesAnySingleStop), blocked, reserved)
 	}
 	plan := &cellindexv1.MaintenancePlan{}
 	for _, wave := range waves {
 		plan.Waves = append(plan.Waves, &cellindexv1.NodeSelector{Nodes: wave})
 	}
 	return plan, nil
+}
+
+func survivesAnySingleStop(cell placement.CellHealth) bool {
+	return !slices.ContainsFunc(cell.Voters, func(voter placement.Voter) bool {
+		return len(placement.CheckStop([]placement.CellHealth{cell}, []string{voter.Node})) > 0
+	})
 }

@@ -120,6 +120,18 @@ func TestPendingCellIsNotCreatedOnReservedOrFailedNodes(t *testing.T) {
 	})
 }
 
+func TestRefusedPlanNamesOnlyDegradedCells(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 8}, func(t *testing.T, r *testRegion) {
+		r.requireAccepted(maintenance, "node-06")
+		_, err := r.controller.PlanMaintenance(t.Context(), nil)
+		refusal := r.requireRefusalWithoutEffect(r.newRequest(maintenance), err)
+		require.NotEmpty(t, refusal.Cells)
+		for _, cell := range refusal.Cells {
+			require.NotEmpty(t, cell.UnavailableVoters, cell.Cell)
+		}
+	})
+}
+
 func TestEveryPlannedWaveIsAccepted(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 12, rackCount: 4, cellCount: 12}, func(t *testing.T, r *testRegion) {
 		plan, err := r.controller.PlanMaintenance(t.Context(), nil)
