@@ -57,15 +57,21 @@ func TestFloodingAccountIsRefusedAndItsNeighborIsNot(t *testing.T) {
 		return err
 	})
 	var pending sync.WaitGroup
-	for i := 0; flooding.Err() == nil; i++ {
+	// Each success starts two more calls, so the flood exceeds any capacity.
+	var startCall func(keyNumber uint64)
+	startCall = func(keyNumber uint64) {
 		pending.Add(1)
-		connected.Start(flooded.newPutRequest(fmt.Sprint(i)).Envelope(), client.MaxCommitTimeout, func(_ *cellindexv1.Response, err error) {
+		connected.Start(flooded.newPutRequest(fmt.Sprint(keyNumber)).Envelope(), client.MaxCommitTimeout, func(_ *cellindexv1.Response, err error) {
+			defer pending.Done()
 			if err != nil {
 				stopFlood(err)
+			} else if flooding.Err() == nil {
+				startCall(2 * keyNumber)
+				startCall(2*keyNumber + 1)
 			}
-			pending.Done()
 		})
 	}
+	startCall(1)
 	pending.Wait()
 	stopFlood(nil)
 
