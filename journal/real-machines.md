@@ -1,0 +1,59 @@
+# The test region on real machines
+
+All runs: virtual machines whose network is tunnelled through their own cores, TLS, `standard`. Each figure is one run.
+The current figures are in `docs/performance.md`; this entry has the path to them.
+
+## The bottleneck is packets
+
+At 6,250 calls/s a 4-core node was 80 to 100% busy: 1.3 cores in the process, 1.0 in the tunnel, and most of the rest in
+kernel work for the disk. With 32 clients a connection carries 200 calls/s, so nothing batched: a node received 9,700 to
+11,700 client packets/s and sent as many, against 1,800 to 2,200 for Raft. A node topped out near 10,000 calls/s, which
+it reaches by inheriting two leaders. So the first rack loss failed 173,559 calls, with the large bucket loading at the
+same time.
+
+Wrong guesses, in order:
+
+- That Raft rounds and syncs dominated. They did on `small`, where three generators let client traffic batch. `small`
+  has the load per node of `dense`, but not its number of clients.
+- That dropping the client's term check would free CPU. On `dense`, ReadIndex cost 217 µs per call against 216, and
+  raised GET p50 from 15.7 to 21.4 ms.
+- That overload batches by itself. A worker's batch holds calls of many connections, so each reply was still a packet.
+
+## Changes
+
+The test was the harshest that was quick: restart every node, then offer 300,000 calls/s to cold caches while the large
+bucket loads at about 35,000 writes/s.
+
+| Version | Failed calls | p99 after 20 s | Client data packets per node, in and out |
+|---|---|---|---|
+| fec3adc | 849,065 in 45 s | over 1% failing | not counted |
+| Plus replies that wait for half their call's duration, and chunked table reads | 198,653 in 35 s | 1.3 to 3.6 s | 7,200 to 8,700; 8,400 to 10,000 |
+| Plus frames paced by TCP's queueing delay, a 5 ms inline burst, a 50 ms term-check timeout | 51,136 in 35 s, 99% in the first 6 s | 60 to 150 ms | 3,900 to 4,900; 6,400 |
+
+The changes within a row were not measured separately. The negative feedback is what matters: CPU per call fell from
+220 µs at 300,000 calls/s to 154 µs averaged over a ramp to 750,000.
+
+A rack loss then failed 3,090 calls, all on one node that had inherited a hot cell and could not shed another because of
+the one-minute cooldown of leader transfers. With a 10 s cooldown, a longer maximum pause (32 ms for 20) and the large
+bucket no longer loading, it failed none.
+
+Review found that the pacer could latch: without a ping, a write's TCP acknowledgement rides on its reply, so commit time
+looked like queueing delay, and a sequential caller went from 5 to 14 ms per call. Paced frames now carry a ping.
+
+## Leader balancing
+
+| Version | Fault |
+|---|---|
+| Instantaneous load | A new leader reports no load, so each transfer caused the next: one cell moved seven times in seven minutes |
+| One-minute average, starting at zero | A new control leader took every cell for idle and put extra leaders beside the hottest cells: 8,785 failed calls |
+| One-minute average, starting at the first report | Kept |
+
+## The large bucket
+
+- The balancer moved it unasked at 16.8 million records, in 178 s, while it took 45,000 writes/s. That was correct by
+  its rule, but the gain was 7% of the source's load. Balancer moves are now limited to 20 MiB/s.
+- One replica of its cell fell behind when its rack was cut off, and then needed a 6 GB snapshot, which three
+  restarts interrupted. Meanwhile a second rack was cut off, and the cell was down for 23 s. Snapshots do not resume, and
+  at 32 MiB/s this one takes about 5 minutes: the largest cells stay exposed for long.
+- `standard` at 20,000 calls/s on that bucket, beside the region's load, overloaded its leader before the move began:
+  about 10,000 calls/s succeeded. It was not profiled. The likely cause is 1,000 LISTs per second on uncached tables.
