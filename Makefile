@@ -4,7 +4,8 @@ export PATH := $(TOOLS):$(PATH)
 MODULES := . examples/s3gateway benchmarks/etcd
 
 # Many packages start whole regions, so fewer run at once than there are cores.
-TEST_FLAGS := -p $(shell expr 2 + `nproc 2>/dev/null || echo 1` / 8)
+# The test cache is off because it does not see changes to the binary that they build.
+TEST_FLAGS := -count 1 -p $(shell expr 2 + `nproc 2>/dev/null || echo 1` / 8)
 
 # Go 1.26 runs all timers of a synctest bubble on one race detector context, and
 # crashes if two threads fire timers at once. These packages therefore get one thread.
@@ -27,7 +28,7 @@ test-long:
 	go test $(TEST_FLAGS) -tags long -timeout 3h ./...
 
 test-s3gateway:
-	go -C examples/s3gateway test -timeout 30m ./...
+	go -C examples/s3gateway test $(TEST_FLAGS) -timeout 30m ./...
 
 lint:
 	@$(call install-tool,golangci-lint,github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0)
