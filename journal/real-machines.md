@@ -57,3 +57,11 @@ looked like queueing delay, and a sequential caller went from 5 to 14 ms per cal
   at 32 MiB/s this one takes about 5 minutes: the largest cells stay exposed for long.
 - `standard` at 20,000 calls/s on that bucket, beside the region's load, overloaded its leader before the move began:
   about 10,000 calls/s succeeded. It was not profiled. The likely cause is 1,000 LISTs per second on uncached tables.
+
+## `wide`
+
+The cell-loss step ran three times, at 300,000, 100,000 and 50,000 calls/s, and `docs/performance.md` reports all three.
+The rate was lowered because hot cells were overloaded before the fault, which hid any effect of it. Nothing was fixed in
+between, so the step is not passed at 300,000. A 1-core leader, which shares its core with the tunnel, failed calls at an
+estimated 6,000 calls/s from 44 clients. It was not profiled. Two things to try: follower reads for hot cells, and a
+balancer limit that follows the node's size instead of the fixed 30,000 calls/s.

@@ -37,6 +37,9 @@ Wrong guess: that removing 15 of 18 search steps would remove most of the time. 
 profile shows two or three cache and TLB misses of about 200 ns each, which a 6.6 MB table cannot avoid on this
 machine. With 8,192 cells and no moved buckets, hash and lookup together take about 200 ns.
 
+On an idle machine, alternating the two commits three times: 288, 307 and 349 ns without the index, and 220, 232 and
+306 ns with it.
+
 ## Distribution
 
 A store keeps the last 256 deltas, not the last 256 maps (1.7 GB at full size). A receiver that is further behind gets
