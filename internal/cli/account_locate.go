@@ -39,7 +39,7 @@ cells of moved buckets. It works while the control cell or those cells are down.
 			}
 			rows := table{{"CELL", "HEALTH", "HEALTHY VOTERS", "LEADER", "VOTERS"}}
 			for _, cell := range result.Cells {
-				rows.addRow(cell.Id, strings.TrimPrefix(formatEnum(cell.Health), "health-"),
+				rows.addRow(cell.Id, formatHealth(cell.Health),
 					fmt.Sprintf("%d of %d", cell.HealthyVoterCount, len(cell.Voters)), cell.Leader, strings.Join(cell.Voters, ","))
 			}
 			return printResult(env, result, rows.print)

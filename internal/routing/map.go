@@ -118,9 +118,6 @@ func (m *Map) Routes() iter.Seq[Route] { return m.table.routesIn(FullSpan) }
 // RoutesIn yields the routes that overlap span, in key order and clipped to span.
 func (m *Map) RoutesIn(span Span) iter.Seq[Route] { return m.table.routesIn(span) }
 
-// RouteCount returns the number of routes.
-func (m *Map) RouteCount() int { return len(m.table) }
-
 // Node returns the node called name, and whether it exists.
 func (m *Map) Node(name string) (Node, bool) {
 	node, found := m.nodes[name]
