@@ -67,6 +67,7 @@ func Listen(config ServerConfig) (*Server, error) {
 		directWrites: newDirectWriteLimiter(),
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.registerFrameService()
 	return server, nil
 }
 
