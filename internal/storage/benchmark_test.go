@@ -3,6 +3,7 @@ package storage_test
 import (
 	"flag"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -43,14 +44,20 @@ func BenchmarkWorkload(b *testing.B) {
 	uniformGet.Mix, uniformGet.AbsentGetFraction = workload.Mix{Get: 1}, 0
 	uniformGet.KeyPopularitySkew, uniformGet.BucketPopularitySkew = 0, spec.BucketSizeSkew
 	absentGet, list := uniformGet, spec
-	absentGet.AbsentGetFraction, list.Mix = 1, workload.Mix{List: 1}
+	absentGet.AbsentGetFraction, list.Mix, list.DelimiterListFraction = 1, workload.Mix{List: 1}, 0
+	delimiterList, longList := list, list
+	delimiterList.DelimiterListFraction, longList.ListMaxKeys = 1, 1000
 	for _, shape := range []struct {
 		name string
 		spec workload.Spec
-	}{{"uniform-get", uniformGet}, {"absent-get", absentGet}, {"standard", spec}, {"list", list}} {
+	}{
+		{"standard", spec}, {"uniform-get", uniformGet}, {"absent-get", absentGet},
+		{"list", list}, {"list-delimiter", delimiterList}, {"list-directory", longList},
+	} {
 		b.Run(shape.name, func(b *testing.B) {
 			dataset.Spec = shape.spec
 			generator, startReadCount := workload.NewGenerator(dataset, rand.Uint64()), leader.fs.readCount.Load()
+			leader.readDuration = 0
 			cpu := measureCPU(func() {
 				for b.Loop() {
 					leader.submit(b, generator.Next())
@@ -58,6 +65,7 @@ func BenchmarkWorkload(b *testing.B) {
 				leader.executeBatch(b)
 			})
 			b.ReportMetric(float64(cpu)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(leader.readDuration)/float64(b.N), "read-ns/op")
 			b.ReportMetric(float64(leader.fs.readCount.Load()-startReadCount)/float64(b.N), "file-reads/op")
 		})
 	}
@@ -80,6 +88,9 @@ type leader struct {
 	reader    index.Reader
 	evaluator index.Evaluator
 	batch     []workload.Call
+	// readDuration is the time spent on reads and on encoding their responses.
+	readDuration time.Duration
+	frame        []byte
 }
 
 func newLeader(b *testing.B) *leader {
@@ -142,7 +153,7 @@ func (l *leader) executeBatch(b *testing.B) {
 		if call.Request.IsMutation() {
 			err = call.Check(l.evaluator.Evaluate(transaction, scope, call.Request))
 		} else {
-			err = call.Check(l.reader.Read(view, scope, call.Request))
+			err = call.Check(l.timeRead(view, scope, call.Request))
 		}
 		if err != nil {
 			b.Fatal(err)
@@ -155,6 +166,17 @@ func (l *leader) executeBatch(b *testing.B) {
 		require.NoError(b, l.store.Apply(appliedIndex+1, 1, effects))
 		l.overlay.ReleaseOldest()
 	}
+}
+
+func (l *leader) timeRead(view *storage.View, scope index.Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+	defer func(startTime time.Time) { l.readDuration += time.Since(startTime) }(time.Now())
+	response, err := l.reader.Read(view, scope, request)
+	if err == nil {
+		size := response.SizeVT()
+		l.frame = slices.Grow(l.frame[:0], size)[:size]
+		_, err = response.MarshalToSizedBufferVT(l.frame)
+	}
+	return response, err
 }
 
 type countingFS struct {

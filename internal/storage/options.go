@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+
+	"github.com/vokara/cellindex/internal/kv"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	memtableSize = 16 << 20
 	// backlogSublevelCount is twice the depth of L0 at which a compaction starts.
 	backlogSublevelCount = 8
+	// firstBulkKeyspace follows the keyspaces of a cell's own, short-lived state.
+	firstBulkKeyspace = 0x10
 )
 
 // newOptions returns the Pebble options of s. journal/storage.md has the
@@ -50,13 +54,24 @@ func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 	// Pebble's default escalates to the kernel's readahead, which may be many MiB. See also readFile.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Each level inherits the options of the one above.
+	options.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 32 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	options.Experimental.SpanPolicyFunc = splitTablesAtBulkData
 	// Without a write-ahead log, a crash would undo an ingestion that waits among the memtables.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.L0CompactionConcurrency = backlogSublevelCount
 	options.Experimental.CompactionScheduler = scheduler
 	options.EnsureDefaults()
 	return options
+}
+
+// splitTablesAtBulkData ends each table before firstBulkKeyspace, so that expired
+// retry results can be compacted away without rewriting objects.
+func splitTablesAtBulkData(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if kv.GetKeyspace(startKey) < firstBulkKeyspace {
+		endKey = []byte{firstBulkKeyspace}
+	}
+	return pebble.SpanPolicy{}, endKey, nil
 }
 
 type pebbleLogger struct {
