@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 // rangeDeletionCost is what a range deletion counts toward the flush threshold.
@@ -75,10 +74,10 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	during := *s.state.Load()
 	during.isApplying = true
-	after := &storeState{applied: applied, rows: during.rows, filter: during.filter}
+	after := &storeState{applied: applied, caches: during.caches, filter: during.filter}
 	if applied.index <= during.applied.index {
-		// Versions of the row cache must increase.
-		during.rows, after.rows = nil, s.engine.rows.NewPartition()
+		// Versions of the caches must increase.
+		during.caches, after.caches = nil, s.engine.newReadCaches()
 	}
 
 	batch := s.db.NewBatch()
@@ -104,21 +103,21 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	return nil
 }
 
-// stageOperation adds operation to the batch that leads to state, and to its filter and row cache.
+// stageOperation adds operation to the batch that leads to state, and to its filter and caches.
 func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation kv.Operation) error {
 	state.filter.active.add(operation)
 	switch operation.Kind {
 	case kv.OperationSet:
-		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{Value: operation.Value, Exists: true})
+		state.caches.recordSet(operation.Key, operation.Value, state.applied.index)
 		return batch.Set(operation.Key, operation.Value, nil)
 	case kv.OperationDelete:
-		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{})
+		state.caches.recordDeletion(operation.Key, state.applied.index)
 		return batch.Delete(operation.Key, nil)
 	default:
 		s.sizeUntilFlush -= rangeDeletionCost
 		bounds := kv.Range{Start: operation.Key, End: operation.End}
 		s.sweeper.recordRangeDeletion(bounds)
-		state.rows.DeleteRange(bounds, state.applied.index)
+		state.caches.recordRangeDeletion(bounds, state.applied.index)
 		return batch.DeleteRange(operation.Key, operation.End, nil)
 	}
 }

@@ -1,5 +1,5 @@
 // Package storage keeps the applied state of each replica in its own Pebble
-// database, behind a cache of recently read rows.
+// database, behind caches of recently read rows and ranges.
 //
 // Pebble's write-ahead log is off: the applied position is written atomically
 // with the data, and the Raft log restores whatever followed the last flush.
@@ -19,14 +19,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vokara/cellindex/internal/storage/rangecache"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 const (
 	defaultCacheSize = 256 << 20
-	// rowCacheDivisor gives the row cache its share of EngineConfig.CacheSize.
-	rowCacheDivisor  = 4
-	maxOpenFileCount = 8192
+	// The divisors give two caches their shares of EngineConfig.CacheSize. Blocks get the rest.
+	rowCacheDivisor   = 4
+	rangeCacheDivisor = 8
+	maxOpenFileCount  = 8192
 
 	// The effects applied since the last flush began are what a restart replays.
 	// A node's stores divide maxNodeUnflushedSize, within the two other limits.
@@ -44,7 +46,7 @@ const (
 // EngineConfig configures an Engine. Each zero field selects a default.
 type EngineConfig struct {
 	FS vfs.FS
-	// CacheSize is the size in bytes of the block and row caches, without memtables.
+	// CacheSize is the size in bytes of the block, row and range caches, without memtables.
 	CacheSize int64
 	Logger    *slog.Logger
 }
@@ -53,6 +55,7 @@ type EngineConfig struct {
 type Engine struct {
 	config          EngineConfig
 	rows            *rowcache.Cache
+	ranges          *rangecache.Cache
 	blocks          *pebble.Cache
 	files           *pebble.FileCache
 	compactions     *compactionPool
@@ -67,11 +70,12 @@ type Engine struct {
 func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
-	rowCacheSize := config.CacheSize / rowCacheDivisor
+	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
 	e := &Engine{
 		config:           config,
 		rows:             rowcache.New(rowCacheSize),
-		blocks:           pebble.NewCache(config.CacheSize - rowCacheSize + maxStoreCount*memtableAllowance),
+		ranges:           rangecache.New(rangeCacheSize),
+		blocks:           pebble.NewCache(config.CacheSize - rowCacheSize - rangeCacheSize + maxStoreCount*memtableAllowance),
 		files:            pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
 		compactions:      newCompactionPool(max(1, runtime.GOMAXPROCS(0)/2)),
 		releaseAllowance: func() {},

@@ -26,11 +26,12 @@ var (
 func requireEqualReads(t *rapid.T, expected, actual kv.Reader) {
 	bounds := rangeGenerator.Draw(t, "bounds")
 	require.Equal(t, readAll(t, expected, bounds), readAll(t, actual, bounds))
+	require.Equal(t, readAll(t, expected, bounds), readAll(t, pageReader{actual}, bounds))
 	requireEqualValue(t, expected, actual, bounds.Start)
 	requireEqualValue(t, expected, actual, bounds.End)
 }
 
-// Old and new views read, and so fill, the same row cache.
+// Old and new views read, and so fill, the same caches.
 func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {

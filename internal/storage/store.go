@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 // Store is the applied state of one replica. Apply and Ingest must not overlap;
@@ -36,9 +35,8 @@ type Store struct {
 // iterator reads, unless isApplying is set.
 type storeState struct {
 	applied position
-	// rows uses applied indexes as versions. It is nil during a change that the
-	// row cache does not track, and a new partition afterwards.
-	rows   *rowcache.Partition
+	// caches is nil during a change that they do not track, and new afterwards.
+	caches *readCaches
 	filter memtableFilter
 	// isApplying means that the database may already be past applied.
 	isApplying bool
@@ -70,13 +68,13 @@ func (s *Store) open() (err error) {
 	return nil
 }
 
-// loadState reads the applied position and starts with no cached rows. The
+// loadState reads the applied position and starts with empty caches. The
 // memtables must be empty.
 func (s *Store) loadState() error {
 	applied, err := s.readApplied(&pebble.IterOptions{})
 	if err == nil {
 		s.sizeUntilFlush = s.engine.drawFlushThreshold()
-		s.state.Store(&storeState{applied: applied, rows: s.engine.rows.NewPartition(), filter: memtableFilter{}.rotate(s.sizeUntilFlush)})
+		s.state.Store(&storeState{applied: applied, caches: s.engine.newReadCaches(), filter: memtableFilter{}.rotate(s.sizeUntilFlush)})
 	}
 	return err
 }

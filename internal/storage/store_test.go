@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -28,13 +29,19 @@ func TestViewsAreAtomicAndFreshDuringApply(t *testing.T) {
 		snapshot := store.NewSnapshot()
 		defer snapshot.Close()
 		expected, _ := snapshot.Applied()
+		checkValue := func(key, value []byte) error {
+			if actual, _ := binary.Uvarint(value); actual != expected || actual < minIndex {
+				return fmt.Errorf("key %s has value %d, expected %d and at least %d", key, actual, expected, minIndex)
+			}
+			return nil
+		}
 		for number := range keyCount {
 			value, _, err := snapshot.Get(makeKey(number))
-			if actual, _ := binary.Uvarint(value); err != nil || actual != expected || actual < minIndex {
-				return fmt.Errorf("key %d has value %d, expected %d and at least %d: %w", number, actual, expected, minIndex, err)
+			if err := errors.Join(err, checkValue(makeKey(number), value)); err != nil {
+				return err
 			}
 		}
-		return nil
+		return kv.Scan(pageReader{snapshot}, testKeys, checkValue)
 	}
 	writing, finishWriting := context.WithCancel(t.Context())
 	var readers errgroup.Group

@@ -16,8 +16,8 @@ type View struct {
 	iterator *pebble.Iterator
 	// err is returned by every read if the view could not be created.
 	err error
-	// appliedIndex is the version of the view in rows, unless that is nil.
-	rows         *rowcache.Partition
+	// appliedIndex is the version of the view in caches, unless that is nil.
+	caches       *readCaches
 	appliedIndex uint64
 	// filter, unless it is nil, covers the memtables of iterator. tableIterator
 	// is a clone without those memtables, or nil until it is needed.
@@ -31,9 +31,9 @@ func (s *Store) NewView() *View {
 	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
 	after := s.state.Load()
 	if before == after && !before.isApplying {
-		view.rows, view.appliedIndex = before.rows, before.applied.index
-	} else if applied, err := view.readApplied(); err == nil && before.rows == after.rows {
-		view.rows, view.appliedIndex = before.rows, applied.index
+		view.caches, view.appliedIndex = before.caches, before.applied.index
+	} else if applied, err := view.readApplied(); err == nil && before.caches == after.caches {
+		view.caches, view.appliedIndex = before.caches, applied.index
 	}
 	if before.filter == after.filter {
 		view.filter = &before.filter
@@ -51,15 +51,15 @@ func (s *Store) newUncachedView(options *pebble.IterOptions) *View {
 
 // Get implements kv.Reader.
 func (v *View) Get(key []byte) ([]byte, bool, error) {
-	if v.rows == nil || v.err != nil {
+	if v.caches == nil || v.err != nil {
 		return v.getUncached(key)
 	}
-	if row, isCached := v.rows.Get(key, v.appliedIndex); isCached {
+	if row, isCached := v.caches.rows.Get(key, v.appliedIndex); isCached {
 		return row.Value, row.Exists, nil
 	}
 	value, found, err := v.getUncached(key)
 	if err == nil {
-		v.rows.Fill(key, v.appliedIndex, rowcache.Row{Value: value, Exists: found})
+		v.caches.rows.Fill(key, v.appliedIndex, rowcache.Row{Value: value, Exists: found})
 	}
 	return value, found, err
 }
@@ -103,6 +103,14 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 		return nil, err
 	}
 	return &rangeIterator{Iterator: clone, sweeper: v.store.sweeper, end: bounds.End}, nil
+}
+
+// NewPageIterator implements kv.PageReader.
+func (v *View) NewPageIterator(bounds kv.Range) (kv.Iterator, error) {
+	if v.caches == nil || v.err != nil {
+		return v.NewIterator(bounds)
+	}
+	return v.caches.ranges.NewIterator(v, v.appliedIndex, bounds), nil
 }
 
 // Close releases the view. Reads have already reported any error.
