@@ -1,7 +1,8 @@
 // Package interfaces times every call through the Go client, unary gRPC, JSON and
-// the CLI, on data that the standard workload does not have:
+// the CLI, on data that the standard workload does not have. See
+// docs/interface-performance.md for the method and the results.
 //
-//	go test ./test/interfaces -bench . -timeout 1h
+//	go test ./test/interfaces -run '^$' -bench . -timeout 1h
 package interfaces
 
 import (
@@ -10,100 +11,182 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
 )
 
-// concurrentRoundSize is the number of calls in one iteration over many connections.
-const concurrentRoundSize = 40_000
+const (
+	// saturatingCallerCount is the number of calls in flight at saturation.
+	saturatingCallerCount = 256
+	// A round builds up to maxRoundSize requests and then sends them. Each of the
+	// two phases starts no further request after phaseDuration.
+	maxRoundSize  = 50_000
+	phaseDuration = 400 * time.Millisecond
+)
 
-var largeCount = flag.Int("large-count", 1_000_000, "number of keys, versions or buckets in the large shapes")
+var (
+	largeCount  = flag.Int("large-count", 1_000_000, "number of keys, versions or buckets in the large shapes")
+	serverCores = flag.Int("server-cores", 2, "GOMAXPROCS of each node and of the router")
+)
 
 // A shape is one kind of call on one kind of data.
 type shape struct {
 	name string
-	// buildRequest is not timed, so it may load data. Its argument is unique.
-	buildRequest func(callNumber int) cellindexv1.RequestBody
+	// buildRequest is not measured, so it may load data. Its argument is unique.
+	// The requests must be valid in any order, and some are never sent.
+	buildRequest func(callNumber int) request
 	// isCorrect checks the result. If it is nil, any success is correct.
-	isCorrect func(*cellindexv1.Response, error) bool
-	// connectionCount is the number of concurrent callers, if more than 1.
-	connectionCount int
+	isCorrect func(response, error) bool
+}
+
+func startBenchmarkRegion(b *testing.B) *region {
+	devtest.GetBinary(b) // The build may use all cores.
+	b.Setenv("GOMAXPROCS", fmt.Sprint(*serverCores))
+	return startRegion(b)
 }
 
 func BenchmarkInterfaces(b *testing.B) {
-	r := startRegion(b)
-	for _, measured := range slices.Concat(r.listObjectShapes(), r.listLargeShapes(), r.listBucketShapes(), r.listMultipartShapes(), r.listGarbageShapes()) {
+	r := startBenchmarkRegion(b)
+	interfaces := []struct {
+		name string
+		call caller
+	}{
+		{"client", newClientCaller(r.client)},
+		{"router-grpc", newGRPCCaller(b, r.Router.Address)},
+		{"node-grpc", newGRPCCaller(b, r.Nodes[0].Address)},
+		{"json", newJSONCaller(b, r.Router.HTTPURL)},
+	}
+	for _, measured := range r.listShapes() {
 		b.Run(measured.name, func(b *testing.B) {
-			b.Run("client", func(b *testing.B) { r.measureShape(b, measured, r.newClientCaller) })
-			for _, server := range [][2]string{{"router-grpc", r.Router.Address}, {"node-grpc", r.Nodes[0].Address}} {
-				b.Run(server[0], func(b *testing.B) {
-					r.measureShape(b, measured, func(b *testing.B) caller { return newGRPCCaller(b, server[1]) })
-				})
+			for _, through := range interfaces {
+				b.Run(through.name+"/alone", func(b *testing.B) { r.measureLatency(b, measured, through.call) })
+				b.Run(through.name+"/saturated", func(b *testing.B) { r.measureSaturation(b, measured, through.call) })
 			}
-			b.Run("json", func(b *testing.B) { r.measureShape(b, measured, r.newJSONCaller) })
-			if measured.connectionCount == 0 {
-				b.Run("cli", func(b *testing.B) { r.measureShape(b, measured, r.newCLICaller) })
-			}
+			b.Run("cli/alone", func(b *testing.B) { r.measureLatency(b, measured, r.callCLI) })
 		})
 	}
 }
 
-func (r *region) timeCall(ctx context.Context, measured shape, call caller) (time.Duration, error) {
-	request := measured.buildRequest(int(r.callCount.Add(1)))
-	start := time.Now()
-	decode := call(ctx, request)
-	latency := time.Since(start)
-	response, err := decode()
-	if measured.isCorrect == nil || errors.Is(err, errNoCommand) {
-		return latency, err
-	}
-	if !measured.isCorrect(response, err) {
-		return 0, errors.Join(fmt.Errorf("wrong result %.200v", response), err)
-	}
-	return latency, nil
+// outcome is a call whose response is not decoded yet.
+type outcome struct {
+	latency time.Duration
+	decode  decoder
 }
 
-// measureShape runs one iteration as a round of calls on every connection.
-func (r *region) measureShape(b *testing.B, measured shape, connect func(*testing.B) caller) {
-	callers, roundSize := make([]caller, max(measured.connectionCount, 1)), 1
-	for i := range callers {
-		callers[i] = connect(b)
-		_, err := r.timeCall(b.Context(), measured, callers[i])
-		if errors.Is(err, errNoCommand) {
-			b.Skip(err)
-		}
-		require.NoError(b, err)
+func timeCall(ctx context.Context, call caller, body request) outcome {
+	start := time.Now()
+	decode := call(ctx, body)
+	return outcome{time.Since(start), decode}
+}
+
+func (s shape) checkOutcome(called outcome) error {
+	actual, err := called.decode()
+	if s.isCorrect == nil || errors.Is(err, errNoCommand) {
+		return err
 	}
-	if len(callers) > 1 {
-		roundSize = concurrentRoundSize / len(callers)
+	if !s.isCorrect(actual, err) {
+		return errors.Join(fmt.Errorf("wrong result %.200v", actual), err)
 	}
-	latencies := make([][]time.Duration, len(callers))
+	return nil
+}
+
+func (r *region) buildNextRequest(measured shape) request {
+	r.callCount++
+	return measured.buildRequest(r.callCount)
+}
+
+// timeLoneCall makes one call and checks its result.
+func (r *region) timeLoneCall(b *testing.B, measured shape, call caller) time.Duration {
+	called := timeCall(b.Context(), call, r.buildNextRequest(measured))
+	err := measured.checkOutcome(called)
+	if errors.Is(err, errNoCommand) {
+		b.Skip(err)
+	}
+	require.NoError(b, err)
+	return called.latency
+}
+
+// measureLatency reports the first call separately, because it finds caches empty.
+func (r *region) measureLatency(b *testing.B, measured shape, call caller) {
+	firstLatency := r.timeLoneCall(b, measured, call)
+	var latencies []time.Duration
 	for b.Loop() {
-		var group errgroup.Group
-		for i, call := range callers {
-			group.Go(func() error {
-				for range roundSize {
-					latency, err := r.timeCall(context.Background(), measured, call)
-					if err != nil {
-						return err
-					}
-					latencies[i] = append(latencies[i], latency)
-				}
-				return nil
-			})
+		latencies = append(latencies, r.timeLoneCall(b, measured, call))
+	}
+	reportLatencies(b, latencies)
+	b.ReportMetric(float64(firstLatency.Microseconds()), "first-µs")
+}
+
+func (r *region) measureSaturation(b *testing.B, measured shape, call caller) {
+	callers := slices.Repeat([]caller{call}, saturatingCallerCount)
+	// HTTP/1.1 needs a connection for each call in flight. These calls open them.
+	sendRequests(b.Context(), callers, slices.Repeat([]request{newGet("absent", absentKey)}, 4*len(callers)))
+	r.measureRounds(b, measured, callers)
+}
+
+// measureRounds reports the rate, and the CPU time of the nodes and the router per call.
+func (r *region) measureRounds(b *testing.B, measured shape, callers []caller) {
+	r.timeLoneCall(b, measured, callers[0])
+	var latencies []time.Duration
+	var elapsed, cpuTime time.Duration
+	for b.Loop() {
+		requests := r.buildRound(measured)
+		cpuTimeBefore, start := r.readServerCPUTime(b), time.Now()
+		outcomes := sendRequests(b.Context(), callers, requests)
+		elapsed += time.Since(start)
+		cpuTime += r.readServerCPUTime(b) - cpuTimeBefore
+
+		var checks errgroup.Group
+		checks.SetLimit(saturatingCallerCount)
+		for _, called := range outcomes {
+			latencies = append(latencies, called.latency)
+			checks.Go(func() error { return measured.checkOutcome(called) })
 		}
-		require.NoError(b, group.Wait())
+		require.NoError(b, checks.Wait())
 	}
-	sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))
+	reportLatencies(b, latencies)
+	b.ReportMetric(float64(len(latencies))/elapsed.Seconds(), "calls/s")
+	b.ReportMetric(float64(cpuTime.Microseconds())/float64(len(latencies)), "cpu-µs/call")
+}
+
+func (r *region) buildRound(measured shape) (requests []request) {
+	for start := time.Now(); len(requests) < maxRoundSize && time.Since(start) < phaseDuration; {
+		requests = append(requests, r.buildNextRequest(measured))
+	}
+	return requests
+}
+
+// sendRequests sends a prefix of requests, with one call in flight per caller.
+func sendRequests(ctx context.Context, callers []caller, requests []request) []outcome {
+	outcomes := make([]outcome, len(requests))
+	var claimedCount atomic.Int64
+	var senders sync.WaitGroup
+	start := time.Now()
+	for _, call := range callers {
+		senders.Go(func() {
+			for time.Since(start) < phaseDuration {
+				i := int(claimedCount.Add(1)) - 1
+				if i >= len(requests) {
+					return
+				}
+				outcomes[i] = timeCall(ctx, call, requests[i])
+			}
+		})
+	}
+	senders.Wait()
+	return outcomes[:min(int(claimedCount.Load()), len(requests))]
+}
+
+func reportLatencies(b *testing.B, latencies []time.Duration) {
+	slices.Sort(latencies)
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(sorted[len(sorted)/2].Microseconds()), "p50-µs")
-	b.ReportMetric(float64(sorted[len(sorted)*99/100].Microseconds()), "p99-µs")
-	if len(callers) > 1 {
-		b.ReportMetric(float64(len(sorted))/b.Elapsed().Seconds(), "calls/s")
-	}
+	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
 }

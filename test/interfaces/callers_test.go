@@ -18,13 +18,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
 )
 
-// A caller makes one call through an interface. The decoding of a text response
-// is left to the returned function, because its cost depends on the caller's language.
-type caller func(context.Context, cellindexv1.RequestBody) (decode func() (*cellindexv1.Response, error))
+// A caller makes one call through an interface. It is safe for concurrent use.
+type caller func(context.Context, cellindexv1.RequestBody) decoder
 
-func returnResult(response *cellindexv1.Response, err error) func() (*cellindexv1.Response, error) {
+// A decoder returns the result of a call. The decoding of a text response is not
+// measured, because its cost depends on the caller's language.
+type decoder func() (*cellindexv1.Response, error)
+
+func returnResult(response *cellindexv1.Response, err error) decoder {
 	return func() (*cellindexv1.Response, error) { return response, err }
 }
 
@@ -39,9 +43,9 @@ func getMethodPath(request cellindexv1.RequestBody) string {
 	return "/cellindex.v1.IndexService/" + request.Envelope().Method()
 }
 
-func (r *region) newClientCaller(*testing.B) caller {
-	return func(ctx context.Context, request cellindexv1.RequestBody) func() (*cellindexv1.Response, error) {
-		return returnResult(r.client.Do(ctx, request.Envelope()))
+func newClientCaller(connected *client.Client) caller {
+	return func(ctx context.Context, request cellindexv1.RequestBody) decoder {
+		return returnResult(connected.Do(ctx, request.Envelope()))
 	}
 }
 
@@ -49,21 +53,21 @@ func newGRPCCaller(b *testing.B, address string) caller {
 	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(b, err)
 	b.Cleanup(func() { conn.Close() })
-	return func(ctx context.Context, request cellindexv1.RequestBody) func() (*cellindexv1.Response, error) {
+	return func(ctx context.Context, request cellindexv1.RequestBody) decoder {
 		envelope, response := newResponse(request)
 		return returnResult(envelope, conn.Invoke(ctx, getMethodPath(request), request, response))
 	}
 }
 
-func (r *region) newJSONCaller(b *testing.B) caller {
-	connection := &http.Client{Transport: &http.Transport{}}
+func newJSONCaller(b *testing.B, routerURL string) caller {
+	connection := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: saturatingCallerCount}}
 	b.Cleanup(connection.CloseIdleConnections)
-	return func(_ context.Context, request cellindexv1.RequestBody) func() (*cellindexv1.Response, error) {
+	return func(_ context.Context, request cellindexv1.RequestBody) decoder {
 		encoded, err := protojson.Marshal(request)
 		if err != nil {
 			return returnResult(nil, err)
 		}
-		reply, err := connection.Post(r.Router.HTTPURL+getMethodPath(request), "application/json", bytes.NewReader(encoded))
+		reply, err := connection.Post(routerURL+getMethodPath(request), "application/json", bytes.NewReader(encoded))
 		if err != nil {
 			return returnResult(nil, err)
 		}
@@ -92,17 +96,15 @@ func decodeConnectError(body []byte) error {
 
 var errNoCommand = errors.New("the CLI has no command for this call")
 
-func (r *region) newCLICaller(*testing.B) caller {
-	return func(ctx context.Context, request cellindexv1.RequestBody) func() (*cellindexv1.Response, error) {
-		arguments := buildArguments(request)
-		if arguments == nil {
-			return returnResult(nil, errNoCommand)
-		}
-		output, err := r.NewCommand(ctx, append(arguments, "--output=json")...).Output()
-		return func() (*cellindexv1.Response, error) {
-			envelope, response := newResponse(request)
-			return envelope, cmp.Or(err, protojson.Unmarshal(output, response))
-		}
+func (r *region) callCLI(ctx context.Context, request cellindexv1.RequestBody) decoder {
+	arguments := buildArguments(request)
+	if arguments == nil {
+		return returnResult(nil, errNoCommand)
+	}
+	output, err := r.NewCommand(ctx, append(arguments, "--output=json")...).Output()
+	return func() (*cellindexv1.Response, error) {
+		envelope, response := newResponse(request)
+		return envelope, cmp.Or(err, protojson.Unmarshal(output, response))
 	}
 }
 

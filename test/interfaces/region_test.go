@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +24,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 type region struct {
 	*devtest.Region
 	client    *client.Client
-	callCount atomic.Int64
+	callCount int
 }
 
 func startRegion(t testing.TB) *region {

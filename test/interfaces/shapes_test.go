@@ -60,7 +60,7 @@ func newListShape(name string, bucket func() string, delimiter string, maxKeys i
 		return &cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket(), Delimiter: delimiter, MaxKeys: &maxKeys}
 	}, func(actual response, _ error) bool {
 		return len(actual.GetListObjects().GetObjects())+len(actual.GetListObjects().GetCommonPrefixes()) == expectedCount
-	}, 0}
+	}}
 }
 
 func newBatchDeletion(bucket string, batchNumber int) request {
@@ -71,55 +71,69 @@ func newBatchDeletion(bucket string, batchNumber int) request {
 	return deletion
 }
 
+func (r *region) listShapes() []shape {
+	return slices.Concat(r.listObjectShapes(), r.listLargeShapes(), r.listBucketShapes(), r.listMultipartShapes(), r.listGarbageShapes())
+}
+
+func newSequentialPut(bucket string, i int) request { return newPut(bucket, formatKey(i)) }
+
+func (r *region) declareSmallBucket() func() string {
+	return r.declareBucket("small", listedKeyCount, newSequentialPut)
+}
+
+func newSmallGetShape(bucket func() string) shape {
+	return shape{"GetObject/small", func(i int) request { return newGet(bucket(), formatKey(i%listedKeyCount)) }, hasObject}
+}
+
+func newVersionListShape(name string, bucket func() string) shape {
+	return shape{name, func(int) request {
+		return &cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket(), MaxKeys: new(int32(1000))}
+	}, func(actual response, _ error) bool { return len(actual.GetListObjectVersions().GetVersions()) == 1000 }}
+}
+
 func (r *region) listObjectShapes() []shape {
 	written := r.declareBucket("written", 0, nil)
-	small := r.declareBucket("small", listedKeyCount, func(bucket string, i int) request { return newPut(bucket, formatKey(i)) })
+	small := r.declareSmallBucket()
 	maximal := r.declareBucket("maximal", listedKeyCount, func(bucket string, i int) request { return newMaximalPut(bucket, i) })
-	getSmall := func(i int) request { return newGet(small(), formatKey(i%listedKeyCount)) }
-	putRandom := func(int) request { return newPut(written(), rand.Text()) }
 	return []shape{
-		{"GetObject/small", getSmall, hasObject, 0},
-		{"GetObject/maximal", func(i int) request { return newGet(maximal(), newMaximalPut("", i%listedKeyCount).Key) }, hasObject, 0},
-		{"GetObject/absent", func(int) request { return newGet(small(), absentKey) }, expectReason(cellindexv1.Error_NO_SUCH_KEY), 0},
-		{"GetObject/64-connections", getSmall, hasObject, 64},
-		{"GetObject/4000-connections", getSmall, hasObject, 4000},
-		{"PutObject/sequential", func(i int) request { return newPut(written(), formatKey(i)) }, nil, 0},
-		{"PutObject/random", putRandom, nil, 0},
-		{"PutObject/maximal", func(i int) request { return newMaximalPut(written(), i) }, nil, 0},
-		{"PutObject/64-connections", putRandom, nil, 64},
-		{"PutObject/64-contending", func(i int) request {
+		newSmallGetShape(small),
+		{"GetObject/maximal", func(i int) request { return newGet(maximal(), newMaximalPut("", i%listedKeyCount).Key) }, hasObject},
+		{"GetObject/absent", func(int) request { return newGet(small(), absentKey) }, expectReason(cellindexv1.Error_NO_SUCH_KEY)},
+		{"PutObject/sequential", func(i int) request { return newPut(written(), formatKey(i)) }, nil},
+		{"PutObject/random", func(int) request { return newPut(written(), rand.Text()) }, nil},
+		{"PutObject/maximal", func(i int) request { return newMaximalPut(written(), i) }, nil},
+		{"PutObject/contended", func(i int) request {
 			put := newPut(written(), fmt.Sprint("lock/", i/64))
 			put.IfNoneMatch = "*"
 			return put
 		}, func(actual response, err error) bool {
 			return err == nil || expectReason(cellindexv1.Error_PRECONDITION_FAILED)(actual, err)
-		}, 64},
+		}},
 		{"DeleteObject/small", func(i int) request {
 			r.execute(newPut(written(), formatKey(i)))
 			return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: written(), Key: formatKey(i)}
-		}, nil, 0},
+		}, nil},
 		{"DeleteObjects/1000", func(batch int) request {
 			r.load(1000, func(i int) request { return newPut(written(), formatKey(batch*1000+i)) })
 			return newBatchDeletion(written(), batch)
-		}, func(actual response, _ error) bool { return len(actual.GetDeleteObjects().GetResults()) == 1000 }, 0},
+		}, func(actual response, _ error) bool { return len(actual.GetDeleteObjects().GetResults()) == 1000 }},
 		newListShape("ListObjects/100", small, "", 100, 100),
 		newListShape("ListObjects/1000", small, "", 1000, 1000),
 		newListShape("ListObjects/1000-maximal", maximal, "", 1000, 1000),
 		{"PutObjectTagging/maximal", func(i int) request {
 			put := newMaximalPut(maximal(), i%listedKeyCount)
 			return &cellindexv1.PutObjectTaggingRequest{Account: account, Bucket: put.Bucket, Key: put.Key, Tags: put.Tags}
-		}, nil, 0},
+		}, nil},
 		{"GetObjectTagging/maximal", func(i int) request {
 			return &cellindexv1.GetObjectTaggingRequest{Account: account, Bucket: maximal(), Key: newMaximalPut("", i%listedKeyCount).Key}
-		}, func(actual response, _ error) bool { return len(actual.GetGetObjectTagging().GetTags()) == 10 }, 0},
+		}, func(actual response, _ error) bool { return len(actual.GetGetObjectTagging().GetTags()) == 10 }},
 	}
 }
 
 func (r *region) listLargeShapes() []shape {
-	putSequential := func(bucket string, i int) request { return newPut(bucket, formatKey(i)) }
-	large := r.declareBucket("large", *largeCount, putSequential)
+	large := r.declareBucket("large", *largeCount, newSequentialPut)
 	emptied := sync.OnceValue(func() string {
-		bucket := r.declareBucket("emptied", *largeCount+1, putSequential)()
+		bucket := r.declareBucket("emptied", *largeCount+1, newSequentialPut)()
 		for batch := range *largeCount / 1000 {
 			r.execute(newBatchDeletion(bucket, batch))
 		}
@@ -138,23 +152,22 @@ func (r *region) listLargeShapes() []shape {
 		{"GetBucketUsage/large", func(int) request { return &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: large()} },
 			func(actual response, _ error) bool {
 				return actual.GetGetBucketUsage().GetObjectCount() == int64(*largeCount)
-			}, 0},
+			}},
 		newListShape("ListObjects/after-mass-deletion", emptied, "", 1000, *largeCount%1000+1),
-		{"GetObject/many-versions-current", func(int) request { return newGet(versioned(), "k") }, hasObject, 0},
+		{"GetObject/many-versions-current", func(int) request { return newGet(versioned(), "k") }, hasObject},
 		{"GetObject/many-versions-oldest", func(int) request {
 			get := newGet(versioned(), "k")
 			get.VersionId = oldestVersionID
 			return get
-		}, hasObject, 0},
-		{"PutObject/many-versions", func(int) request { return newPut(versioned(), "k") }, nil, 0},
+		}, hasObject},
+		{"PutObject/many-versions", func(int) request { return newPut(versioned(), "k") }, nil},
 		{"DeleteObject/many-versions-newest", func(int) request {
-			versionID := r.execute(newGet(versioned(), "k")).GetGetObject().Object.VersionId
+			versionID := r.execute(newPut(versioned(), "k")).GetPutObject().VersionId
 			return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: versioned(), Key: "k", VersionId: versionID}
-		}, nil, 0},
+		}, nil},
 		newListShape("ListObjects/many-versions", versioned, "", 1000, 1),
-		{"ListObjectVersions/many-versions", func(int) request {
-			return &cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: versioned(), MaxKeys: new(int32(1000))}
-		}, func(actual response, _ error) bool { return len(actual.GetListObjectVersions().GetVersions()) == 1000 }, 0},
+		newVersionListShape("ListObjectVersions/many-versions", versioned),
+		newVersionListShape("ListObjectVersions/large", large),
 	}
 }
 
@@ -169,21 +182,33 @@ func (r *region) listBucketShapes() []shape {
 	few, many := declareAccount("few-buckets", 100), declareAccount("many-buckets", *largeCount)
 	hasFullPage := func(actual response, _ error) bool { return len(actual.GetListBuckets().GetBuckets()) == 100 }
 	return []shape{
-		{"ListBuckets/100", func(int) request { return &cellindexv1.ListBucketsRequest{Account: few()} }, hasFullPage, 0},
-		{"ListBuckets/100-of-many-buckets", func(int) request { return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 100} }, hasFullPage, 0},
+		{"ListBuckets/100", func(int) request { return &cellindexv1.ListBucketsRequest{Account: few()} }, hasFullPage},
+		{"ListBuckets/100-of-many-buckets", func(int) request { return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 100} }, hasFullPage},
+		{"ListBuckets/10000-of-many-buckets", func(i int) request {
+			return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 10_000, ContinuationToken: formatBucket(i % 8)}
+		}, func(actual response, _ error) bool { return len(actual.GetListBuckets().GetBuckets()) == 10_000 }},
+		{"ListBuckets/after-each-creation", func(i int) request {
+			r.execute(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
+			return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 100}
+		}, hasFullPage},
+		{"PutObject/many-buckets", func(i int) request {
+			put := newPut(formatBucket(i%*largeCount), "k")
+			put.Account = many()
+			return put
+		}, nil},
 		{"GetBucket/many-buckets", func(i int) request {
 			return &cellindexv1.GetBucketRequest{Account: many(), Bucket: formatBucket(i % *largeCount)}
-		}, nil, 0},
+		}, nil},
 		{"PutBucketVersioning/many-buckets", func(i int) request {
 			return &cellindexv1.PutBucketVersioningRequest{Account: many(), Bucket: formatBucket(i % *largeCount)}
-		}, nil, 0},
+		}, nil},
 		{"CreateBucket/many-buckets", func(i int) request {
 			return &cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)}
-		}, nil, 0},
+		}, nil},
 		{"DeleteBucket/many-buckets", func(i int) request {
 			r.execute(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
 			return &cellindexv1.DeleteBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)}
-		}, nil, 0},
+		}, nil},
 	}
 }
 
@@ -210,7 +235,7 @@ func (r *region) listMultipartShapes() []shape {
 	bucket := r.declareBucket("multipart", 0, nil)
 	shapes := []shape{{"CreateMultipartUpload/small", func(i int) request {
 		return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket(), Key: formatKey(i)}
-	}, nil, 0}}
+	}, nil}}
 	for _, uploadCount := range []int{1, 1000} {
 		uploads := r.declareBucket(fmt.Sprint("uploads-", uploadCount), uploadCount, func(bucket string, i int) request {
 			return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: formatKey(i)}
@@ -219,7 +244,7 @@ func (r *region) listMultipartShapes() []shape {
 			return &cellindexv1.ListMultipartUploadsRequest{Account: account, Bucket: uploads()}
 		}, func(actual response, _ error) bool {
 			return len(actual.GetListMultipartUploads().GetUploads()) == uploadCount
-		}, 0})
+		}})
 	}
 	return slices.Concat(shapes, r.listPartShapes(bucket, 1), r.listPartShapes(bucket, 10_000))
 }
@@ -233,27 +258,27 @@ func (r *region) listPartShapes(bucket func() string, partCount int) []shape {
 	}
 	open, completedKey, suffix := sync.OnceValue(upload), sync.OnceValue(writeObject), fmt.Sprintf("/%d-parts", partCount)
 	return []shape{
-		{"UploadPart" + suffix, func(i int) request { return newPart(open(), 1+i%partCount) }, nil, 0},
+		{"UploadPart" + suffix, func(i int) request { return newPart(open(), 1+i%partCount) }, nil},
 		{"ListParts" + suffix, func(int) request {
 			return &cellindexv1.ListPartsRequest{Account: account, Bucket: bucket(), Key: open().Key, UploadId: open().UploadId}
 		}, func(actual response, _ error) bool {
 			return len(actual.GetListParts().GetParts()) == min(partCount, 1000)
-		}, 0},
+		}},
 		{"CompleteMultipartUpload" + suffix, func(int) request { return upload() }, func(actual response, _ error) bool {
 			return actual.GetCompleteMultipartUpload().GetSize() == int64(partCount)*partSize
-		}, 0},
+		}},
 		{"AbortMultipartUpload" + suffix, func(int) request {
 			aborted := upload()
 			return &cellindexv1.AbortMultipartUploadRequest{Account: account, Bucket: bucket(), Key: aborted.Key, UploadId: aborted.UploadId}
-		}, nil, 0},
+		}, nil},
 		{"GetObject" + suffix, func(i int) request {
 			get := newGet(bucket(), completedKey())
 			get.Range = &cellindexv1.ByteRange{Offset: int64(i%partCount) * partSize, Length: 1}
 			return get
-		}, func(actual response, _ error) bool { return len(actual.GetGetObject().GetParts()) == 1 }, 0},
+		}, func(actual response, _ error) bool { return len(actual.GetGetObject().GetParts()) == 1 }},
 		{"DeleteObject" + suffix, func(int) request {
 			return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket(), Key: writeObject()}
-		}, nil, 0},
+		}, nil},
 	}
 }
 
@@ -276,16 +301,16 @@ func (r *region) listGarbageShapes() (shapes []shape) {
 		shapes = append(shapes, shape{fmt.Sprint("FetchGarbage/", count), func(int) request {
 			createOnce()
 			return newFetch(bucket(), count)
-		}, func(actual response, _ error) bool { return len(actual.GetFetchGarbage().GetRecords()) == count }, 0,
-		}, shape{fmt.Sprint("AcknowledgeGarbage/", count), func(int) request {
+		}, func(actual response, _ error) bool { return len(actual.GetFetchGarbage().GetRecords()) == count },
+		}, shape{fmt.Sprint("AcknowledgeGarbage/", count), func(i int) request {
 			acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{}
-			for _, record := range createGarbage(bucket(), count) {
+			for _, record := range createGarbage(r.declareBucket(fmt.Sprint("acknowledged-", i), 0, nil)(), count) {
 				acknowledgement.RecordIds = append(acknowledgement.RecordIds, record.RecordId)
 			}
 			return acknowledgement
 		}, func(actual response, _ error) bool {
 			return int(actual.GetAcknowledgeGarbage().GetProcessedCount()) == count
-		}, 0})
+		}})
 	}
 	for _, count := range []int{1, *largeCount} {
 		name := r.declareBucket(fmt.Sprint("resolve-", count), count, func(bucket string, i int) request { return newPut(bucket, formatKey(i%1000)) })
@@ -296,7 +321,7 @@ func (r *region) listGarbageShapes() (shapes []shape) {
 			}
 		}, func(actual response, _ error) bool {
 			return actual.GetResolveLocation().GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED
-		}, 0})
+		}})
 	}
 	return shapes
 }
