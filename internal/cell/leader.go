@@ -64,6 +64,8 @@ type entry struct {
 	results    *dedup.Results
 	journal    journal
 	headBuffer [headSize]byte
+	// buckets is the one field that reads use too. It has its own lock.
+	buckets index.BucketCache
 }
 
 func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {

@@ -68,6 +68,7 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 	if m.result.Error = m.checkFirstAttempt(deadline, scope.Time, entry.results.Count()); m.result.Error != nil {
 		return nil
 	}
+	entry.buckets.RecordMutation(index.Revision(entry.sequence), m.Key, m.Request)
 	if err := m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrap(transaction), scope, m.Request)); err != nil {
 		return err
 	}

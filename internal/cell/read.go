@@ -3,6 +3,9 @@ package cell
 import (
 	"fmt"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/replica"
 )
 
@@ -61,12 +64,24 @@ func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call) (succeede
 			// Its answer must be final, and the next leader restarts from the logged time.
 			scope.Time = loggedTime + record.TimeOffset
 		}
-		if err := call.result.setOutcome(l.cell.reader.Read(view, scope, call.Request)); err != nil {
+		if err := call.result.setOutcome(l.answerRead(view, scope, call.Request)); err != nil {
 			running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
 			return false
 		}
 	}
 	return true
+}
+
+// answerRead lets ListBuckets use the term's cache, at the revision of view.
+func (l *Leader) answerRead(view kv.Reader, scope index.Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+	if request.GetListBuckets() != nil {
+		viewed, err := readHead(view)
+		if err != nil {
+			return nil, err
+		}
+		scope.BucketCache, scope.Revision = &l.entry.buckets, index.Revision(viewed.sequence)
+	}
+	return l.cell.reader.Read(view, scope, request)
 }
 
 // completeList completes the linked reads with the outcome of their confirmation.

@@ -93,5 +93,6 @@ func (e *entry) setState(writer kv.Writer, next *ownership.State) error {
 	}
 	e.state = next
 	e.journal.trackMoves(next)
+	e.buckets.Invalidate(index.Revision(e.sequence)) // Another cell may have changed the buckets of a span.
 	return writeMessage(writer, ownershipKey, next.Proto())
 }

@@ -67,7 +67,7 @@ func (b *bucketWriter) putBucketVersioning(request *cellindexv1.PutBucketVersion
 }
 
 func (b *bucketReader) getBucket(scope Scope) *cellindexv1.Response {
-	return (&cellindexv1.GetBucketResponse{Bucket: b.describe(), SpanTime: int64(scope.Time)}).Envelope()
+	return (&cellindexv1.GetBucketResponse{Bucket: b.toListed().describe(), SpanTime: int64(scope.Time)}).Envelope()
 }
 
 func (b *bucketReader) getBucketUsage() *cellindexv1.Response {

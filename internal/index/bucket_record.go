@@ -78,6 +78,8 @@ func (r *bucketRecord) decode(encoded []byte) error {
 // isStored reports whether the routing key has been bound to a name.
 func (r *bucketRecord) isStored() bool { return len(r.name) > 0 }
 
+func (r *bucketRecord) existsIn(account string) bool { return r.exists && string(r.account) == account }
+
 // checkNames rejects a request whose names hash to the routing key of other names.
 func (r *bucketRecord) checkNames(account, name string) error {
 	if r.isStored() && (string(r.account) != account || string(r.name) != name) {
@@ -104,15 +106,19 @@ func (b *bucketReader) load(reader kv.Reader, routingKey routing.Key) error {
 	return b.decode(encoded)
 }
 
+// decodeScanned sets b from an entry of the bucket keyspace.
+func (b *bucketReader) decodeScanned(storageKey, value []byte) error {
+	if len(storageKey) != keyPrefixSize {
+		return newCorruptionError("bucket key", storageKey)
+	}
+	b.routingKey = routing.Key(storageKey[1:])
+	return b.decode(value)
+}
+
 func (b *bucketReader) id() bucketID { return bucketID{b.routingKey, b.generation} }
 
-func (b *bucketReader) describe() *cellindexv1.Bucket {
-	return &cellindexv1.Bucket{
-		Name:           string(b.name),
-		BucketId:       b.id().String(),
-		Versioning:     b.versioning,
-		CreationTimeMs: b.creationTimeMs,
-	}
+func (b *bucketReader) toListed() listedBucket {
+	return listedBucket{name: string(b.name), id: b.id(), creationTimeMs: b.creationTimeMs, versioning: b.versioning}
 }
 
 // open loads the bucket with the given names, which must exist.

@@ -55,7 +55,8 @@ func (id bucketID) String() string {
 	if id.generation == 0 {
 		return ""
 	}
-	return id.routingKey.String() + "-" + strconv.FormatUint(id.generation, 10)
+	text := hex.AppendEncode(make([]byte, 0, maxIdentifierSize), id.routingKey[:])
+	return string(strconv.AppendUint(append(text, '-'), id.generation, 10))
 }
 
 func parseBucketID(encoded string) (id bucketID, err error) {

@@ -1,7 +1,7 @@
 package index
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -9,80 +9,103 @@ import (
 	"github.com/vokara/cellindex/internal/routing"
 )
 
-// maxScannedBucketCount bounds the work of one call, so that an account with
-// millions of buckets takes turns with the cell's other accounts.
-const maxScannedBucketCount = 16_384
+// Costs are in units of one scanned bucket record.
+const (
+	// A call loads no further run after maxListingCost, so that an account with
+	// millions of buckets takes turns with the cell's other accounts.
+	maxListingCost = maxRunRecordCount
+	lookupCost     = 16
+	// A scan below minCachedScanCost costs less than the rest of its call.
+	minCachedScanCost = 256
+)
 
-// listBuckets answers for a leading part of the request's span. Records are in
-// hash order, so it scans all of that part and keeps the lowest names.
+// bucketListing collects one page of ListBuckets.
+type bucketListing struct {
+	view     kv.Reader
+	revision Revision
+	cache    *BucketCache
+	request  *cellindexv1.ListBucketsRequest
+
+	cost int
+	// candidates holds the matching buckets of each run that has any.
+	candidates []sortedBuckets
+}
+
+// listBuckets answers for a leading part of the request's span, by merging the
+// sorted runs that cover that part.
 func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRequest) (*cellindexv1.Response, error) {
 	span, err := parseOptionalSpan(request.Span)
 	if err != nil {
 		return nil, err
 	}
 	span, _ = span.Intersect(scope.Span)
-	limit := request.PageSize()
-	lowest := lowestBuckets{limit: limit + 1, cutoff: request.LastName}
-	prefix := []byte(request.Prefix)
-	var bucket bucketReader
-	scannedCount := 0
-	err = kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
-		if err := bucket.decodeScanned(storageKey, value); err != nil {
-			return err
+	listing := bucketListing{view: view, revision: scope.Revision, cache: cmp.Or(scope.BucketCache, &BucketCache{}), request: request}
+	for remaining := span; ; {
+		run, err := listing.loadRun(remaining)
+		if err != nil {
+			return nil, err
 		}
-		if bucket.exists && string(bucket.account) == request.Account &&
-			bytes.HasPrefix(bucket.name, prefix) && string(bucket.name) > request.ContinuationToken {
-			lowest.offer(&bucket)
+		listing.addCandidates(run.buckets)
+		if run.span.Last == span.Last || listing.cost >= maxListingCost {
+			return listing.buildPage(routing.Span{First: span.First, Last: run.span.Last}).Envelope(), nil
 		}
-		if scannedCount++; scannedCount == maxScannedBucketCount {
-			span.Last = bucket.routingKey
-			return kv.ErrStopScan
+		remaining.First = run.span.Last.Next()
+	}
+}
+
+// loadRun returns the run of a leading part of span at the listing's revision.
+func (l *bucketListing) loadRun(span routing.Span) (*bucketRun, error) {
+	found := l.cache.findRun(l.revision, l.request.Account, span)
+	reloadCost := lookupCost * len(found.changedKeys)
+	// A run that has grown too much is scanned again, which splits it.
+	if found.cached != nil && reloadCost < maxRunRecordCount && len(found.cached.buckets) < 2*maxRunRecordCount {
+		l.cost += reloadCost
+		run, err := found.cached.reloadKeys(l.view, l.revision, found.changedKeys)
+		if err == nil {
+			l.cache.storeRun(run)
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+		return run, err
 	}
-	lowest.trim()
-	response := &cellindexv1.ListBucketsResponse{Buckets: lowest.buckets, Span: span.Proto()}
-	if len(response.Buckets) > limit {
-		response.Buckets = response.Buckets[:limit]
-		response.NextContinuationToken = response.Buckets[limit-1].Name
+	run, scanCost, err := scanRun(l.view, l.revision, l.request.Account, found.span)
+	if l.cost += scanCost; err == nil && scanCost >= minCachedScanCost {
+		l.cache.storeRun(run)
 	}
-	return response.Envelope(), nil
+	return run, err
 }
 
-// lowestBuckets selects the limit lowest names in memory proportional to limit.
-type lowestBuckets struct {
-	limit   int
-	buckets []*cellindexv1.Bucket
-	// cutoff, unless it is empty, is the highest name that can still be selected.
-	cutoff string
-}
-
-func (l *lowestBuckets) offer(bucket *bucketReader) {
-	if l.cutoff != "" && string(bucket.name) > l.cutoff {
-		return
+func (l *bucketListing) addCandidates(buckets sortedBuckets) {
+	buckets = buckets[buckets.countBelow(max(l.request.Prefix, l.request.ContinuationToken+"\x00")):]
+	buckets = buckets[:buckets.countBelow(l.request.Prefix+afterUTF8)]
+	if l.request.LastName != "" {
+		buckets = buckets[:buckets.countBelow(l.request.LastName+"\x00")]
 	}
-	if l.buckets = append(l.buckets, bucket.describe()); len(l.buckets) == 2*l.limit {
-		l.trim()
+	if len(buckets) > 0 {
+		l.candidates = append(l.candidates, buckets)
 	}
 }
 
-// trim sorts the buckets and drops those beyond the limit.
-func (l *lowestBuckets) trim() {
-	slices.SortFunc(l.buckets, cellindexv1.CompareBuckets)
-	if len(l.buckets) > l.limit {
-		l.buckets = l.buckets[:l.limit]
-		l.cutoff = l.buckets[l.limit-1].Name
+func (l *bucketListing) buildPage(covered routing.Span) *cellindexv1.ListBucketsResponse {
+	page := &cellindexv1.ListBucketsResponse{Span: covered.Proto()}
+	for limit := l.request.PageSize(); len(l.candidates) > 0 && len(page.Buckets) < limit; {
+		page.Buckets = append(page.Buckets, l.popLowest().describe())
 	}
+	if len(l.candidates) > 0 {
+		page.NextContinuationToken = page.Buckets[len(page.Buckets)-1].Name
+	}
+	return page
 }
 
-// decodeScanned sets b from an entry of the bucket keyspace.
-func (b *bucketReader) decodeScanned(storageKey, value []byte) error {
-	if len(storageKey) != keyPrefixSize {
-		return newCorruptionError("bucket key", storageKey)
+// popLowest searches linearly, since a million buckets are only 61 runs.
+func (l *bucketListing) popLowest() *listedBucket {
+	lowest := 0
+	for i, buckets := range l.candidates {
+		if buckets[0].name < l.candidates[lowest][0].name {
+			lowest = i
+		}
 	}
-	b.routingKey = routing.Key(storageKey[1:])
-	return b.decode(value)
+	bucket := &l.candidates[lowest][0]
+	if l.candidates[lowest] = l.candidates[lowest][1:]; len(l.candidates[lowest]) == 0 {
+		l.candidates = slices.Delete(l.candidates, lowest, lowest+1)
+	}
+	return bucket
 }

@@ -23,4 +23,7 @@ type Scope struct {
 	WallTime time.Time
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
+	// Only ListBuckets uses BucketCache, which may be nil, and the Revision of its kv.Reader.
+	BucketCache *BucketCache
+	Revision    Revision
 }

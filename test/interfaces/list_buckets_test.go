@@ -57,3 +57,28 @@ func TestListBucketsMergesCellsAndNeverOmitsSilently(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isPartial)
 }
+
+func TestListBucketsReflectsChangesToACachedAccount(t *testing.T) {
+	r := startRegion(t)
+	expected := r.createBuckets(account, 1000)
+	requireListing := func() {
+		t.Helper()
+		actual, _, err := r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{Account: account, MaxBuckets: 300})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	requireListing()
+	r.execute(&cellindexv1.DeleteBucketRequest{Account: account, Bucket: expected[0]})
+	r.execute(&cellindexv1.CreateBucketRequest{Account: account, Bucket: "new"})
+	expected = append(expected[1:], "new")
+	requireListing()
+
+	// The original cell learns of this change only from the move that returns the bucket.
+	address, originalCell := account+"/"+expected[0], r.client.Locate(account, expected[0])
+	r.RequireCLI("bucket", "move", address)
+	r.execute(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: expected[0], Enabled: true})
+	r.RequireCLI("bucket", "move", address, "--to", originalCell.String())
+	requireListing()
+	first := r.execute(&cellindexv1.ListBucketsRequest{Account: account}).GetListBuckets().Buckets[0]
+	require.Equal(t, cellindexv1.Bucket_ENABLED, first.Versioning)
+}
