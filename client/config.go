@@ -46,11 +46,11 @@ type Config struct {
 	// a round trip and costs the client one more message. Set it if the client is
 	// much closer to leaders than to followers. See journal/read-confirmation.md.
 	DisableTermCheck bool
-	// FollowerReads spreads object reads and listings over the replicas of a
-	// three-replica cell. They stay linearizable. A saturated cell then serves about
-	// 1.4 times the standard mix, and gains more on listings. It is off because such a
-	// read takes a second round trip and fills three caches with the same data. Set
-	// it for a bucket that saturates its leader. See journal/follower-reads.md.
+	// FollowerReads sends object reads and listings to the followers of a
+	// three-replica cell at all times. By default that happens only while the leader
+	// reports that it is busy, because such a read takes a second round trip and fills
+	// three caches with the same data. Set it for bursts that are shorter than the
+	// 250 ms which that report takes. See journal/follower-reads.md.
 	FollowerReads bool
 
 	// Network defaults to TCP. Tests replace it to inject faults.

@@ -2,73 +2,141 @@ package client
 
 import (
 	"cmp"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/callpb"
 )
 
-// followerRunLength is the number of consecutive attempts that go to the same
-// replica, so that they share frames.
-const followerRunLength = 32
+const (
+	// busyReportLifetime is how long a leader counts as busy after it has said so.
+	busyReportLifetime = time.Second
+	// Reads stay on one replica until it has switchMargin more calls in flight than
+	// another, so that they share frames.
+	switchMargin = 16
+)
 
-// sendToFollowerLocked reports whether it has sent the attempt of c to a
-// follower. Only a first attempt qualifies, so the leader resolves any failure.
+// readBalancer is the part of a session that spreads reads over the replicas
+// while the leader is busy. See journal/follower-reads.md.
+type readBalancer struct {
+	busyReportExpiryTime time.Duration
+	// readTarget is the follower that receives reads, or nil for the leader.
+	readTarget *member
+	// followerCallCount is the sum of the members' readCount.
+	followerCallCount int
+	// unreportedReadCount is the next value of Call.follower_read_count.
+	unreportedReadCount uint32
+}
+
+func (s *session) recordLeaderLoadLocked(reply *callpb.Reply) {
+	if reply.Busy {
+		s.busyReportExpiryTime = s.now + busyReportLifetime
+	}
+}
+
+// mayUseFollowerLocked accepts only a first attempt, so the leader resolves any failure.
+func (s *session) mayUseFollowerLocked(c *call) bool {
+	return (s.now < s.busyReportExpiryTime || s.client.config.FollowerReads) && c.attemptCount == 1 &&
+		s.unreportedReadCount < callpb.MaxFollowerReadCount && c.request.IsObjectRead() &&
+		cmp.Or(s.voterCount, len(s.members)) <= 3
+}
+
+// sendToFollowerLocked reports whether it has sent the attempt of c to a follower.
 func (s *session) sendToFollowerLocked(c *call) bool {
-	if !s.client.config.FollowerReads || c.attemptCount > 1 || !c.request.IsObjectRead() ||
-		len(s.members) == 0 || cmp.Or(s.voterCount, len(s.members)) > 3 {
+	if !s.mayUseFollowerLocked(c) {
 		return false
 	}
-	m := s.members[c.id/followerRunLength%uint64(len(s.members))]
-	if m.state == nil && s.now >= s.nextProbeTime+followerSearchInterval {
-		s.searchLocked()
-	}
-	if m.state == nil || m.address == s.leader.address {
+	s.updateReadTargetLocked()
+	if s.readTarget == nil {
 		return false
 	}
-	message := &callpb.Call{
-		Id: c.id, Cell: uint32(s.cell), Request: c.request, AllowFollower: true,
-		TimeoutMilliseconds: uint32(silenceTimeout.Milliseconds()),
-	}
-	if sendCall(m.stream, message) != nil {
+	s.message = callpb.Call{AllowFollower: true}
+	if s.sendMessageLocked(s.readTarget.stream, c) != nil {
 		return false
 	}
-	c.follower, s.mayAwaitFollowers = m, true
+	c.follower = s.readTarget
+	c.follower.readCount++
+	s.followerCallCount++
+	s.unreportedReadCount++
 	return true
 }
 
-func (s *session) handleFollowerReplyLocked(c *call, reply *callpb.Reply) {
-	if reply.Error != nil && reply.Error.Outcome != cellindexv1.Error_REJECTED {
-		s.repeatOnLeaderLocked(c)
-		return
-	}
-	// A follower's answer does not show that the session's leader still leads.
-	waitStartTime := s.waitStartTime
-	s.handleResultLocked(c, reply.Response, reply.Error)
-	if s.callCount > 0 {
-		s.waitStartTime = waitStartTime
-	}
-	s.client.counters.followerReads.Add(1)
-}
-
-// repeatOnLeaderLocked also avoids the follower until it next answers a probe.
-func (s *session) repeatOnLeaderLocked(c *call) {
-	c.follower.state = nil
-	s.endAttemptLocked(c)
-	s.enqueueLocked(c)
-}
-
-func (s *session) expireFollowerReadsLocked() {
-	if !s.mayAwaitFollowers {
-		return
-	}
-	s.mayAwaitFollowers = false
-	for _, c := range s.inFlight {
+func (s *session) updateReadTargetLocked() {
+	var leastLoaded *member
+	isTargetUsable := s.readTarget == nil
+	for _, m := range s.members {
 		switch {
-		case c.follower == nil:
-		case c.follower.stream == nil || s.now-c.stateTime >= silenceTimeout:
-			s.repeatOnLeaderLocked(c)
+		case m.address == s.leader.address:
+		case m.state == nil:
+			s.searchFollowersLocked()
 		default:
-			s.mayAwaitFollowers = true
+			isTargetUsable = isTargetUsable || m == s.readTarget
+			if s.getLoadLocked(m) < s.getLoadLocked(leastLoaded) {
+				leastLoaded = m
+			}
+		}
+	}
+	if !isTargetUsable || s.getLoadLocked(s.readTarget) >= s.getLoadLocked(leastLoaded)+switchMargin {
+		s.readTarget = leastLoaded
+	}
+}
+
+// getLoadLocked returns the calls in flight to follower, or to the leader if that
+// is nil. The leader counts switchMargin more, so that a client with few calls in
+// flight leaves it too.
+func (s *session) getLoadLocked(follower *member) int {
+	if follower == nil {
+		return len(s.inFlight) - s.followerCallCount + switchMargin
+	}
+	return follower.readCount
+}
+
+// takeUnreportedReadCountLocked returns the number of follower reads that c, on
+// its way to the leader, represents.
+func (s *session) takeUnreportedReadCountLocked(c *call) (count uint32) {
+	if s.unreportedReadCount > 0 && c.request.IsObjectRead() {
+		count, s.unreportedReadCount = s.unreportedReadCount, 0
+	}
+	return count
+}
+
+func (s *session) handleFollowerReplyLocked(c *call, reply *callpb.Reply) {
+	switch failure := reply.Error; {
+	case failure == nil || failure.Outcome == cellindexv1.Error_REJECTED:
+		c.follower.lastResultTime = s.now
+		// A follower's answer does not show that the session's leader still leads.
+		waitStartTime := s.waitStartTime
+		s.handleResultLocked(c, reply.Response, failure)
+		if s.callCount > 0 {
+			s.waitStartTime = waitStartTime
+		}
+		s.client.counters.followerReads.Add(1)
+	case failure.Reason == cellindexv1.Error_OVERLOADED:
+		s.repeatAttemptLocked(c)
+	default:
+		s.failFollowerReadLocked(c)
+	}
+}
+
+// failFollowerReadLocked repeats c, and avoids its follower until that next answers a probe.
+func (s *session) failFollowerReadLocked(c *call) {
+	c.follower.state = nil
+	s.repeatAttemptLocked(c)
+}
+
+// expireFollowerReadsLocked fails the reads of a silent follower, and any read
+// that has used half of its timeout. A follower that is merely busy keeps its reads.
+func (s *session) expireFollowerReadsLocked() {
+	if s.followerCallCount == 0 {
+		return
+	}
+	for _, c := range s.inFlight {
+		if c.follower == nil {
+			continue
+		}
+		isSilent := c.follower.stream == nil || s.now-max(c.stateTime, c.follower.lastResultTime) >= silenceTimeout
+		if isSilent || s.now-c.stateTime >= c.expiryTime-s.now {
+			s.failFollowerReadLocked(c)
 		}
 	}
 }

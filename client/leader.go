@@ -26,6 +26,9 @@ const (
 	// After probeTimeout an unanswered probe is repeated. A stream to a machine that has
 	// lost power can stay open until something more is sent on it.
 	probeTimeout = time.Second
+	// followerSearchInterval separates the probe rounds of a session that has a
+	// leader but too few followers.
+	followerSearchInterval = time.Second
 
 	// maxMembers bounds the nodes that a session remembers beyond those in the map.
 	maxMembers = 8
@@ -46,6 +49,9 @@ type member struct {
 	// hostsReplica is the node's latest word on the cell. It outlasts the stream,
 	// so that the session can find the node again if the map is wrong.
 	hostsReplica bool
+	// readCount counts the follower reads in flight. lastResultTime is when one last succeeded.
+	readCount      int
+	lastResultTime time.Duration
 }
 
 // leaderSearch is the part of a session that finds the cell's leader.
@@ -138,6 +144,12 @@ func (s *session) searchLocked() {
 	}
 }
 
+func (s *session) searchFollowersLocked() {
+	if s.now >= s.nextProbeTime+followerSearchInterval {
+		s.searchLocked()
+	}
+}
+
 // addMemberLocked returns the new member, or nil if the address is known.
 func (s *session) addMemberLocked(address string) *member {
 	if slices.ContainsFunc(s.members, func(m *member) bool { return m.address == address }) {
@@ -180,7 +192,7 @@ func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb
 	case m == nil:
 		return
 	case reply.Error != nil:
-		*m, s.searchFailure = member{address: m.address}, reply.Error
+		*m, s.searchFailure = member{address: m.address, readCount: m.readCount}, reply.Error
 	default:
 		m.state, m.hostsReplica, m.probeExpiryTime = reply.Replica, true, 0
 		s.updateLeaderLocked(m)

@@ -62,6 +62,8 @@ type fakeNode struct {
 	state   *callpb.ReplicaState
 	// silent nodes execute calls and send no replies.
 	silent bool
+	// busy is the value of Reply.busy.
+	busy bool
 	// staleCounter, if not 0, makes the node a deposed leader that is unaware of it.
 	staleCounter int
 }
@@ -199,7 +201,7 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 		if err := received.UnmarshalVT(message); err != nil {
 			return err
 		}
-		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell}
+		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell, Busy: n.busy}
 		n.answer(received, reply)
 		if n.silent {
 			continue
@@ -221,6 +223,8 @@ func (n *fakeNode) answer(received *callpb.Call, reply *callpb.Reply) {
 	case CellID(received.Cell) != n.cell.id:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not hosted")
 	case isProbe:
+	case received.AllowFollower:
+		reply.Response, reply.Error = n.execute(received, reply)
 	case !n.state.IsLeader, n.staleCounter != 0 && !received.AllowUnconfirmed:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not the leader")
 	default:

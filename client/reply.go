@@ -34,6 +34,7 @@ func (s *session) handleReply(stream *transport.Stream, reply *callpb.Reply) {
 		return
 	}
 	s.learnRouteLocked(c, reply)
+	s.recordLeaderLoadLocked(reply)
 	if reply.Unconfirmed != nil && c.termCheck != nil {
 		s.holdUnconfirmedLocked(c, reply)
 	} else {

@@ -49,10 +49,9 @@ type session struct {
 	voterCount int
 	// mayHoldReads is false if no read in flight waits only for followers.
 	mayHoldReads bool
-	// mayAwaitFollowers is false if no call in flight was sent to a follower.
-	mayAwaitFollowers bool
 
 	leaderSearch
+	readBalancer
 	throttle
 }
 
@@ -170,18 +169,14 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 	s.startTermCheckLocked(c)
 
 	s.message = callpb.Call{
-		Id:                  c.id,
-		Cell:                uint32(s.cell),
-		Request:             c.request,
-		TimeoutMilliseconds: uint32((c.expiryTime - s.now).Milliseconds()) + 1,
-		RequestId:           c.generatedID,
-		CommitDeadline:      c.commitDeadline,
-		HandoffProof:        c.handoffProof,
-		ReportSpan:          c.owner == nil || c.owner.cell != s.cell || c.attemptCount > 1,
-		AllowUnconfirmed:    c.termCheck != nil,
+		RequestId:         c.generatedID,
+		CommitDeadline:    c.commitDeadline,
+		HandoffProof:      c.handoffProof,
+		ReportSpan:        c.owner == nil || c.owner.cell != s.cell || c.attemptCount > 1,
+		AllowUnconfirmed:  c.termCheck != nil,
+		FollowerReadCount: s.takeUnreportedReadCountLocked(c),
 	}
-	err := sendCall(s.leader.stream, &s.message)
-	s.message.Request = nil
+	err := s.sendMessageLocked(s.leader.stream, c)
 	if err == nil {
 		return
 	}
@@ -197,8 +192,13 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 	}
 }
 
-// sendCall refuses a call for which the node would close the stream.
-func sendCall(stream *transport.Stream, message *callpb.Call) error {
+// sendMessageLocked adds the attempt of c to s.message and sends that. It refuses
+// a call for which the node would close the stream.
+func (s *session) sendMessageLocked(stream *transport.Stream, c *call) error {
+	message := &s.message
+	message.Id, message.Cell, message.Request = c.id, uint32(s.cell), c.request
+	message.TimeoutMilliseconds = uint32((c.expiryTime - s.now).Milliseconds()) + 1
+	defer func() { message.Request = nil }()
 	if size := message.SizeVT(); size > callpb.MaxCallSize {
 		return fmt.Errorf("%w: %d bytes, expected at most %d", transport.ErrMessageTooLarge, size, callpb.MaxCallSize)
 	}
@@ -209,7 +209,17 @@ func sendCall(stream *transport.Stream, message *callpb.Call) error {
 func (s *session) endAttemptLocked(c *call) {
 	delete(s.inFlight, c.id)
 	s.queued.Release(c.flow)
+	if c.follower != nil {
+		c.follower.readCount--
+		s.followerCallCount--
+	}
 	c.attempt = attempt{}
+}
+
+// repeatAttemptLocked sends a read again, to the leader alone.
+func (s *session) repeatAttemptLocked(c *call) {
+	s.endAttemptLocked(c)
+	s.enqueueLocked(c)
 }
 
 // abandonAttemptLocked is endAttemptLocked for an attempt that has no reply.

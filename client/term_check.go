@@ -27,9 +27,6 @@ const (
 	// termCheckTimeout is how long a read waits for followers after the leader has answered.
 	// It exceeds the pause between frames on a congested path.
 	termCheckTimeout = 50 * time.Millisecond
-	// followerSearchInterval separates the probe rounds of a session that has a
-	// leader but too few followers.
-	followerSearchInterval = time.Second
 )
 
 // termReport is a follower's answer to the probe of one read.
@@ -87,9 +84,7 @@ func (s *session) startTermCheckLocked(c *call) {
 		}
 	}
 	if len(check.reports) < followerCount {
-		if s.now >= s.nextProbeTime+followerSearchInterval {
-			s.searchLocked()
-		}
+		s.searchFollowersLocked()
 		return
 	}
 	s.message = callpb.Call{Kind: callpb.Call_PROBE, Id: c.id, Cell: uint32(s.cell)}
@@ -142,8 +137,7 @@ func (s *session) failTermCheckLocked(c *call) {
 			s.searchLocked()
 		}
 	}
-	s.endAttemptLocked(c)
-	s.enqueueLocked(c)
+	s.repeatAttemptLocked(c)
 }
 
 func (s *session) expireTermChecksLocked() {

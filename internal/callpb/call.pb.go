@@ -100,6 +100,9 @@ type Call struct {
 	AllowUnconfirmed bool `protobuf:"varint,10,opt,name=allow_unconfirmed,json=allowUnconfirmed,proto3" json:"allow_unconfirmed,omitempty"`
 	// Allows a follower to answer an object read, after it has caught up with the leader.
 	AllowFollower bool `protobuf:"varint,12,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
+	// The reads that the client has sent to followers since its previous read on the
+	// leader, at most 32. The leader attributes them to this read's bucket.
+	FollowerReadCount uint32 `protobuf:"varint,13,opt,name=follower_read_count,json=followerReadCount,proto3" json:"follower_read_count,omitempty"`
 	// With PROBE, if set: a node of any other region answers with an error.
 	RegionId      string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -213,6 +216,13 @@ func (x *Call) GetAllowFollower() bool {
 	return false
 }
 
+func (x *Call) GetFollowerReadCount() uint32 {
+	if x != nil {
+		return x.FollowerReadCount
+	}
+	return 0
+}
+
 func (x *Call) GetRegionId() string {
 	if x != nil {
 		return x.RegionId
@@ -233,6 +243,8 @@ type Reply struct {
 	// If set, response or error is valid only if a majority of the voters,
 	// counting the leader, had no later term after the call began.
 	Unconfirmed *Leadership `protobuf:"bytes,7,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// From the leader: asks the client to send reads to followers.
+	Busy bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
 	// Set in every reply to PROBE. It is empty if error is set.
 	Replica       *ReplicaState `protobuf:"bytes,8,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -316,6 +328,13 @@ func (x *Reply) GetUnconfirmed() *Leadership {
 		return x.Unconfirmed
 	}
 	return nil
+}
+
+func (x *Reply) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 func (x *Reply) GetReplica() *ReplicaState {
@@ -476,7 +495,7 @@ var File_internal_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xe9\x03\n" +
+	"\x1ainternal/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x99\x04\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -491,12 +510,13 @@ const file_internal_callpb_call_proto_rawDesc = "" +
 	"reportSpan\x12+\n" +
 	"\x11allow_unconfirmed\x18\n" +
 	" \x01(\bR\x10allowUnconfirmed\x12%\n" +
-	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12\x1b\n" +
+	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12.\n" +
+	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12\x1b\n" +
 	"\tregion_id\x18\v \x01(\tR\bregionId\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +
-	"\x04PING\x10\x02\"\xcb\x02\n" +
+	"\x04PING\x10\x02\"\xdf\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
@@ -504,7 +524,8 @@ const file_internal_callpb_call_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x12\x1b\n" +
 	"\tspan_time\x18\x05 \x01(\x03R\bspanTime\x12&\n" +
 	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12?\n" +
-	"\vunconfirmed\x18\a \x01(\v2\x1d.cellindex.call.v1.LeadershipR\vunconfirmed\x129\n" +
+	"\vunconfirmed\x18\a \x01(\v2\x1d.cellindex.call.v1.LeadershipR\vunconfirmed\x12\x12\n" +
+	"\x04busy\x18\t \x01(\bR\x04busy\x129\n" +
 	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplica\"r\n" +
 	"\n" +
 	"Leadership\x12 \n" +

@@ -34,6 +34,7 @@ func (m *Call) CloneVT() *Call {
 	r.ReportSpan = m.ReportSpan
 	r.AllowUnconfirmed = m.AllowUnconfirmed
 	r.AllowFollower = m.AllowFollower
+	r.FollowerReadCount = m.FollowerReadCount
 	r.RegionId = m.RegionId
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Request }); ok {
@@ -67,6 +68,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Cell = m.Cell
 	r.SpanTime = m.SpanTime
 	r.Unconfirmed = m.Unconfirmed.CloneVT()
+	r.Busy = m.Busy
 	r.Replica = m.Replica.CloneVT()
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Response }); ok {
@@ -191,6 +193,9 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.AllowFollower != that.AllowFollower {
 		return false
 	}
+	if this.FollowerReadCount != that.FollowerReadCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -241,6 +246,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.Replica.EqualVT(that.Replica) {
+		return false
+	}
+	if this.Busy != that.Busy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -347,6 +355,11 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowerReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowerReadCount))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.AllowFollower {
 		i--
@@ -478,6 +491,16 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Busy {
+		i--
+		if m.Busy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Replica != nil {
 		size, err := m.Replica.MarshalToSizedBufferVT(dAtA[:i])
@@ -768,6 +791,9 @@ func (m *Call) SizeVT() (n int) {
 	if m.AllowFollower {
 		n += 2
 	}
+	if m.FollowerReadCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowerReadCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -824,6 +850,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Replica != nil {
 		l = m.Replica.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Busy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1207,6 +1236,25 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowFollower = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerReadCount", wireType)
+			}
+			m.FollowerReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowerReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1519,6 +1567,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Busy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

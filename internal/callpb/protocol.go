@@ -7,3 +7,6 @@ const Protocol = "calls"
 // MaxCallSize bounds the encoded size of a Call, and so the memory that decoding
 // it takes. It is several times the size of the largest valid request.
 const MaxCallSize = 8 << 20
+
+// MaxFollowerReadCount is the limit of Call.follower_read_count.
+const MaxFollowerReadCount = 32

@@ -1,6 +1,8 @@
 package callserver
 
 import (
+	"time"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/admission"
 	"github.com/vokara/cellindex/internal/cell"
@@ -19,6 +21,7 @@ type executor struct {
 	id       routing.CellID
 	findCell func(routing.CellID) Cell
 	queue    *admission.Queue[*call]
+	demand   demandMeter
 }
 
 func newExecutor(server *Server, id routing.CellID) *executor {
@@ -30,7 +33,9 @@ func newExecutor(server *Server, id routing.CellID) *executor {
 func (e *executor) Execute(calls []*call) {
 	hosted := e.findCell(e.id)
 	cellCalls := make([]*cell.Call, 0, len(calls))
+	batch := demandSample{startTime: time.Now(), callCount: len(calls)}
 	for _, c := range calls {
+		batch.followerReadCount += c.cellCall.FollowerReadCount
 		switch {
 		case hosted == nil:
 			c.CompleteCall(&cell.Result{Error: newNotHostedError(e.id)})
@@ -43,6 +48,8 @@ func (e *executor) Execute(calls []*call) {
 	if len(cellCalls) > 0 {
 		hosted.Submit(cellCalls...)
 	}
+	batch.executionDuration = time.Since(batch.startTime)
+	e.demand.record(batch)
 }
 
 func (e *executor) Refuse(c *call, reason *cellindexv1.Error) { c.fail(reason) }

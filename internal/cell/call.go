@@ -25,7 +25,9 @@ type Call struct {
 	HandoffProof []byte
 	// AllowUnconfirmed permits a read whose caller confirms the leader's term.
 	AllowUnconfirmed bool
-	Completer        Completer
+	// FollowerReadCount is the number of reads on followers that this read represents in the load report.
+	FollowerReadCount int
+	Completer         Completer
 
 	result   Result
 	identity dedup.Identity
@@ -78,7 +80,7 @@ func (c *Cell) Submit(calls ...*Call) {
 			leader.load.sample(call.Key, callCounts{writes: 1})
 		default:
 			reads = append(reads, call)
-			leader.load.sample(call.Key, callCounts{reads: 1})
+			leader.load.sampleRead(call)
 		}
 	}
 	if len(mutations) > 0 {

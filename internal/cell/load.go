@@ -27,6 +27,8 @@ type loadTracker struct {
 	latest atomic.Pointer[peerpb.CellLoad]
 	// resultCount mirrors dedup.Results.Count for other goroutines.
 	resultCount atomic.Int64
+	// followerReadCount is the sum of Call.FollowerReadCount in the current interval.
+	followerReadCount atomic.Uint64
 
 	mutex   sync.Mutex
 	buckets []trackedBucket
@@ -34,15 +36,24 @@ type loadTracker struct {
 
 type trackedBucket struct {
 	key routing.Key
-	// callCounts has the samples since key was last admitted, a lower bound.
+	// callCounts estimates the calls since key was last admitted, a lower bound.
 	callCounts
-	// upperBound also includes the samples of the keys that key displaced.
+	// upperBound also includes the calls of the keys that key displaced.
 	upperBound uint64
 }
 
 func (t *loadTracker) sample(key routing.Key, call callCounts) {
 	if rand.Uint32()%samplingPeriod == 0 {
-		t.record(key, call)
+		t.record(key, callCounts{call.reads * samplingPeriod, call.writes * samplingPeriod})
+	}
+}
+
+func (t *loadTracker) sampleRead(read *Call) {
+	t.sample(read.Key, callCounts{reads: 1})
+	// The client has already sampled these.
+	if count := uint64(read.FollowerReadCount); count > 0 {
+		t.followerReadCount.Add(count)
+		t.record(read.Key, callCounts{reads: count})
 	}
 }
 
@@ -52,7 +63,7 @@ func (t *loadTracker) record(key routing.Key, call callCounts) {
 	bucket := t.admitLocked(key)
 	bucket.reads += call.reads
 	bucket.writes += call.writes
-	bucket.upperBound++
+	bucket.upperBound += call.reads + call.writes
 }
 
 func (t *loadTracker) admitLocked(key routing.Key) *trackedBucket {

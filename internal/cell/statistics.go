@@ -48,7 +48,7 @@ func (l *Leader) countCalls() callCounts {
 func (l *Leader) measureLoad(calls callCounts, interval time.Duration) error {
 	toRate := func(count uint64) float64 { return float64(count) / interval.Seconds() }
 	load := &peerpb.CellLoad{
-		ReadsPerSecond:      toRate(calls.reads),
+		ReadsPerSecond:      toRate(calls.reads + l.load.followerReadCount.Swap(0)),
 		WritesPerSecond:     toRate(calls.writes),
 		RetainedResultCount: uint64(l.load.resultCount.Load()),
 	}
@@ -62,8 +62,8 @@ func (l *Leader) measureLoad(calls callCounts, interval time.Duration) error {
 		err := index.ScanBuckets(view, routing.SingleKeySpan(bucket.key), func(summary index.BucketSummary) {
 			load.BusiestBuckets = append(load.BusiestBuckets, &peerpb.BucketLoad{
 				Bucket:          describeBucket(summary),
-				ReadsPerSecond:  toRate(bucket.reads * samplingPeriod),
-				WritesPerSecond: toRate(bucket.writes * samplingPeriod),
+				ReadsPerSecond:  toRate(bucket.reads),
+				WritesPerSecond: toRate(bucket.writes),
 			})
 		})
 		if err != nil {

@@ -34,7 +34,7 @@ func (o *datasetOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.objectCount, "objects", 1_000_000, "Objects in the data set")
 	flags.IntVar(&o.share.Index, "generator-index", 0, "Index of this generator, from 0")
 	flags.IntVar(&o.share.Count, "generator-count", 1, "Number of generators that share the work")
-	flags.BoolVar(&o.followerReads, "follower-reads", false, "Spread reads over all replicas of a cell")
+	flags.BoolVar(&o.followerReads, "follower-reads", false, "Send reads to followers also while the leader is not busy")
 }
 
 func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {

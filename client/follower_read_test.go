@@ -1,0 +1,77 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/callpb"
+)
+
+func TestClient_ReadsFromFollowersOnlyWhileLeaderIsBusy(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		leader := region.cells[1].nodes[0]
+		requireGet(t, c, account, 1)
+		region.update(func() { leader.busy = true })
+		requireGet(t, c, account, 1)
+		require.Zero(t, c.Stats().FollowerReads)
+		region.takeAttempts()
+
+		for range callpb.MaxFollowerReadCount + 1 {
+			requireGet(t, c, account, 1)
+		}
+		attempts := region.takeAttempts()
+		require.Len(t, attempts, 1)
+		require.EqualValues(t, callpb.MaxFollowerReadCount, attempts[0].FollowerReadCount)
+
+		region.update(func() { leader.busy = false })
+		time.Sleep(busyReportLifetime)
+		requireGet(t, c, account, 1)
+		require.EqualValues(t, callpb.MaxFollowerReadCount, c.Stats().FollowerReads)
+	})
+}
+
+func TestClient_AvoidsSilentFollowers(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
+		nodes := region.cells[1].nodes
+		region.update(func() { nodes[1].silent, nodes[2].silent = true, true })
+		previousRetries := c.Stats().Retries
+
+		for range 10 {
+			requireGet(t, c, account, 1)
+		}
+		require.EqualValues(t, 2, c.Stats().Retries-previousRetries, "expected one attempt on each follower")
+		require.Zero(t, c.Stats().FollowerReads)
+	})
+}
+
+func TestSession_UpdateReadTarget(t *testing.T) {
+	const leader = 0
+	for _, test := range []struct {
+		name              string
+		callCounts        [3]int
+		current, expected int
+	}{
+		{"leaves an idle leader", [3]int{0, 0, 0}, leader, 1},
+		{"stays within the margin", [3]int{0, switchMargin - 1, 0}, 1, 1},
+		{"switches at the margin", [3]int{0, switchMargin, 0}, 1, 2},
+		{"returns to the leader", [3]int{10, 100, 100}, 2, leader},
+	} {
+		s := newSession(nil, 1)
+		for _, count := range test.callCounts {
+			s.members = append(s.members, &member{address: "follower", state: &callpb.ReplicaState{}, readCount: count})
+			for range count {
+				s.inFlight[uint64(len(s.inFlight))] = &call{}
+			}
+		}
+		s.leader, s.members[leader].address = s.members[leader], "leader"
+		targets := []*member{nil, s.members[1], s.members[2]}
+		s.readTarget, s.followerCallCount = targets[test.current], len(s.inFlight)-test.callCounts[leader]
+
+		s.updateReadTargetLocked()
+		require.Same(t, targets[test.expected], s.readTarget, test.name)
+	}
+}
