@@ -7,7 +7,7 @@ import (
 )
 
 // CheckEmpty returns an error if, as of this replica's applied state, the cell
-// owns a span or takes part in a move. It also works on a follower.
+// owns or disputes a span, or takes part in a move. It also works on a follower.
 func (c *Cell) CheckEmpty() error {
 	if !c.storeUsers.TryRLock() {
 		return replica.ErrStopped
@@ -19,10 +19,11 @@ func (c *Cell) CheckEmpty() error {
 	if err != nil {
 		return err
 	}
-	for _, record := range state.Records {
-		if record.Cell == state.Cell {
-			return fmt.Errorf("%s owns the span %s", c.config.ID, record.Span)
-		}
+	if owned := state.ListOwned(); len(owned) > 0 {
+		return fmt.Errorf("%s owns the span %s", c.config.ID, owned[0].Span)
+	}
+	if len(state.Disputes) > 0 {
+		return fmt.Errorf("%s disputes the span %s", c.config.ID, state.Disputes[0].Span)
 	}
 	if moveCount := len(state.Outgoing) + len(state.Incoming); moveCount > 0 {
 		return fmt.Errorf("%s takes part in %d moves", c.config.ID, moveCount)

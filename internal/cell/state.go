@@ -72,7 +72,7 @@ func readHead(reader kv.Reader) (head, error) {
 	return head{ownership.Sequence(binary.BigEndian.Uint64(value)), time.Duration(binary.BigEndian.Uint64(value[8:]))}, nil
 }
 
-func readOwnership(reader kv.Reader) (*ownership.State, error) {
+func readOwnership(reader valueReader) (*ownership.State, error) {
 	var message peerpb.Ownership
 	if err := readMessage(reader, ownershipKey, &message); err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func encodeMoveKey(keyspace byte, move ownership.Move) []byte {
 	return append([]byte{keyspace}, move.Span.First[:]...)
 }
 
-func readReceipt(reader kv.Reader, move ownership.Move) (ownership.Receipt, error) {
+func readReceipt(reader valueReader, move ownership.Move) (ownership.Receipt, error) {
 	var message peerpb.MoveReceipt
 	err := readMessage(reader, encodeMoveKey(receiptKeyspace, move), &message)
 	return ownership.Receipt{Progress: ownership.ParseProgress(message.Progress), TimeOffset: time.Duration(message.TimeOffset)}, err
@@ -95,13 +95,18 @@ func writeReceipt(writer kv.Writer, move ownership.Move, receipt ownership.Recei
 	return writeMessage(writer, encodeMoveKey(receiptKeyspace, move), message)
 }
 
+// valueReader is the part of kv.Reader that reads single keys.
+type valueReader interface {
+	Get(key []byte) (value []byte, found bool, err error)
+}
+
 type storedMessage interface {
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
 }
 
 // readMessage leaves message empty if key is absent.
-func readMessage(reader kv.Reader, key []byte, message storedMessage) error {
+func readMessage(reader valueReader, key []byte, message storedMessage) error {
 	value, _, err := reader.Get(key)
 	if err == nil {
 		err = message.UnmarshalVT(value)

@@ -6,6 +6,7 @@ import (
 	"github.com/vokara/cellindex/internal/index"
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/routing"
 )
 
 // StartMove proposes ownership.State.StartMove.
@@ -86,13 +87,19 @@ func (e *entry) setState(writer kv.Writer, next *ownership.State) error {
 		writer.DeleteRange(kv.PrefixRange(encodeMoveKey(journalKeyspace, move)))
 		writer.Delete(encodeMoveKey(receiptKeyspace, move))
 		if next.FindOwned(move.Span.First) == nil {
-			for _, bounds := range index.SpanRanges(move.Span) {
-				writer.DeleteRange(bounds)
-			}
+			deleteSpans(writer, move.Span)
 		}
 	}
 	e.state = next
 	e.journal.trackMoves(next)
 	e.buckets.Invalidate(index.Revision(e.sequence)) // Another cell may have changed the buckets of a span.
 	return writeMessage(writer, ownershipKey, next.Proto())
+}
+
+func deleteSpans(writer kv.Writer, spans ...routing.Span) {
+	for _, span := range spans {
+		for _, bounds := range index.SpanRanges(span) {
+			writer.DeleteRange(bounds)
+		}
+	}
 }

@@ -75,7 +75,11 @@ func (t *term) readStatus(ctx context.Context, move ownership.Move) (*peerpb.Tra
 			return &peerpb.TransferStatus{Phase: outgoing.Phase, CopiedKeyCount: t.getCopiedKeyCount(outgoing.Move)}, nil
 		}
 	}
-	if record := state.FindRecord(move.Span.First); record != nil && record.Span.Covers(move.Span) && record.Cell == move.Destination && record.Epoch >= move.Epoch {
+	if state.IsDisputed(move.Span) {
+		// The routing map must name both cells until the owner is known.
+		return &peerpb.TransferStatus{State: peerpb.TransferStatus_RUNNING}, nil
+	}
+	if state.HasHandedOff(move) {
 		return &peerpb.TransferStatus{State: peerpb.TransferStatus_FINISHED}, nil
 	}
 	for _, canceled := range state.Canceled {

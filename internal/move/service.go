@@ -52,6 +52,7 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	s.terms[state.Cell] = t
 	s.mutex.Unlock()
 
+	t.startDisputes(state)
 	t.superviseWorkers()
 
 	s.mutex.Lock()
@@ -60,8 +61,7 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	t.tasks.Wait()
 }
 
-// handle runs an RPC about a move on the leader of cellID. The context of
-// handler also ends with the term.
+// handle runs an RPC about a move on the leader of cellID.
 func handle[Response any](
 	ctx context.Context, s *Service, cellID uint32, message *peerpb.Move,
 	handler func(context.Context, *term, ownership.Move) (*Response, error),
@@ -70,6 +70,12 @@ func handle[Response any](
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	return handleAsLeader(ctx, s, cellID, func(ctx context.Context, t *term) (*Response, error) { return handler(ctx, t, move) })
+}
+
+// handleAsLeader runs an RPC on the leader of cellID. The context of handler also
+// ends with the term.
+func handleAsLeader[Response any](ctx context.Context, s *Service, cellID uint32, handler func(context.Context, *term) (*Response, error)) (*Response, error) {
 	t := s.acquireTerm(routing.CellID(cellID))
 	if t == nil {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node does not lead %v", routing.CellID(cellID))
@@ -79,7 +85,7 @@ func handle[Response any](
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
 
-	response, err := handler(ctx, t, move)
+	response, err := handler(ctx, t)
 	return response, convertError(err)
 }
 

@@ -18,4 +18,12 @@
 // with the source's proof, and discards its copy only when the source's Decide
 // says so. A transition takes only committed results of the other cell as
 // input, and is safe with input that is lost, repeated or arbitrarily late.
+//
+// A cell that is recovered from a minority can have forgotten any of these
+// transitions. Recover compares its state with the rest of the region, ends its
+// moves, and sets each span in doubt aside as a Dispute with one other cell:
+//
+//	recovered cell                    peer
+//	Recover     disputed    ───────►  Revoke, for each open move
+//	Resolve                 ◄───────  (a committed State)
 package ownership

@@ -22,20 +22,26 @@ func (s *State) Proto() *peerpb.Ownership {
 	for _, canceled := range s.Canceled {
 		message.Canceled = append(message.Canceled, &peerpb.CanceledMove{Id: canceled.ID, Reason: canceled.Reason})
 	}
+	for _, dispute := range s.Disputes {
+		message.Disputes = append(message.Disputes, &peerpb.Dispute{
+			Record: encodeRecord(dispute.Record), Peer: uint32(dispute.Peer), HasData: dispute.HasData, IsOffer: dispute.IsOffer,
+		})
+	}
 	return message
 }
 
 // ParseState converts the stored form of a State.
 func ParseState(message *peerpb.Ownership) (*State, error) {
 	state := &State{Cell: routing.CellID(message.Cell)}
-	var recordsErr, outgoingErr, incomingErr error
+	var recordsErr, outgoingErr, incomingErr, disputesErr error
 	state.Records, recordsErr = parseAll(message.Records, parseRecord)
 	state.Outgoing, outgoingErr = parseAll(message.Outgoing, parseOutgoing)
 	state.Incoming, incomingErr = parseAll(message.Incoming, ParseMove)
+	state.Disputes, disputesErr = parseAll(message.Disputes, parseDispute)
 	for _, canceled := range message.Canceled {
 		state.Canceled = append(state.Canceled, Cancellation{canceled.Id, canceled.Reason})
 	}
-	return state, errors.Join(recordsErr, outgoingErr, incomingErr)
+	return state, errors.Join(recordsErr, outgoingErr, incomingErr, disputesErr)
 }
 
 // Proto returns the wire form of m, including its secret.
@@ -81,18 +87,27 @@ func parseOutgoing(message *peerpb.OutgoingMove) (Outgoing, error) {
 	return Outgoing{move, message.Phase, Sequence(message.FenceSequence), message.Proof}, err
 }
 
+func parseDispute(message *peerpb.Dispute) (Dispute, error) {
+	record, err := parseRecord(message.Record)
+	return Dispute{record, routing.CellID(message.Peer), message.HasData, message.IsOffer}, err
+}
+
 func encodeRecords(records []Record) []*peerpb.SpanRecord {
 	messages := make([]*peerpb.SpanRecord, len(records))
 	for i, record := range records {
-		messages[i] = &peerpb.SpanRecord{
-			Span:        record.Span.Proto(),
-			Cell:        uint32(record.Cell),
-			Epoch:       uint64(record.Epoch),
-			TimeOffset:  int64(record.TimeOffset),
-			SkippedTime: int64(record.SkippedTime),
-		}
+		messages[i] = encodeRecord(record)
 	}
 	return messages
+}
+
+func encodeRecord(record Record) *peerpb.SpanRecord {
+	return &peerpb.SpanRecord{
+		Span:        record.Span.Proto(),
+		Cell:        uint32(record.Cell),
+		Epoch:       uint64(record.Epoch),
+		TimeOffset:  int64(record.TimeOffset),
+		SkippedTime: int64(record.SkippedTime),
+	}
 }
 
 func parseRecord(message *peerpb.SpanRecord) (Record, error) {

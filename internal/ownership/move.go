@@ -29,6 +29,16 @@ func (m Move) String() string {
 	return fmt.Sprintf("%s of span %v from %v to %v", m.ID, m.Span, m.Source, m.Destination)
 }
 
+func (m Move) involves(cell routing.CellID) bool { return m.Source == cell || m.Destination == cell }
+
+// getPeer returns the other cell of a move that involves cell.
+func (m Move) getPeer(cell routing.CellID) routing.CellID {
+	if m.Source == cell {
+		return m.Destination
+	}
+	return m.Source
+}
+
 // EndCursor is the cursor of a complete copy. It sorts after every storage key.
 const EndCursor = "\xff"
 
@@ -69,8 +79,11 @@ func (s *State) CheckRunning(move Move) error {
 	return nil
 }
 
-// checkNewMove refuses a move that is outdated or overlaps another.
+// checkNewMove refuses a move that is outdated or overlaps another or a dispute.
 func (s *State) checkNewMove(move Move) error {
+	if s.IsDisputed(move.Span) {
+		return newRefusal("%v overlaps a span that %v disputes since its recovery", move, s.Cell)
+	}
 	for _, record := range s.clipRecords(move.Span) {
 		if record.Epoch >= move.Epoch {
 			return newRefusal("%v has epoch %d, but %v knows epoch %d", move, move.Epoch, s.Cell, record.Epoch)

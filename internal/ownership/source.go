@@ -34,6 +34,15 @@ type Outgoing struct {
 	Proof []byte
 }
 
+// listSurrenderedRecords returns the records that the handoff has replaced, or nil before it.
+func (o Outgoing) listSurrenderedRecords() ([]Record, error) {
+	if o.Phase != HandedOff {
+		return nil, nil
+	}
+	verified, err := verifyHandoff(o.Move, o.Proof)
+	return verified.records, err
+}
+
 // Cancellation says why a move ended without a handoff.
 type Cancellation struct {
 	ID, Reason string

@@ -23,7 +23,7 @@ func newRefusal(format string, arguments ...any) error {
 // Record is what a cell knows about a span that it owns or has owned.
 type Record struct {
 	Span routing.Span
-	// Cell is the cell itself, or the cell to which it handed the span.
+	// Cell is the cell itself, or a later owner of the span.
 	Cell  routing.CellID
 	Epoch routing.Epoch
 	// TimeOffset is the span's time minus its owner's cell time.
@@ -46,6 +46,8 @@ type State struct {
 	Incoming []Move
 	// Canceled holds the most recent cancellations, oldest first.
 	Canceled []Cancellation
+	// Disputes overlap no record and no move.
+	Disputes []Dispute
 }
 
 // NewState returns the state of a new cell that owns disjoint spans.
@@ -82,6 +84,11 @@ func (s *State) FindOwned(key routing.Key) *Record {
 	return nil
 }
 
+// ListOwned returns the records of the spans that the cell owns.
+func (s *State) ListOwned() []Record {
+	return slices.DeleteFunc(slices.Clone(s.Records), func(record Record) bool { return record.Cell != s.Cell })
+}
+
 // IsFenced reports whether a move has stopped the writes to any key of span.
 func (s *State) IsFenced(span routing.Span) bool {
 	for i := range s.Outgoing {
@@ -105,27 +112,48 @@ func (s *State) clipRecords(span routing.Span) []Record {
 }
 
 func (s *State) ownsSpan(span routing.Span) bool {
-	record := s.FindOwned(span.First)
-	for record != nil && !record.Span.Contains(span.Last) {
-		record = s.FindOwned(record.Span.Last.Next())
+	return s.coversSpan(span, func(record *Record) bool { return record.Cell == s.Cell })
+}
+
+// HasHandedOff reports whether all of the span of move has passed to its destination.
+func (s *State) HasHandedOff(move Move) bool {
+	return s.coversSpan(move.Span, func(record *Record) bool { return record.Cell == move.Destination && record.Epoch >= move.Epoch })
+}
+
+// coversSpan reports whether every key of span has a record that matches.
+func (s *State) coversSpan(span routing.Span, matches func(*Record) bool) bool {
+	for record := s.FindRecord(span.First); record != nil && matches(record); record = s.FindRecord(record.Span.Last.Next()) {
+		if record.Span.Contains(span.Last) {
+			return true
+		}
 	}
-	return record != nil
+	return false
 }
 
 // setRecord replaces what s records about the span of replacement.
 func (s *State) setRecord(replacement Record) {
-	records := []Record{replacement}
+	s.deleteRecords(replacement.Span)
+	s.Records = append(s.Records, replacement)
+	sortRecords(s.Records)
+}
+
+// deleteRecords replaces Records by a new slice without the keys of span.
+func (s *State) deleteRecords(span routing.Span) {
+	var records []Record
 	for _, record := range s.Records {
-		for _, record.Span = range record.Span.Subtract(replacement.Span) {
+		for _, record.Span = range record.Span.Subtract(span) {
 			records = append(records, record)
 		}
 	}
-	slices.SortFunc(records, func(a, b Record) int { return a.Span.First.Compare(b.Span.First) })
 	s.Records = records
+}
+
+func sortRecords(records []Record) {
+	slices.SortFunc(records, func(a, b Record) int { return a.Span.First.Compare(b.Span.First) })
 }
 
 // clone returns a copy that a transition may modify. It shares Records, which
 // setRecord replaces as a whole.
 func (s *State) clone() *State {
-	return &State{s.Cell, s.Records, slices.Clone(s.Outgoing), slices.Clone(s.Incoming), slices.Clone(s.Canceled)}
+	return &State{s.Cell, s.Records, slices.Clone(s.Outgoing), slices.Clone(s.Incoming), slices.Clone(s.Canceled), slices.Clone(s.Disputes)}
 }

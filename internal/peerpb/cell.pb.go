@@ -71,7 +71,7 @@ func (x OutgoingMove_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutgoingMove_Phase.Descriptor instead.
 func (OutgoingMove_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // CellSettings are fixed when a cell is created.
@@ -128,6 +128,7 @@ type Ownership struct {
 	Outgoing      []*OutgoingMove        `protobuf:"bytes,3,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
 	Incoming      []*Move                `protobuf:"bytes,4,rep,name=incoming,proto3" json:"incoming,omitempty"`
 	Canceled      []*CanceledMove        `protobuf:"bytes,5,rep,name=canceled,proto3" json:"canceled,omitempty"`
+	Disputes      []*Dispute             `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +198,81 @@ func (x *Ownership) GetCanceled() []*CanceledMove {
 	return nil
 }
 
+func (x *Ownership) GetDisputes() []*Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
+type Dispute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *SpanRecord            `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Peer          uint32                 `protobuf:"varint,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	HasData       bool                   `protobuf:"varint,3,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
+	IsOffer       bool                   `protobuf:"varint,4,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_internal_peerpb_cell_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_cell_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Dispute) GetRecord() *SpanRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Dispute) GetPeer() uint32 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *Dispute) GetHasData() bool {
+	if x != nil {
+		return x.HasData
+	}
+	return false
+}
+
+func (x *Dispute) GetIsOffer() bool {
+	if x != nil {
+		return x.IsOffer
+	}
+	return false
+}
+
 type SpanRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *v1.Span               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -210,7 +286,7 @@ type SpanRecord struct {
 
 func (x *SpanRecord) Reset() {
 	*x = SpanRecord{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[2]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +298,7 @@ func (x *SpanRecord) String() string {
 func (*SpanRecord) ProtoMessage() {}
 
 func (x *SpanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[2]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +311,7 @@ func (x *SpanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRecord.ProtoReflect.Descriptor instead.
 func (*SpanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{2}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SpanRecord) GetSpan() *v1.Span {
@@ -289,7 +365,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[3]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +377,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[3]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +390,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{3}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Move) GetId() string {
@@ -379,7 +455,7 @@ type OutgoingMove struct {
 
 func (x *OutgoingMove) Reset() {
 	*x = OutgoingMove{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[4]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +467,7 @@ func (x *OutgoingMove) String() string {
 func (*OutgoingMove) ProtoMessage() {}
 
 func (x *OutgoingMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[4]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +480,7 @@ func (x *OutgoingMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutgoingMove.ProtoReflect.Descriptor instead.
 func (*OutgoingMove) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{4}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OutgoingMove) GetMove() *Move {
@@ -445,7 +521,7 @@ type CanceledMove struct {
 
 func (x *CanceledMove) Reset() {
 	*x = CanceledMove{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +533,7 @@ func (x *CanceledMove) String() string {
 func (*CanceledMove) ProtoMessage() {}
 
 func (x *CanceledMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +546,7 @@ func (x *CanceledMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanceledMove.ProtoReflect.Descriptor instead.
 func (*CanceledMove) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CanceledMove) GetId() string {
@@ -498,7 +574,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +586,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +599,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveProgress) GetCursor() []byte {
@@ -557,7 +633,7 @@ type MoveReceipt struct {
 
 func (x *MoveReceipt) Reset() {
 	*x = MoveReceipt{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +645,7 @@ func (x *MoveReceipt) String() string {
 func (*MoveReceipt) ProtoMessage() {}
 
 func (x *MoveReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +658,7 @@ func (x *MoveReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReceipt.ProtoReflect.Descriptor instead.
 func (*MoveReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveReceipt) GetProgress() *MoveProgress {
@@ -613,7 +689,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +701,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +714,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Handoff) GetFenceSequence() uint64 {
@@ -678,15 +754,16 @@ type CellReport struct {
 	Contents      *CellContents   `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
 	CanceledMoves []*CanceledMove `protobuf:"bytes,8,rep,name=canceled_moves,json=canceledMoves,proto3" json:"canceled_moves,omitempty"`
 	// If false, only counters is set.
-	IsLeader           bool  `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	GarbageGracePeriod int64 `protobuf:"varint,10,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
+	IsLeader           bool       `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	GarbageGracePeriod int64      `protobuf:"varint,10,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
+	Disputes           []*Dispute `protobuf:"bytes,11,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +775,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +788,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CellReport) GetRoutes() []*v1.Route {
@@ -784,6 +861,13 @@ func (x *CellReport) GetGarbageGracePeriod() int64 {
 	return 0
 }
 
+func (x *CellReport) GetDisputes() []*Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
 // CellCounters count from the start of the replica.
 type CellCounters struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +883,7 @@ type CellCounters struct {
 
 func (x *CellCounters) Reset() {
 	*x = CellCounters{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +895,7 @@ func (x *CellCounters) String() string {
 func (*CellCounters) ProtoMessage() {}
 
 func (x *CellCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +908,7 @@ func (x *CellCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCounters.ProtoReflect.Descriptor instead.
 func (*CellCounters) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{10}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CellCounters) GetReads() uint64 {
@@ -877,7 +961,7 @@ type CellLoad struct {
 
 func (x *CellLoad) Reset() {
 	*x = CellLoad{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +973,7 @@ func (x *CellLoad) String() string {
 func (*CellLoad) ProtoMessage() {}
 
 func (x *CellLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +986,7 @@ func (x *CellLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLoad.ProtoReflect.Descriptor instead.
 func (*CellLoad) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{11}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CellLoad) GetReadsPerSecond() float64 {
@@ -944,7 +1028,7 @@ type BucketLoad struct {
 
 func (x *BucketLoad) Reset() {
 	*x = BucketLoad{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1040,7 @@ func (x *BucketLoad) String() string {
 func (*BucketLoad) ProtoMessage() {}
 
 func (x *BucketLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1053,7 @@ func (x *BucketLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketLoad.ProtoReflect.Descriptor instead.
 func (*BucketLoad) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{12}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketLoad) GetBucket() *BucketSize {
@@ -1011,7 +1095,7 @@ type CellContents struct {
 
 func (x *CellContents) Reset() {
 	*x = CellContents{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1107,7 @@ func (x *CellContents) String() string {
 func (*CellContents) ProtoMessage() {}
 
 func (x *CellContents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1120,7 @@ func (x *CellContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellContents.ProtoReflect.Descriptor instead.
 func (*CellContents) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{13}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellContents) GetBucketCount() int64 {
@@ -1101,7 +1185,7 @@ type BucketSize struct {
 
 func (x *BucketSize) Reset() {
 	*x = BucketSize{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1197,7 @@ func (x *BucketSize) String() string {
 func (*BucketSize) ProtoMessage() {}
 
 func (x *BucketSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1210,7 @@ func (x *BucketSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSize.ProtoReflect.Descriptor instead.
 func (*BucketSize) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{14}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BucketSize) GetRoutingKey() []byte {
@@ -1170,13 +1254,19 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\"@\n" +
 	"\fCellSettings\x120\n" +
-	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\"\x87\x02\n" +
+	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\"\xbf\x02\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\x12;\n" +
 	"\boutgoing\x18\x03 \x03(\v2\x1f.cellindex.peer.v1.OutgoingMoveR\boutgoing\x123\n" +
 	"\bincoming\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\bincoming\x12;\n" +
-	"\bcanceled\x18\x05 \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\bcanceled\"\xa2\x01\n" +
+	"\bcanceled\x18\x05 \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\bcanceled\x126\n" +
+	"\bdisputes\x18\x06 \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\x8a\x01\n" +
+	"\aDispute\x125\n" +
+	"\x06record\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.SpanRecordR\x06record\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x19\n" +
+	"\bhas_data\x18\x03 \x01(\bR\ahasData\x12\x19\n" +
+	"\bis_offer\x18\x04 \x01(\bR\aisOffer\"\xa2\x01\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1219,7 +1309,7 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xb6\x04\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xee\x04\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1232,7 +1322,8 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\x0ecanceled_moves\x18\b \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\rcanceledMoves\x12\x1b\n" +
 	"\tis_leader\x18\t \x01(\bR\bisLeader\x120\n" +
 	"\x14garbage_grace_period\x18\n" +
-	" \x01(\x03R\x12garbageGracePeriod\"\xa8\x01\n" +
+	" \x01(\x03R\x12garbageGracePeriod\x126\n" +
+	"\bdisputes\x18\v \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +
@@ -1281,54 +1372,58 @@ func file_internal_peerpb_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_peerpb_cell_proto_goTypes = []any{
 	(OutgoingMove_Phase)(0), // 0: cellindex.peer.v1.OutgoingMove.Phase
 	(*CellSettings)(nil),    // 1: cellindex.peer.v1.CellSettings
 	(*Ownership)(nil),       // 2: cellindex.peer.v1.Ownership
-	(*SpanRecord)(nil),      // 3: cellindex.peer.v1.SpanRecord
-	(*Move)(nil),            // 4: cellindex.peer.v1.Move
-	(*OutgoingMove)(nil),    // 5: cellindex.peer.v1.OutgoingMove
-	(*CanceledMove)(nil),    // 6: cellindex.peer.v1.CanceledMove
-	(*MoveProgress)(nil),    // 7: cellindex.peer.v1.MoveProgress
-	(*MoveReceipt)(nil),     // 8: cellindex.peer.v1.MoveReceipt
-	(*Handoff)(nil),         // 9: cellindex.peer.v1.Handoff
-	(*CellReport)(nil),      // 10: cellindex.peer.v1.CellReport
-	(*CellCounters)(nil),    // 11: cellindex.peer.v1.CellCounters
-	(*CellLoad)(nil),        // 12: cellindex.peer.v1.CellLoad
-	(*BucketLoad)(nil),      // 13: cellindex.peer.v1.BucketLoad
-	(*CellContents)(nil),    // 14: cellindex.peer.v1.CellContents
-	(*BucketSize)(nil),      // 15: cellindex.peer.v1.BucketSize
-	(*v1.Span)(nil),         // 16: cellindex.v1.Span
-	(*v1.Route)(nil),        // 17: cellindex.v1.Route
+	(*Dispute)(nil),         // 3: cellindex.peer.v1.Dispute
+	(*SpanRecord)(nil),      // 4: cellindex.peer.v1.SpanRecord
+	(*Move)(nil),            // 5: cellindex.peer.v1.Move
+	(*OutgoingMove)(nil),    // 6: cellindex.peer.v1.OutgoingMove
+	(*CanceledMove)(nil),    // 7: cellindex.peer.v1.CanceledMove
+	(*MoveProgress)(nil),    // 8: cellindex.peer.v1.MoveProgress
+	(*MoveReceipt)(nil),     // 9: cellindex.peer.v1.MoveReceipt
+	(*Handoff)(nil),         // 10: cellindex.peer.v1.Handoff
+	(*CellReport)(nil),      // 11: cellindex.peer.v1.CellReport
+	(*CellCounters)(nil),    // 12: cellindex.peer.v1.CellCounters
+	(*CellLoad)(nil),        // 13: cellindex.peer.v1.CellLoad
+	(*BucketLoad)(nil),      // 14: cellindex.peer.v1.BucketLoad
+	(*CellContents)(nil),    // 15: cellindex.peer.v1.CellContents
+	(*BucketSize)(nil),      // 16: cellindex.peer.v1.BucketSize
+	(*v1.Span)(nil),         // 17: cellindex.v1.Span
+	(*v1.Route)(nil),        // 18: cellindex.v1.Route
 }
 var file_internal_peerpb_cell_proto_depIdxs = []int32{
-	3,  // 0: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
-	5,  // 1: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
-	4,  // 2: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
-	6,  // 3: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
-	16, // 4: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
-	16, // 5: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
-	4,  // 6: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
-	0,  // 7: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	7,  // 8: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
-	3,  // 9: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	17, // 10: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	17, // 11: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
-	5,  // 12: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
-	4,  // 13: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	11, // 14: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	12, // 15: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	14, // 16: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	6,  // 17: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
-	13, // 18: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	15, // 19: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	15, // 20: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 0: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
+	6,  // 1: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
+	5,  // 2: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
+	7,  // 3: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
+	3,  // 4: cellindex.peer.v1.Ownership.disputes:type_name -> cellindex.peer.v1.Dispute
+	4,  // 5: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
+	17, // 6: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
+	17, // 7: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
+	5,  // 8: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
+	0,  // 9: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	8,  // 10: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
+	4,  // 11: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
+	18, // 12: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	18, // 13: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	6,  // 14: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
+	5,  // 15: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
+	12, // 16: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	13, // 17: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	15, // 18: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	7,  // 19: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
+	3,  // 20: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
+	14, // 21: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	16, // 22: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	16, // 23: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_cell_proto_init() }
@@ -1342,7 +1437,7 @@ func file_internal_peerpb_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_cell_proto_rawDesc), len(file_internal_peerpb_cell_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -127,9 +127,11 @@ type ControlState struct {
 	// Above the ID of every cell that the region has had.
 	NextCellId uint32 `protobuf:"varint,8,opt,name=next_cell_id,json=nextCellId,proto3" json:"next_cell_id,omitempty"`
 	// Cells whose replicas are being created. They are not in the routing map yet.
-	PendingCells  []*v1.RoutingCell `protobuf:"bytes,9,rep,name=pending_cells,json=pendingCells,proto3" json:"pending_cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PendingCells []*v1.RoutingCell `protobuf:"bytes,9,rep,name=pending_cells,json=pendingCells,proto3" json:"pending_cells,omitempty"`
+	// That of the data cells, in nanoseconds. Absent until one of them has served.
+	GarbageGracePeriod *int64 `protobuf:"varint,10,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3,oneof" json:"garbage_grace_period,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -225,6 +227,13 @@ func (x *ControlState) GetPendingCells() []*v1.RoutingCell {
 	return nil
 }
 
+func (x *ControlState) GetGarbageGracePeriod() int64 {
+	if x != nil && x.GarbageGracePeriod != nil {
+		return *x.GarbageGracePeriod
+	}
+	return 0
+}
+
 var File_internal_peerpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_control_proto_rawDesc = "" +
@@ -233,7 +242,7 @@ const file_internal_peerpb_control_proto_rawDesc = "" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
-	"\x14RegisterNodeResponse\"\x9a\x03\n" +
+	"\x14RegisterNodeResponse\"\xea\x03\n" +
 	"\fControlState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x128\n" +
@@ -248,7 +257,10 @@ const file_internal_peerpb_control_proto_rawDesc = "" +
 	"\x05moves\x18\a \x03(\v2\x12.cellindex.v1.MoveR\x05moves\x12 \n" +
 	"\fnext_cell_id\x18\b \x01(\rR\n" +
 	"nextCellId\x12>\n" +
-	"\rpending_cells\x18\t \x03(\v2\x19.cellindex.v1.RoutingCellR\fpendingCells2q\n" +
+	"\rpending_cells\x18\t \x03(\v2\x19.cellindex.v1.RoutingCellR\fpendingCells\x125\n" +
+	"\x14garbage_grace_period\x18\n" +
+	" \x01(\x03H\x00R\x12garbageGracePeriod\x88\x01\x01B\x17\n" +
+	"\x15_garbage_grace_period2q\n" +
 	"\x0eControlService\x12_\n" +
 	"\fRegisterNode\x12&.cellindex.peer.v1.RegisterNodeRequest\x1a'.cellindex.peer.v1.RegisterNodeResponseB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
 
@@ -295,6 +307,7 @@ func file_internal_peerpb_control_proto_init() {
 	if File_internal_peerpb_control_proto != nil {
 		return
 	}
+	file_internal_peerpb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -118,6 +118,10 @@ func (m *ControlState) CloneVT() *ControlState {
 		}
 		r.PendingCells = tmpContainer
 	}
+	if rhs := m.GarbageGracePeriod; rhs != nil {
+		tmpVal := *rhs
+		r.GarbageGracePeriod = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -274,6 +278,9 @@ func (this *ControlState) EqualVT(that *ControlState) bool {
 			}
 		}
 	}
+	if p, q := this.GarbageGracePeriod, that.GarbageGracePeriod; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -411,6 +418,11 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GarbageGracePeriod != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.GarbageGracePeriod))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.PendingCells) > 0 {
 		for iNdEx := len(m.PendingCells) - 1; iNdEx >= 0; iNdEx-- {
@@ -647,6 +659,9 @@ func (m *ControlState) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.GarbageGracePeriod != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.GarbageGracePeriod))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1138,6 +1153,26 @@ func (m *ControlState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageGracePeriod", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GarbageGracePeriod = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -493,9 +493,11 @@ type ReplicaInspection struct {
 	Sequence uint64           `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Manifest *ReplicaManifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// Why the files cannot be opened. If set, last_term and last_index are 0.
-	OpenError     string `protobuf:"bytes,3,opt,name=open_error,json=openError,proto3" json:"open_error,omitempty"`
-	LastTerm      uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	OpenError string `protobuf:"bytes,3,opt,name=open_error,json=openError,proto3" json:"open_error,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// An encoded key-value batch that reproduces the host's inspected keyspaces as of last_index.
+	State         []byte `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,12 +567,22 @@ func (x *ReplicaInspection) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaInspection) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 type RecoverReplicaRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Target   *HostTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The descriptor of the new incarnation.
-	Cell          *CellDescriptor `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell *CellDescriptor `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// An encoded key-value batch to apply after the log, which must end at last_index.
+	Effects       []byte `protobuf:"bytes,4,opt,name=effects,proto3" json:"effects,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +636,20 @@ func (x *RecoverReplicaRequest) GetCell() *CellDescriptor {
 		return x.Cell
 	}
 	return nil
+}
+
+func (x *RecoverReplicaRequest) GetEffects() []byte {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
+func (x *RecoverReplicaRequest) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
 }
 
 type RecoverReplicaResponse struct {
@@ -819,7 +845,7 @@ const file_internal_peerpb_host_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"\x1a\n" +
 	"\x18ReportDivergenceResponse\"[\n" +
 	"\x17InspectReplicasResponse\x12@\n" +
-	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\xca\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\xe0\x01\n" +
 	"\x11ReplicaInspection\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\bmanifest\x18\x02 \x01(\v2\".cellindex.peer.v1.ReplicaManifestR\bmanifest\x12\x1d\n" +
@@ -827,11 +853,15 @@ const file_internal_peerpb_host_proto_rawDesc = "" +
 	"open_error\x18\x03 \x01(\tR\topenError\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\"\xa1\x01\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x14\n" +
+	"\x05state\x18\x06 \x01(\fR\x05state\"\xda\x01\n" +
 	"\x15RecoverReplicaRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
-	"\x04cell\x18\x03 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\"\x18\n" +
+	"\x04cell\x18\x03 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x18\n" +
+	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\"\x18\n" +
 	"\x16RecoverReplicaResponse\"\xd8\x01\n" +
 	"\x0fReplicaManifest\x12\x1d\n" +
 	"\n" +

@@ -693,6 +693,139 @@ func (x *MoveDecision) GetCanceled() bool {
 	return false
 }
 
+type GetOwnershipRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOwnershipRequest) Reset() {
+	*x = GetOwnershipRequest{}
+	mi := &file_internal_peerpb_move_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOwnershipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOwnershipRequest) ProtoMessage() {}
+
+func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_move_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOwnershipRequest.ProtoReflect.Descriptor instead.
+func (*GetOwnershipRequest) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetOwnershipRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+type RevokeMoveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The source or the destination of move.
+	Cell          uint32 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Move          *Move  `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeMoveRequest) Reset() {
+	*x = RevokeMoveRequest{}
+	mi := &file_internal_peerpb_move_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeMoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeMoveRequest) ProtoMessage() {}
+
+func (x *RevokeMoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_move_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeMoveRequest.ProtoReflect.Descriptor instead.
+func (*RevokeMoveRequest) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RevokeMoveRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *RevokeMoveRequest) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+type RevokeMoveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeMoveResponse) Reset() {
+	*x = RevokeMoveResponse{}
+	mi := &file_internal_peerpb_move_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeMoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeMoveResponse) ProtoMessage() {}
+
+func (x *RevokeMoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_move_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeMoveResponse.ProtoReflect.Descriptor instead.
+func (*RevokeMoveResponse) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{12}
+}
+
 var File_internal_peerpb_move_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_move_proto_rawDesc = "" +
@@ -739,7 +872,13 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\x14ActivateMoveResponse\"@\n" +
 	"\fMoveDecision\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1a\n" +
-	"\bcanceled\x18\x02 \x01(\bR\bcanceled2\x82\x04\n" +
+	"\bcanceled\x18\x02 \x01(\bR\bcanceled\")\n" +
+	"\x13GetOwnershipRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"T\n" +
+	"\x11RevokeMoveRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12+\n" +
+	"\x04move\x18\x02 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\"\x14\n" +
+	"\x12RevokeMoveResponse2\xb3\x05\n" +
 	"\x0fTransferService\x12C\n" +
 	"\vMeasureSpan\x12\x17.cellindex.peer.v1.Move\x1a\x1b.cellindex.peer.v1.SpanSize\x12[\n" +
 	"\rReconcileMove\x12'.cellindex.peer.v1.ReconcileMoveRequest\x1a!.cellindex.peer.v1.TransferStatus\x12F\n" +
@@ -747,7 +886,10 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"AcceptMove\x12\x17.cellindex.peer.v1.Move\x1a\x1f.cellindex.peer.v1.MoveProgress\x12W\n" +
 	"\bTransfer\x12\".cellindex.peer.v1.TransferRequest\x1a#.cellindex.peer.v1.TransferResponse(\x010\x01\x12_\n" +
 	"\fActivateMove\x12&.cellindex.peer.v1.ActivateMoveRequest\x1a'.cellindex.peer.v1.ActivateMoveResponse\x12K\n" +
-	"\x0fGetMoveDecision\x12\x17.cellindex.peer.v1.Move\x1a\x1f.cellindex.peer.v1.MoveDecisionB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
+	"\x0fGetMoveDecision\x12\x17.cellindex.peer.v1.Move\x1a\x1f.cellindex.peer.v1.MoveDecision\x12T\n" +
+	"\fGetOwnership\x12&.cellindex.peer.v1.GetOwnershipRequest\x1a\x1c.cellindex.peer.v1.Ownership\x12Y\n" +
+	"\n" +
+	"RevokeMove\x12$.cellindex.peer.v1.RevokeMoveRequest\x1a%.cellindex.peer.v1.RevokeMoveResponseB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
 
 var (
 	file_internal_peerpb_move_proto_rawDescOnce sync.Once
@@ -762,7 +904,7 @@ func file_internal_peerpb_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_peerpb_move_proto_goTypes = []any{
 	(TransferStatus_State)(0),     // 0: cellindex.peer.v1.TransferStatus.State
 	(*SpanSize)(nil),              // 1: cellindex.peer.v1.SpanSize
@@ -775,39 +917,48 @@ var file_internal_peerpb_move_proto_goTypes = []any{
 	(*ActivateMoveRequest)(nil),   // 8: cellindex.peer.v1.ActivateMoveRequest
 	(*ActivateMoveResponse)(nil),  // 9: cellindex.peer.v1.ActivateMoveResponse
 	(*MoveDecision)(nil),          // 10: cellindex.peer.v1.MoveDecision
-	(*Move)(nil),                  // 11: cellindex.peer.v1.Move
-	(OutgoingMove_Phase)(0),       // 12: cellindex.peer.v1.OutgoingMove.Phase
-	(*MoveProgress)(nil),          // 13: cellindex.peer.v1.MoveProgress
+	(*GetOwnershipRequest)(nil),   // 11: cellindex.peer.v1.GetOwnershipRequest
+	(*RevokeMoveRequest)(nil),     // 12: cellindex.peer.v1.RevokeMoveRequest
+	(*RevokeMoveResponse)(nil),    // 13: cellindex.peer.v1.RevokeMoveResponse
+	(*Move)(nil),                  // 14: cellindex.peer.v1.Move
+	(OutgoingMove_Phase)(0),       // 15: cellindex.peer.v1.OutgoingMove.Phase
+	(*MoveProgress)(nil),          // 16: cellindex.peer.v1.MoveProgress
+	(*Ownership)(nil),             // 17: cellindex.peer.v1.Ownership
 }
 var file_internal_peerpb_move_proto_depIdxs = []int32{
-	11, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	14, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
 	0,  // 1: cellindex.peer.v1.TransferStatus.state:type_name -> cellindex.peer.v1.TransferStatus.State
-	12, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	11, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
+	15, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	14, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
 	5,  // 4: cellindex.peer.v1.TransferRequest.batch:type_name -> cellindex.peer.v1.TransferBatch
 	6,  // 5: cellindex.peer.v1.TransferRequest.digest:type_name -> cellindex.peer.v1.TransferDigestRequest
-	13, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
-	13, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
-	13, // 8: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
-	13, // 9: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
-	11, // 10: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	11, // 11: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
-	2,  // 12: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
-	11, // 13: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
-	4,  // 14: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
-	8,  // 15: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
-	11, // 16: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
-	1,  // 17: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
-	3,  // 18: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
-	13, // 19: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
-	7,  // 20: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
-	9,  // 21: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
-	10, // 22: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
+	16, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
+	16, // 8: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
+	16, // 9: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
+	14, // 10: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	14, // 11: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	14, // 12: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
+	2,  // 13: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
+	14, // 14: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
+	4,  // 15: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
+	8,  // 16: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
+	14, // 17: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
+	11, // 18: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
+	12, // 19: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
+	1,  // 20: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
+	3,  // 21: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
+	16, // 22: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
+	7,  // 23: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
+	9,  // 24: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
+	10, // 25: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
+	17, // 26: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
+	13, // 27: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_move_proto_init() }
@@ -830,7 +981,7 @@ func file_internal_peerpb_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_move_proto_rawDesc), len(file_internal_peerpb_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,8 @@ const (
 	TransferService_Transfer_FullMethodName        = "/cellindex.peer.v1.TransferService/Transfer"
 	TransferService_ActivateMove_FullMethodName    = "/cellindex.peer.v1.TransferService/ActivateMove"
 	TransferService_GetMoveDecision_FullMethodName = "/cellindex.peer.v1.TransferService/GetMoveDecision"
+	TransferService_GetOwnership_FullMethodName    = "/cellindex.peer.v1.TransferService/GetOwnership"
+	TransferService_RevokeMove_FullMethodName      = "/cellindex.peer.v1.TransferService/RevokeMove"
 )
 
 // TransferServiceClient is the client API for TransferService service.
@@ -47,6 +49,11 @@ type TransferServiceClient interface {
 	ActivateMove(ctx context.Context, in *ActivateMoveRequest, opts ...grpc.CallOption) (*ActivateMoveResponse, error)
 	// Destination to source.
 	GetMoveDecision(ctx context.Context, in *Move, opts ...grpc.CallOption) (*MoveDecision, error)
+	// Recovered cell to the peer of a dispute: returns a state that includes every
+	// transition that was committed before the call.
+	GetOwnership(ctx context.Context, in *GetOwnershipRequest, opts ...grpc.CallOption) (*Ownership, error)
+	// Recovered cell to the peer of a dispute: ends a move without a change of owner.
+	RevokeMove(ctx context.Context, in *RevokeMoveRequest, opts ...grpc.CallOption) (*RevokeMoveResponse, error)
 }
 
 type transferServiceClient struct {
@@ -120,6 +127,26 @@ func (c *transferServiceClient) GetMoveDecision(ctx context.Context, in *Move, o
 	return out, nil
 }
 
+func (c *transferServiceClient) GetOwnership(ctx context.Context, in *GetOwnershipRequest, opts ...grpc.CallOption) (*Ownership, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Ownership)
+	err := c.cc.Invoke(ctx, TransferService_GetOwnership_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *transferServiceClient) RevokeMove(ctx context.Context, in *RevokeMoveRequest, opts ...grpc.CallOption) (*RevokeMoveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeMoveResponse)
+	err := c.cc.Invoke(ctx, TransferService_RevokeMove_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TransferServiceServer is the server API for TransferService service.
 // All implementations must embed UnimplementedTransferServiceServer
 // for forward compatibility.
@@ -140,6 +167,11 @@ type TransferServiceServer interface {
 	ActivateMove(context.Context, *ActivateMoveRequest) (*ActivateMoveResponse, error)
 	// Destination to source.
 	GetMoveDecision(context.Context, *Move) (*MoveDecision, error)
+	// Recovered cell to the peer of a dispute: returns a state that includes every
+	// transition that was committed before the call.
+	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
+	// Recovered cell to the peer of a dispute: ends a move without a change of owner.
+	RevokeMove(context.Context, *RevokeMoveRequest) (*RevokeMoveResponse, error)
 	mustEmbedUnimplementedTransferServiceServer()
 }
 
@@ -167,6 +199,12 @@ func (UnimplementedTransferServiceServer) ActivateMove(context.Context, *Activat
 }
 func (UnimplementedTransferServiceServer) GetMoveDecision(context.Context, *Move) (*MoveDecision, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMoveDecision not implemented")
+}
+func (UnimplementedTransferServiceServer) GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOwnership not implemented")
+}
+func (UnimplementedTransferServiceServer) RevokeMove(context.Context, *RevokeMoveRequest) (*RevokeMoveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeMove not implemented")
 }
 func (UnimplementedTransferServiceServer) mustEmbedUnimplementedTransferServiceServer() {}
 func (UnimplementedTransferServiceServer) testEmbeddedByValue()                         {}
@@ -286,6 +324,42 @@ func _TransferService_GetMoveDecision_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TransferService_GetOwnership_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOwnershipRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).GetOwnership(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_GetOwnership_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).GetOwnership(ctx, req.(*GetOwnershipRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TransferService_RevokeMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeMoveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).RevokeMove(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_RevokeMove_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).RevokeMove(ctx, req.(*RevokeMoveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // TransferService_ServiceDesc is the grpc.ServiceDesc for TransferService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -312,6 +386,14 @@ var TransferService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetMoveDecision",
 			Handler:    _TransferService_GetMoveDecision_Handler,
+		},
+		{
+			MethodName: "GetOwnership",
+			Handler:    _TransferService_GetOwnership_Handler,
+		},
+		{
+			MethodName: "RevokeMove",
+			Handler:    _TransferService_RevokeMove_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -377,11 +377,12 @@ type ReplicaReport struct {
 	// Failures since the replica last ran without one for a minute.
 	FailureCount uint32 `protobuf:"varint,7,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	// Present for a running replica of a data cell.
-	Cell          *CellReport  `protobuf:"bytes,8,opt,name=cell,proto3" json:"cell,omitempty"`
-	Incarnation   uint64       `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Scrub         *ScrubReport `protobuf:"bytes,10,opt,name=scrub,proto3" json:"scrub,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cell           *CellReport  `protobuf:"bytes,8,opt,name=cell,proto3" json:"cell,omitempty"`
+	Incarnation    uint64       `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Scrub          *ScrubReport `protobuf:"bytes,10,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	UnflushedBytes uint64       `protobuf:"varint,11,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -482,6 +483,13 @@ func (x *ReplicaReport) GetScrub() *ScrubReport {
 		return x.Scrub
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetUnflushedBytes() uint64 {
+	if x != nil {
+		return x.UnflushedBytes
+	}
+	return 0
 }
 
 // ScrubReport covers the scrubs that a replica has led since its process started.
@@ -1235,7 +1243,7 @@ const file_internal_peerpb_node_proto_rawDesc = "" +
 	"\x0euptime_seconds\x18\x02 \x01(\x04R\ruptimeSeconds\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
-	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\"\xe8\x03\n" +
+	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\"\x91\x04\n" +
 	"\rReplicaReport\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12\x1d\n" +
 	"\n" +
@@ -1249,7 +1257,8 @@ const file_internal_peerpb_node_proto_rawDesc = "" +
 	"\x04cell\x18\b \x01(\v2\x1d.cellindex.peer.v1.CellReportR\x04cell\x12 \n" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x124\n" +
 	"\x05scrub\x18\n" +
-	" \x01(\v2\x1e.cellindex.peer.v1.ScrubReportR\x05scrub\"@\n" +
+	" \x01(\v2\x1e.cellindex.peer.v1.ScrubReportR\x05scrub\x12'\n" +
+	"\x0funflushed_bytes\x18\v \x01(\x04R\x0eunflushedBytes\"@\n" +
 	"\x05State\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aRUNNING\x10\x01\x12\x0f\n" +

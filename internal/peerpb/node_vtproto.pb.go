@@ -130,6 +130,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Cell = m.Cell.CloneVT()
 	r.Incarnation = m.Incarnation
 	r.Scrub = m.Scrub.CloneVT()
+	r.UnflushedBytes = m.UnflushedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -604,6 +605,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if !this.Scrub.EqualVT(that.Scrub) {
+		return false
+	}
+	if this.UnflushedBytes != that.UnflushedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1344,6 +1348,11 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnflushedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnflushedBytes))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Scrub != nil {
 		size, err := m.Scrub.MarshalToSizedBufferVT(dAtA[:i])
@@ -2241,6 +2250,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.Scrub != nil {
 		l = m.Scrub.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnflushedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnflushedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3459,6 +3471,25 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnflushedBytes", wireType)
+			}
+			m.UnflushedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnflushedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

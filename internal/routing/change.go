@@ -14,6 +14,8 @@ type Change struct {
 	RemovedCells []CellID
 	// SetRoutes are disjoint. Each replaces the routes of the keys in its span.
 	SetRoutes []Route
+	// ControlBackup is empty if it is unchanged.
+	ControlBackup []byte
 }
 
 // Apply returns the next version of m with change applied, or an error if the
@@ -34,6 +36,9 @@ func (m *Map) applyChange(version Version, change Change) (*Map, error) {
 	}
 	for _, cell := range change.SetCells {
 		next.cells[cell.ID] = Cell{ID: cell.ID, Nodes: slices.Clone(cell.Nodes)}
+	}
+	if len(change.ControlBackup) > 0 {
+		next.controlBackup = slices.Clone(change.ControlBackup)
 	}
 	var err error
 	if next.table, err = m.table.overlay(change.SetRoutes); err == nil {
@@ -59,6 +64,9 @@ func (m *Map) Diff(base *Map) Change {
 			change.SetCells = append(change.SetCells, cell)
 		}
 	}
+	if !slices.Equal(base.controlBackup, m.controlBackup) {
+		change.ControlBackup = m.controlBackup
+	}
 	change.RemovedNodes = listRemovedKeys(base.nodes, m.nodes)
 	change.RemovedCells = listRemovedKeys(base.cells, m.cells)
 	return change
@@ -77,5 +85,5 @@ func listRemovedKeys[K string | CellID, V Node | Cell](before, after map[K]V) []
 
 // IsEmpty reports whether c lists nothing.
 func (c Change) IsEmpty() bool {
-	return len(c.SetNodes)+len(c.RemovedNodes)+len(c.SetCells)+len(c.RemovedCells)+len(c.SetRoutes) == 0
+	return len(c.SetNodes)+len(c.RemovedNodes)+len(c.SetCells)+len(c.RemovedCells)+len(c.SetRoutes)+len(c.ControlBackup) == 0
 }

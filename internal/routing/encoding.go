@@ -38,12 +38,13 @@ func ParseMap(message *cellindexv1.RoutingMap) (*Map, error) {
 		last = routes[i].Span.First.Previous()
 	}
 	return NewMap(MapConfig{
-		RegionID: message.RegionId,
-		Version:  ParseVersion(message.Version),
-		Hasher:   hasher,
-		Nodes:    parseNodes(message.Nodes),
-		Cells:    parseCells(message.Cells),
-		Routes:   routes,
+		RegionID:      message.RegionId,
+		Version:       ParseVersion(message.Version),
+		Hasher:        hasher,
+		Nodes:         parseNodes(message.Nodes),
+		Cells:         parseCells(message.Cells),
+		Routes:        routes,
+		ControlBackup: message.ControlBackup,
 	})
 }
 
@@ -56,6 +57,7 @@ func (m *Map) Proto() *cellindexv1.RoutingMap {
 		ShardsPerAccount: uint32(m.hasher.shardsPerAccount),
 		Nodes:            encodeNodes(m.Nodes()),
 		Cells:            encodeCells(m.Cells()),
+		ControlBackup:    m.controlBackup,
 	}
 	for _, entry := range m.table {
 		message.Entries = append(message.Entries, &cellindexv1.RoutingEntry{
@@ -72,12 +74,13 @@ func (m *Map) Proto() *cellindexv1.RoutingMap {
 func (m *Map) DeltaFrom(base *Map) *cellindexv1.RoutingMapDelta {
 	change := m.Diff(base)
 	delta := &cellindexv1.RoutingMapDelta{
-		RegionId:     m.regionID,
-		BaseVersion:  base.version.Proto(),
-		Version:      m.version.Proto(),
-		SetNodes:     encodeNodes(change.SetNodes),
-		RemovedNodes: change.RemovedNodes,
-		SetCells:     encodeCells(change.SetCells),
+		RegionId:      m.regionID,
+		BaseVersion:   base.version.Proto(),
+		Version:       m.version.Proto(),
+		SetNodes:      encodeNodes(change.SetNodes),
+		RemovedNodes:  change.RemovedNodes,
+		SetCells:      encodeCells(change.SetCells),
+		ControlBackup: change.ControlBackup,
 	}
 	for _, id := range change.RemovedCells {
 		delta.RemovedCells = append(delta.RemovedCells, uint32(id))
@@ -95,9 +98,10 @@ func (m *Map) ApplyDelta(delta *cellindexv1.RoutingMapDelta) (*Map, error) {
 			base, delta.GetRegionId(), m.version, m.regionID)
 	}
 	change := Change{
-		SetNodes:     parseNodes(delta.SetNodes),
-		RemovedNodes: delta.RemovedNodes,
-		SetCells:     parseCells(delta.SetCells),
+		SetNodes:      parseNodes(delta.SetNodes),
+		RemovedNodes:  delta.RemovedNodes,
+		SetCells:      parseCells(delta.SetCells),
+		ControlBackup: delta.ControlBackup,
 	}
 	for _, id := range delta.RemovedCells {
 		change.RemovedCells = append(change.RemovedCells, CellID(id))

@@ -30,13 +30,14 @@ func (v Version) String() string { return fmt.Sprintf("%d.%d", v.ControlEpoch, v
 // Invariant: every route names a data cell of the Map, and every cell names at
 // least one node, all of which are in the Map.
 type Map struct {
-	regionID string
-	version  Version
-	hasher   Hasher
-	nodes    map[string]Node
-	cells    map[CellID]Cell
-	table    table
-	prefixes prefixIndex
+	regionID      string
+	version       Version
+	hasher        Hasher
+	nodes         map[string]Node
+	cells         map[CellID]Cell
+	table         table
+	prefixes      prefixIndex
+	controlBackup []byte
 }
 
 // MapConfig is the content of a new Map.
@@ -48,7 +49,8 @@ type MapConfig struct {
 	// Cells includes ControlCell.
 	Cells []Cell
 	// Routes covers every key exactly once, in any order.
-	Routes []Route
+	Routes        []Route
+	ControlBackup []byte
 }
 
 // NewMap validates config and returns its Map.
@@ -64,7 +66,7 @@ func NewMap(config MapConfig) (*Map, error) {
 		cells:    map[CellID]Cell{},
 		table:    routes,
 	}
-	return empty.applyChange(config.Version, Change{SetNodes: config.Nodes, SetCells: config.Cells})
+	return empty.applyChange(config.Version, Change{SetNodes: config.Nodes, SetCells: config.Cells, ControlBackup: config.ControlBackup})
 }
 
 func (m *Map) validate() error {
@@ -105,6 +107,10 @@ func (m *Map) Version() Version { return m.version }
 
 // Hasher returns the region's Hasher.
 func (m *Map) Hasher() Hasher { return m.hasher }
+
+// ControlBackup returns the opaque state that the control cell has attached for its
+// own recovery, which may be empty. The caller must not modify it.
+func (m *Map) ControlBackup() []byte { return m.controlBackup }
 
 // Lookup returns the route whose span contains key. It does not allocate.
 func (m *Map) Lookup(key Key) Route {

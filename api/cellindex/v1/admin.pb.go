@@ -826,6 +826,68 @@ func (x *Automation) GetMaxCellRecordCount() uint64 {
 	return 0
 }
 
+type RecreateCellRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Return the plan without applying it.
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Must equal the plan's discarded_nodes, unless dry_run is set.
+	DiscardedNodes []string `protobuf:"bytes,3,rep,name=discarded_nodes,json=discardedNodes,proto3" json:"discarded_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecreateCellRequest) Reset() {
+	*x = RecreateCellRequest{}
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecreateCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecreateCellRequest) ProtoMessage() {}
+
+func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecreateCellRequest.ProtoReflect.Descriptor instead.
+func (*RecreateCellRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecreateCellRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *RecreateCellRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *RecreateCellRequest) GetDiscardedNodes() []string {
+	if x != nil {
+		return x.DiscardedNodes
+	}
+	return nil
+}
+
 type RecoverControlRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DryRun        bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -835,7 +897,7 @@ type RecoverControlRequest struct {
 
 func (x *RecoverControlRequest) Reset() {
 	*x = RecoverControlRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +909,7 @@ func (x *RecoverControlRequest) String() string {
 func (*RecoverControlRequest) ProtoMessage() {}
 
 func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +922,7 @@ func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverControlRequest.ProtoReflect.Descriptor instead.
 func (*RecoverControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoverControlRequest) GetDryRun() bool {
@@ -877,13 +939,18 @@ type ControlRecovery struct {
 	// What was imported from the cells.
 	ReservationCount uint32 `protobuf:"varint,3,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
 	MoveCount        uint32 `protobuf:"varint,4,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The settings and the running operations with which the new control cell starts.
+	Automation *Automation  `protobuf:"bytes,5,opt,name=automation,proto3" json:"automation,omitempty"`
+	Operations []*Operation `protobuf:"bytes,6,rep,name=operations,proto3" json:"operations,omitempty"`
+	// No routing map had a copy of the settings and drains, so the defaults apply.
+	SettingsLost  bool `protobuf:"varint,7,opt,name=settings_lost,json=settingsLost,proto3" json:"settings_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlRecovery) Reset() {
 	*x = ControlRecovery{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +962,7 @@ func (x *ControlRecovery) String() string {
 func (*ControlRecovery) ProtoMessage() {}
 
 func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +975,7 @@ func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRecovery.ProtoReflect.Descriptor instead.
 func (*ControlRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControlRecovery) GetControlEpoch() uint64 {
@@ -939,6 +1006,27 @@ func (x *ControlRecovery) GetMoveCount() uint32 {
 	return 0
 }
 
+func (x *ControlRecovery) GetAutomation() *Automation {
+	if x != nil {
+		return x.Automation
+	}
+	return nil
+}
+
+func (x *ControlRecovery) GetOperations() []*Operation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *ControlRecovery) GetSettingsLost() bool {
+	if x != nil {
+		return x.SettingsLost
+	}
+	return false
+}
+
 type Refusal_Cell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -955,7 +1043,7 @@ type Refusal_Cell struct {
 
 func (x *Refusal_Cell) Reset() {
 	*x = Refusal_Cell{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1055,7 @@ func (x *Refusal_Cell) String() string {
 func (*Refusal_Cell) ProtoMessage() {}
 
 func (x *Refusal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1117,7 @@ var File_api_cellindex_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/admin.proto\x12\fcellindex.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\":\n" +
+	"\x1capi/cellindex/v1/admin.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\":\n" +
 	"\fNodeSelector\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\"\xc5\x04\n" +
@@ -1108,21 +1196,33 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\frepair_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\vrepairDelay\x128\n" +
 	"\x19max_cell_calls_per_second\x18\x03 \x01(\x04R\x15maxCellCallsPerSecond\x121\n" +
 	"\x15max_cell_record_count\x18\x04 \x01(\x04R\x12maxCellRecordCountB\t\n" +
-	"\a_paused\"0\n" +
+	"\a_paused\"k\n" +
+	"\x13RecreateCellRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
+	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\"0\n" +
 	"\x15RecoverControlRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\x9a\x01\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xb2\x02\n" +
 	"\x0fControlRecovery\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12+\n" +
 	"\x11reservation_count\x18\x03 \x01(\rR\x10reservationCount\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x04 \x01(\rR\tmoveCount2\x80\x04\n" +
+	"move_count\x18\x04 \x01(\rR\tmoveCount\x128\n" +
+	"\n" +
+	"automation\x18\x05 \x01(\v2\x18.cellindex.v1.AutomationR\n" +
+	"automation\x127\n" +
+	"\n" +
+	"operations\x18\x06 \x03(\v2\x17.cellindex.v1.OperationR\n" +
+	"operations\x12#\n" +
+	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost2\xd3\x04\n" +
 	"\fAdminService\x12N\n" +
 	"\x0eStartOperation\x12#.cellindex.v1.StartOperationRequest\x1a\x17.cellindex.v1.Operation\x12M\n" +
 	"\fReleaseNodes\x12!.cellindex.v1.ReleaseNodesRequest\x1a\x1a.cellindex.v1.NodeSelector\x12[\n" +
 	"\x0eListOperations\x12#.cellindex.v1.ListOperationsRequest\x1a$.cellindex.v1.ListOperationsResponse\x12V\n" +
 	"\x0fPlanMaintenance\x12$.cellindex.v1.PlanMaintenanceRequest\x1a\x1d.cellindex.v1.MaintenancePlan\x12F\n" +
-	"\x10UpdateAutomation\x12\x18.cellindex.v1.Automation\x1a\x18.cellindex.v1.Automation\x12T\n" +
+	"\x10UpdateAutomation\x12\x18.cellindex.v1.Automation\x1a\x18.cellindex.v1.Automation\x12Q\n" +
+	"\fRecreateCell\x12!.cellindex.v1.RecreateCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlan\x12T\n" +
 	"\x0eRecoverControl\x12#.cellindex.v1.RecoverControlRequest\x1a\x1d.cellindex.v1.ControlRecoveryB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
@@ -1138,7 +1238,7 @@ func file_api_cellindex_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(Operation_Kind)(0),            // 0: cellindex.v1.Operation.Kind
 	(Operation_State)(0),           // 1: cellindex.v1.Operation.State
@@ -1153,43 +1253,49 @@ var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(*PlanMaintenanceRequest)(nil), // 10: cellindex.v1.PlanMaintenanceRequest
 	(*MaintenancePlan)(nil),        // 11: cellindex.v1.MaintenancePlan
 	(*Automation)(nil),             // 12: cellindex.v1.Automation
-	(*RecoverControlRequest)(nil),  // 13: cellindex.v1.RecoverControlRequest
-	(*ControlRecovery)(nil),        // 14: cellindex.v1.ControlRecovery
-	(*Refusal_Cell)(nil),           // 15: cellindex.v1.Refusal.Cell
-	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 17: google.protobuf.Duration
+	(*RecreateCellRequest)(nil),    // 13: cellindex.v1.RecreateCellRequest
+	(*RecoverControlRequest)(nil),  // 14: cellindex.v1.RecoverControlRequest
+	(*ControlRecovery)(nil),        // 15: cellindex.v1.ControlRecovery
+	(*Refusal_Cell)(nil),           // 16: cellindex.v1.Refusal.Cell
+	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 18: google.protobuf.Duration
+	(*CellRecoveryPlan)(nil),       // 19: cellindex.v1.CellRecoveryPlan
 }
 var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Operation.kind:type_name -> cellindex.v1.Operation.Kind
 	1,  // 1: cellindex.v1.Operation.state:type_name -> cellindex.v1.Operation.State
-	16, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
+	17, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
 	4,  // 3: cellindex.v1.Operation.planned_moves:type_name -> cellindex.v1.ReplicaMove
 	0,  // 4: cellindex.v1.StartOperationRequest.kind:type_name -> cellindex.v1.Operation.Kind
 	2,  // 5: cellindex.v1.StartOperationRequest.selector:type_name -> cellindex.v1.NodeSelector
 	0,  // 6: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
 	2,  // 7: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
-	15, // 8: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
+	16, // 8: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
 	3,  // 9: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
 	12, // 10: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
 	2,  // 11: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
-	17, // 12: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
-	5,  // 13: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
-	6,  // 14: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
-	8,  // 15: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
-	10, // 16: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
-	12, // 17: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
-	13, // 18: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
-	3,  // 19: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
-	2,  // 20: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
-	9,  // 21: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
-	11, // 22: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
-	12, // 23: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
-	14, // 24: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 12: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
+	12, // 13: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
+	3,  // 14: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
+	5,  // 15: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
+	6,  // 16: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
+	8,  // 17: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
+	10, // 18: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
+	12, // 19: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
+	13, // 20: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
+	14, // 21: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
+	3,  // 22: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
+	2,  // 23: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
+	9,  // 24: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
+	11, // 25: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
+	12, // 26: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
+	19, // 27: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
+	15, // 28: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
+	22, // [22:29] is the sub-list for method output_type
+	15, // [15:22] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_admin_proto_init() }
@@ -1197,6 +1303,7 @@ func file_api_cellindex_v1_admin_proto_init() {
 	if File_api_cellindex_v1_admin_proto != nil {
 		return
 	}
+	file_api_cellindex_v1_recovery_proto_init()
 	file_api_cellindex_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1204,7 +1311,7 @@ func file_api_cellindex_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_admin_proto_rawDesc), len(file_api_cellindex_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	AdminService_ListOperations_FullMethodName   = "/cellindex.v1.AdminService/ListOperations"
 	AdminService_PlanMaintenance_FullMethodName  = "/cellindex.v1.AdminService/PlanMaintenance"
 	AdminService_UpdateAutomation_FullMethodName = "/cellindex.v1.AdminService/UpdateAutomation"
+	AdminService_RecreateCell_FullMethodName     = "/cellindex.v1.AdminService/RecreateCell"
 	AdminService_RecoverControl_FullMethodName   = "/cellindex.v1.AdminService/RecoverControl"
 )
 
@@ -44,6 +45,9 @@ type AdminServiceClient interface {
 	PlanMaintenance(ctx context.Context, in *PlanMaintenanceRequest, opts ...grpc.CallOption) (*MaintenancePlan, error)
 	// Changes the fields that are set, and returns all of them.
 	UpdateAutomation(ctx context.Context, in *Automation, opts ...grpc.CallOption) (*Automation, error)
+	// Starts a new, empty incarnation of a cell that has no readable replica. Every
+	// bucket of the cell is lost.
+	RecreateCell(ctx context.Context, in *RecreateCellRequest, opts ...grpc.CallOption) (*CellRecoveryPlan, error)
 	// Replaces a control cell that has lost its majority. Any node answers it.
 	RecoverControl(ctx context.Context, in *RecoverControlRequest, opts ...grpc.CallOption) (*ControlRecovery, error)
 }
@@ -106,6 +110,16 @@ func (c *adminServiceClient) UpdateAutomation(ctx context.Context, in *Automatio
 	return out, nil
 }
 
+func (c *adminServiceClient) RecreateCell(ctx context.Context, in *RecreateCellRequest, opts ...grpc.CallOption) (*CellRecoveryPlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CellRecoveryPlan)
+	err := c.cc.Invoke(ctx, AdminService_RecreateCell_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) RecoverControl(ctx context.Context, in *RecoverControlRequest, opts ...grpc.CallOption) (*ControlRecovery, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ControlRecovery)
@@ -133,6 +147,9 @@ type AdminServiceServer interface {
 	PlanMaintenance(context.Context, *PlanMaintenanceRequest) (*MaintenancePlan, error)
 	// Changes the fields that are set, and returns all of them.
 	UpdateAutomation(context.Context, *Automation) (*Automation, error)
+	// Starts a new, empty incarnation of a cell that has no readable replica. Every
+	// bucket of the cell is lost.
+	RecreateCell(context.Context, *RecreateCellRequest) (*CellRecoveryPlan, error)
 	// Replaces a control cell that has lost its majority. Any node answers it.
 	RecoverControl(context.Context, *RecoverControlRequest) (*ControlRecovery, error)
 	mustEmbedUnimplementedAdminServiceServer()
@@ -159,6 +176,9 @@ func (UnimplementedAdminServiceServer) PlanMaintenance(context.Context, *PlanMai
 }
 func (UnimplementedAdminServiceServer) UpdateAutomation(context.Context, *Automation) (*Automation, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateAutomation not implemented")
+}
+func (UnimplementedAdminServiceServer) RecreateCell(context.Context, *RecreateCellRequest) (*CellRecoveryPlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecreateCell not implemented")
 }
 func (UnimplementedAdminServiceServer) RecoverControl(context.Context, *RecoverControlRequest) (*ControlRecovery, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverControl not implemented")
@@ -274,6 +294,24 @@ func _AdminService_UpdateAutomation_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_RecreateCell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecreateCellRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RecreateCell(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RecreateCell_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RecreateCell(ctx, req.(*RecreateCellRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_RecoverControl_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverControlRequest)
 	if err := dec(in); err != nil {
@@ -318,6 +356,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateAutomation",
 			Handler:    _AdminService_UpdateAutomation_Handler,
+		},
+		{
+			MethodName: "RecreateCell",
+			Handler:    _AdminService_RecreateCell_Handler,
 		},
 		{
 			MethodName: "RecoverControl",

@@ -21,6 +21,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SpanRecovery_Outcome int32
+
+const (
+	SpanRecovery_OUTCOME_UNSPECIFIED SpanRecovery_Outcome = 0
+	// The cell serves the span from the recovered replica.
+	SpanRecovery_KEPT SpanRecovery_Outcome = 1
+	// The replica lacks the span's move into the cell, and serves an earlier copy.
+	SpanRecovery_OUTDATED SpanRecovery_Outcome = 2
+	// The cell owns the span and has no copy, so its buckets are lost.
+	SpanRecovery_EMPTY SpanRecovery_Outcome = 3
+	// The span has moved to another cell. Nothing of it is lost.
+	SpanRecovery_RELINQUISHED SpanRecovery_Outcome = 4
+	// The span stays with the source of its move. Writes after a handoff are lost.
+	SpanRecovery_RETURNED SpanRecovery_Outcome = 5
+)
+
+// Enum value maps for SpanRecovery_Outcome.
+var (
+	SpanRecovery_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "KEPT",
+		2: "OUTDATED",
+		3: "EMPTY",
+		4: "RELINQUISHED",
+		5: "RETURNED",
+	}
+	SpanRecovery_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"KEPT":                1,
+		"OUTDATED":            2,
+		"EMPTY":               3,
+		"RELINQUISHED":        4,
+		"RETURNED":            5,
+	}
+)
+
+func (x SpanRecovery_Outcome) Enum() *SpanRecovery_Outcome {
+	p := new(SpanRecovery_Outcome)
+	*p = x
+	return p
+}
+
+func (x SpanRecovery_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SpanRecovery_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_cellindex_v1_recovery_proto_enumTypes[0].Descriptor()
+}
+
+func (SpanRecovery_Outcome) Type() protoreflect.EnumType {
+	return &file_api_cellindex_v1_recovery_proto_enumTypes[0]
+}
+
+func (x SpanRecovery_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SpanRecovery_Outcome.Descriptor instead.
+func (SpanRecovery_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type ScrubCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A name such as "cell-001".
@@ -202,14 +265,19 @@ type CellRecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The new incarnation.
-	Incarnation uint64                      `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Source      *CellRecoveryPlan_Replica   `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	Replicas    []*CellRecoveryPlan_Replica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Absent if the cell is recreated.
+	Source   *CellRecoveryPlan_Replica   `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Replicas []*CellRecoveryPlan_Replica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The other voters. A write that only they stored is lost.
 	DiscardedNodes []string `protobuf:"bytes,5,rep,name=discarded_nodes,json=discardedNodes,proto3" json:"discarded_nodes,omitempty"`
 	Applied        bool     `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The spans that the cell does not simply continue to serve from source.
+	Spans []*SpanRecovery `protobuf:"bytes,7,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The nodes of the first voters of the new incarnation.
+	Voters        []string `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellRecoveryPlan) Reset() {
@@ -284,6 +352,82 @@ func (x *CellRecoveryPlan) GetApplied() bool {
 	return false
 }
 
+func (x *CellRecoveryPlan) GetSpans() []*SpanRecovery {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *CellRecoveryPlan) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+type SpanRecovery struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Span    *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Outcome SpanRecovery_Outcome   `protobuf:"varint,2,opt,name=outcome,proto3,enum=cellindex.v1.SpanRecovery_Outcome" json:"outcome,omitempty"`
+	// If set, the recovered cell serves nothing of the span until this cell serves.
+	// The span goes to this cell instead if it is a later owner or has the only copy.
+	AwaitedCell   string `protobuf:"bytes,3,opt,name=awaited_cell,json=awaitedCell,proto3" json:"awaited_cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanRecovery) Reset() {
+	*x = SpanRecovery{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanRecovery) ProtoMessage() {}
+
+func (x *SpanRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanRecovery.ProtoReflect.Descriptor instead.
+func (*SpanRecovery) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SpanRecovery) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SpanRecovery) GetOutcome() SpanRecovery_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return SpanRecovery_OUTCOME_UNSPECIFIED
+}
+
+func (x *SpanRecovery) GetAwaitedCell() string {
+	if x != nil {
+		return x.AwaitedCell
+	}
+	return ""
+}
+
 type ScrubCellResponse_Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -296,7 +440,7 @@ type ScrubCellResponse_Replica struct {
 
 func (x *ScrubCellResponse_Replica) Reset() {
 	*x = ScrubCellResponse_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +452,7 @@ func (x *ScrubCellResponse_Replica) String() string {
 func (*ScrubCellResponse_Replica) ProtoMessage() {}
 
 func (x *ScrubCellResponse_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +505,7 @@ type CellRecoveryPlan_Replica struct {
 
 func (x *CellRecoveryPlan_Replica) Reset() {
 	*x = CellRecoveryPlan_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +517,7 @@ func (x *CellRecoveryPlan_Replica) String() string {
 func (*CellRecoveryPlan_Replica) ProtoMessage() {}
 
 func (x *CellRecoveryPlan_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +579,7 @@ var File_api_cellindex_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/cellindex/v1/recovery.proto\x12\fcellindex.v1\"&\n" +
+	"\x1fapi/cellindex/v1/recovery.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"&\n" +
 	"\x10ScrubCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xd5\x01\n" +
 	"\x11ScrubCellResponse\x12\x14\n" +
@@ -453,14 +597,16 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
 	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\x12\x1f\n" +
 	"\vsource_node\x18\x04 \x01(\tR\n" +
-	"sourceNode\"\xb1\x03\n" +
+	"sourceNode\"\xfb\x03\n" +
 	"\x10CellRecoveryPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12>\n" +
 	"\x06source\x18\x03 \x01(\v2&.cellindex.v1.CellRecoveryPlan.ReplicaR\x06source\x12B\n" +
 	"\breplicas\x18\x04 \x03(\v2&.cellindex.v1.CellRecoveryPlan.ReplicaR\breplicas\x12'\n" +
 	"\x0fdiscarded_nodes\x18\x05 \x03(\tR\x0ediscardedNodes\x12\x18\n" +
-	"\aapplied\x18\x06 \x01(\bR\aapplied\x1a\x9f\x01\n" +
+	"\aapplied\x18\x06 \x01(\bR\aapplied\x120\n" +
+	"\x05spans\x18\a \x03(\v2\x1a.cellindex.v1.SpanRecoveryR\x05spans\x12\x16\n" +
+	"\x06voters\x18\b \x03(\tR\x06voters\x1a\x9f\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +
@@ -468,7 +614,18 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x06 \x01(\x04R\tlastIndex2\xb0\x01\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\"\xfe\x01\n" +
+	"\fSpanRecovery\x12&\n" +
+	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12<\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\".cellindex.v1.SpanRecovery.OutcomeR\aoutcome\x12!\n" +
+	"\fawaited_cell\x18\x03 \x01(\tR\vawaitedCell\"e\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04KEPT\x10\x01\x12\f\n" +
+	"\bOUTDATED\x10\x02\x12\t\n" +
+	"\x05EMPTY\x10\x03\x12\x10\n" +
+	"\fRELINQUISHED\x10\x04\x12\f\n" +
+	"\bRETURNED\x10\x052\xb0\x01\n" +
 	"\x0fRecoveryService\x12L\n" +
 	"\tScrubCell\x12\x1e.cellindex.v1.ScrubCellRequest\x1a\x1f.cellindex.v1.ScrubCellResponse\x12O\n" +
 	"\vRecoverCell\x12 .cellindex.v1.RecoverCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlanB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
@@ -485,28 +642,35 @@ func file_api_cellindex_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_recovery_proto_rawDescData
 }
 
-var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_cellindex_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_cellindex_v1_recovery_proto_goTypes = []any{
-	(*ScrubCellRequest)(nil),          // 0: cellindex.v1.ScrubCellRequest
-	(*ScrubCellResponse)(nil),         // 1: cellindex.v1.ScrubCellResponse
-	(*RecoverCellRequest)(nil),        // 2: cellindex.v1.RecoverCellRequest
-	(*CellRecoveryPlan)(nil),          // 3: cellindex.v1.CellRecoveryPlan
-	(*ScrubCellResponse_Replica)(nil), // 4: cellindex.v1.ScrubCellResponse.Replica
-	(*CellRecoveryPlan_Replica)(nil),  // 5: cellindex.v1.CellRecoveryPlan.Replica
+	(SpanRecovery_Outcome)(0),         // 0: cellindex.v1.SpanRecovery.Outcome
+	(*ScrubCellRequest)(nil),          // 1: cellindex.v1.ScrubCellRequest
+	(*ScrubCellResponse)(nil),         // 2: cellindex.v1.ScrubCellResponse
+	(*RecoverCellRequest)(nil),        // 3: cellindex.v1.RecoverCellRequest
+	(*CellRecoveryPlan)(nil),          // 4: cellindex.v1.CellRecoveryPlan
+	(*SpanRecovery)(nil),              // 5: cellindex.v1.SpanRecovery
+	(*ScrubCellResponse_Replica)(nil), // 6: cellindex.v1.ScrubCellResponse.Replica
+	(*CellRecoveryPlan_Replica)(nil),  // 7: cellindex.v1.CellRecoveryPlan.Replica
+	(*Span)(nil),                      // 8: cellindex.v1.Span
 }
 var file_api_cellindex_v1_recovery_proto_depIdxs = []int32{
-	4, // 0: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
-	5, // 1: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	5, // 2: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	0, // 3: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
-	2, // 4: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
-	1, // 5: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
-	3, // 6: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 0: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
+	7, // 1: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	7, // 2: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	5, // 3: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
+	8, // 4: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
+	0, // 5: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	1, // 6: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
+	3, // 7: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
+	2, // 8: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
+	4, // 9: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_recovery_proto_init() }
@@ -514,18 +678,20 @@ func file_api_cellindex_v1_recovery_proto_init() {
 	if File_api_cellindex_v1_recovery_proto != nil {
 		return
 	}
+	file_api_cellindex_v1_routing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_recovery_proto_rawDesc), len(file_api_cellindex_v1_recovery_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_cellindex_v1_recovery_proto_goTypes,
 		DependencyIndexes: file_api_cellindex_v1_recovery_proto_depIdxs,
+		EnumInfos:         file_api_cellindex_v1_recovery_proto_enumTypes,
 		MessageInfos:      file_api_cellindex_v1_recovery_proto_msgTypes,
 	}.Build()
 	File_api_cellindex_v1_recovery_proto = out.File

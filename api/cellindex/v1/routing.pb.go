@@ -186,7 +186,9 @@ type RoutingMap struct {
 	// Includes the control cell, whose ID is 0.
 	Cells []*RoutingCell `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
 	// Sorted, and starts at the lowest routing key.
-	Entries       []*RoutingEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*RoutingEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Opaque. The settings and operations that a recovered control cell resumes.
+	ControlBackup []byte `protobuf:"bytes,8,opt,name=control_backup,json=controlBackup,proto3" json:"control_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *RoutingMap) GetCells() []*RoutingCell {
 func (x *RoutingMap) GetEntries() []*RoutingEntry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *RoutingMap) GetControlBackup() []byte {
+	if x != nil {
+		return x.ControlBackup
 	}
 	return nil
 }
@@ -464,7 +473,9 @@ type RoutingMapDelta struct {
 	SetCells     []*RoutingCell         `protobuf:"bytes,6,rep,name=set_cells,json=setCells,proto3" json:"set_cells,omitempty"`
 	RemovedCells []uint32               `protobuf:"varint,7,rep,packed,name=removed_cells,json=removedCells,proto3" json:"removed_cells,omitempty"`
 	// Sorted and disjoint.
-	SetRoutes     []*Route `protobuf:"bytes,8,rep,name=set_routes,json=setRoutes,proto3" json:"set_routes,omitempty"`
+	SetRoutes []*Route `protobuf:"bytes,8,rep,name=set_routes,json=setRoutes,proto3" json:"set_routes,omitempty"`
+	// Empty if it is unchanged.
+	ControlBackup []byte `protobuf:"bytes,9,opt,name=control_backup,json=controlBackup,proto3" json:"control_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +562,13 @@ func (x *RoutingMapDelta) GetRemovedCells() []uint32 {
 func (x *RoutingMapDelta) GetSetRoutes() []*Route {
 	if x != nil {
 		return x.SetRoutes
+	}
+	return nil
+}
+
+func (x *RoutingMapDelta) GetControlBackup() []byte {
+	if x != nil {
+		return x.ControlBackup
 	}
 	return nil
 }
@@ -761,7 +779,7 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\x06deltas\x18\x02 \x03(\v2\x1d.cellindex.v1.RoutingMapDeltaR\x06deltas\"T\n" +
 	"\x11RoutingMapVersion\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc7\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xee\x02\n" +
 	"\n" +
 	"RoutingMap\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x129\n" +
@@ -770,7 +788,8 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\x12shards_per_account\x18\x04 \x01(\rR\x10shardsPerAccount\x12/\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\x12/\n" +
 	"\x05cells\x18\x06 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\x124\n" +
-	"\aentries\x18\a \x03(\v2\x1a.cellindex.v1.RoutingEntryR\aentries\"O\n" +
+	"\aentries\x18\a \x03(\v2\x1a.cellindex.v1.RoutingEntryR\aentries\x12%\n" +
+	"\x0econtrol_backup\x18\b \x01(\fR\rcontrolBackup\"O\n" +
 	"\vRoutingNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
@@ -782,7 +801,7 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\fR\x05first\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12)\n" +
-	"\x10move_destination\x18\x04 \x01(\rR\x0fmoveDestination\"\x9b\x03\n" +
+	"\x10move_destination\x18\x04 \x01(\rR\x0fmoveDestination\"\xc2\x03\n" +
 	"\x0fRoutingMapDelta\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12B\n" +
 	"\fbase_version\x18\x02 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\vbaseVersion\x129\n" +
@@ -792,7 +811,8 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\tset_cells\x18\x06 \x03(\v2\x19.cellindex.v1.RoutingCellR\bsetCells\x12#\n" +
 	"\rremoved_cells\x18\a \x03(\rR\fremovedCells\x122\n" +
 	"\n" +
-	"set_routes\x18\b \x03(\v2\x13.cellindex.v1.RouteR\tsetRoutes\"0\n" +
+	"set_routes\x18\b \x03(\v2\x13.cellindex.v1.RouteR\tsetRoutes\x12%\n" +
+	"\x0econtrol_backup\x18\t \x01(\fR\rcontrolBackup\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\fR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\fR\x04last\"\x84\x01\n" +

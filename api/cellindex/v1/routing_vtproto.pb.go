@@ -112,6 +112,11 @@ func (m *RoutingMap) CloneVT() *RoutingMap {
 		}
 		r.Entries = tmpContainer
 	}
+	if rhs := m.ControlBackup; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ControlBackup = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -226,6 +231,11 @@ func (m *RoutingMapDelta) CloneVT() *RoutingMapDelta {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SetRoutes = tmpContainer
+	}
+	if rhs := m.ControlBackup; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ControlBackup = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -454,6 +464,9 @@ func (this *RoutingMap) EqualVT(that *RoutingMap) bool {
 			}
 		}
 	}
+	if string(this.ControlBackup) != string(that.ControlBackup) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -628,6 +641,9 @@ func (this *RoutingMapDelta) EqualVT(that *RoutingMapDelta) bool {
 				return false
 			}
 		}
+	}
+	if string(this.ControlBackup) != string(that.ControlBackup) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -888,6 +904,13 @@ func (m *RoutingMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ControlBackup) > 0 {
+		i -= len(m.ControlBackup)
+		copy(dAtA[i:], m.ControlBackup)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ControlBackup)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Entries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1141,6 +1164,13 @@ func (m *RoutingMapDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ControlBackup) > 0 {
+		i -= len(m.ControlBackup)
+		copy(dAtA[i:], m.ControlBackup)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ControlBackup)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if len(m.SetRoutes) > 0 {
 		for iNdEx := len(m.SetRoutes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1491,6 +1521,10 @@ func (m *RoutingMap) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.ControlBackup)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1607,6 +1641,10 @@ func (m *RoutingMapDelta) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ControlBackup)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2224,6 +2262,40 @@ func (m *RoutingMap) UnmarshalVT(dAtA []byte) error {
 			m.Entries = append(m.Entries, &RoutingEntry{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlBackup", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ControlBackup = append(m.ControlBackup[:0], dAtA[iNdEx:postIndex]...)
+			if m.ControlBackup == nil {
+				m.ControlBackup = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2980,6 +3052,40 @@ func (m *RoutingMapDelta) UnmarshalVT(dAtA []byte) error {
 			m.SetRoutes = append(m.SetRoutes, &Route{})
 			if err := m.SetRoutes[len(m.SetRoutes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlBackup", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ControlBackup = append(m.ControlBackup[:0], dAtA[iNdEx:postIndex]...)
+			if m.ControlBackup == nil {
+				m.ControlBackup = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -545,11 +545,13 @@ type CellReplicaStatus struct {
 	// quarantined, suspect, rebuilding, missing and unreachable.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The cause of an unhealthy state, if it is known.
-	Detail        string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	DiskBytes     uint64 `protobuf:"varint,8,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Detail       string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	DiskBytes    uint64 `protobuf:"varint,8,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The applied writes that only the log has on disk, which a restart replays.
+	UnflushedBytes uint64 `protobuf:"varint,9,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellReplicaStatus) Reset() {
@@ -638,6 +640,13 @@ func (x *CellReplicaStatus) GetDiskBytes() uint64 {
 	return 0
 }
 
+func (x *CellReplicaStatus) GetUnflushedBytes() uint64 {
+	if x != nil {
+		return x.UnflushedBytes
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -657,8 +666,10 @@ type NodeStatus struct {
 	// User and system time of the process.
 	CpuSeconds      float64 `protobuf:"fixed64,13,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	PeakMemoryBytes uint64  `protobuf:"varint,14,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sum over the replicas of the node.
+	UnflushedBytes uint64 `protobuf:"varint,15,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -789,6 +800,13 @@ func (x *NodeStatus) GetPeakMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetUnflushedBytes() uint64 {
+	if x != nil {
+		return x.UnflushedBytes
+	}
+	return 0
+}
+
 // AccountLocation is the output of "cellindex account locate".
 type AccountLocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -880,7 +898,7 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12(\n" +
 	"\x10calls_per_second\x18\f \x01(\x01R\x0ecallsPerSecond\x12!\n" +
 	"\fbucket_count\x18\r \x01(\x03R\vbucketCount\x12!\n" +
-	"\fobject_count\x18\x0e \x01(\x03R\vobjectCount\"\xd9\x01\n" +
+	"\fobject_count\x18\x0e \x01(\x03R\vobjectCount\"\x82\x02\n" +
 	"\x11CellReplicaStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -890,7 +908,8 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12#\n" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"\xf6\x03\n" +
+	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12'\n" +
+	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\x9f\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -908,7 +927,8 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x0euptime_seconds\x18\f \x01(\x04R\ruptimeSeconds\x12\x1f\n" +
 	"\vcpu_seconds\x18\r \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
-	"\x11peak_memory_bytes\x18\x0e \x01(\x04R\x0fpeakMemoryBytes\"A\n" +
+	"\x11peak_memory_bytes\x18\x0e \x01(\x04R\x0fpeakMemoryBytes\x12'\n" +
+	"\x0funflushed_bytes\x18\x0f \x01(\x04R\x0eunflushedBytes\"A\n" +
 	"\x0fAccountLocation\x12.\n" +
 	"\x05cells\x18\x01 \x03(\v2\x18.cellindex.v1.CellStatusR\x05cells*a\n" +
 	"\x06Health\x12\x16\n" +

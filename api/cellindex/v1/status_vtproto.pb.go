@@ -183,6 +183,7 @@ func (m *CellReplicaStatus) CloneVT() *CellReplicaStatus {
 	r.Detail = m.Detail
 	r.AppliedIndex = m.AppliedIndex
 	r.DiskBytes = m.DiskBytes
+	r.UnflushedBytes = m.UnflushedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -213,6 +214,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.UptimeSeconds = m.UptimeSeconds
 	r.CpuSeconds = m.CpuSeconds
 	r.PeakMemoryBytes = m.PeakMemoryBytes
+	r.UnflushedBytes = m.UnflushedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -530,6 +532,9 @@ func (this *CellReplicaStatus) EqualVT(that *CellReplicaStatus) bool {
 	if this.DiskBytes != that.DiskBytes {
 		return false
 	}
+	if this.UnflushedBytes != that.UnflushedBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -586,6 +591,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.PeakMemoryBytes != that.PeakMemoryBytes {
+		return false
+	}
+	if this.UnflushedBytes != that.UnflushedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1072,6 +1080,11 @@ func (m *CellReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnflushedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnflushedBytes))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DiskBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytes))
 		i--
@@ -1160,6 +1173,11 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnflushedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnflushedBytes))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.PeakMemoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakMemoryBytes))
@@ -1515,6 +1533,9 @@ func (m *CellReplicaStatus) SizeVT() (n int) {
 	if m.DiskBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBytes))
 	}
+	if m.UnflushedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnflushedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1571,6 +1592,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.PeakMemoryBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakMemoryBytes))
+	}
+	if m.UnflushedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnflushedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2940,6 +2964,25 @@ func (m *CellReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnflushedBytes", wireType)
+			}
+			m.UnflushedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnflushedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3312,6 +3355,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeakMemoryBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnflushedBytes", wireType)
+			}
+			m.UnflushedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnflushedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,73 @@
+package cell
+
+import (
+	"maps"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/ownership"
+)
+
+// OwnershipKeyspaces hold the keys that ParseReplicaState needs.
+var OwnershipKeyspaces = []byte{stateKeyspace, receiptKeyspace}
+
+// ParseReplicaState decodes writes that reproduce the OwnershipKeyspaces of a replica.
+func ParseReplicaState(writes kv.Batch) (ownership.ReplicaState, error) {
+	values := valueMap{}
+	if err := writes.ApplyTo(values); err != nil {
+		return ownership.ReplicaState{}, err
+	}
+	state, err := readOwnership(values)
+	if err != nil {
+		return ownership.ReplicaState{}, err
+	}
+	receipts := map[ownership.Move]ownership.Receipt{}
+	for _, move := range state.Incoming {
+		if receipts[move], err = readReceipt(values, move); err != nil {
+			return ownership.ReplicaState{}, err
+		}
+	}
+	return ownership.ReplicaState{State: state, Receipts: receipts}, nil
+}
+
+// RecoveryEffects returns the writes with which a new incarnation of a cell starts.
+func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
+	var effects kv.Batch
+	effects.DeleteRange(kv.PrefixRange([]byte{journalKeyspace}))
+	effects.DeleteRange(kv.PrefixRange([]byte{receiptKeyspace}))
+	deleteSpans(&effects, recovery.PartialCopies...)
+	err := writeMessage(&effects, ownershipKey, recovery.State.Proto())
+	return effects, err
+}
+
+// Revoke proposes ownership.State.Revoke.
+func (l *Leader) Revoke(move ownership.Move) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Revoke(move) })
+}
+
+// Resolve proposes ownership.State.Resolve.
+func (l *Leader) Resolve(dispute ownership.Dispute, peer *ownership.State) *Proposal {
+	return l.propose(func(transaction kv.Transaction, e *entry) error {
+		next, relinquished, err := e.state.Resolve(dispute, peer)
+		if err != nil {
+			return err
+		}
+		deleteSpans(transaction, relinquished...)
+		return e.setState(transaction, next)
+	})
+}
+
+// valueMap is a kv.Writer and a valueReader for a few keys.
+type valueMap map[string]string
+
+func (m valueMap) Get(key []byte) ([]byte, bool, error) {
+	value, found := m[string(key)]
+	return []byte(value), found, nil
+}
+
+func (m valueMap) Set(key, value []byte) { m[string(key)] = string(value) }
+
+func (m valueMap) Delete(key []byte) { delete(m, string(key)) }
+
+func (m valueMap) DeleteRange(bounds kv.Range) {
+	maps.DeleteFunc(m, func(key, _ string) bool { return bounds.Contains([]byte(key)) })
+}

@@ -1,0 +1,171 @@
+package ownership
+
+import (
+	"slices"
+
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// noCell is never a data cell.
+const noCell = routing.ControlCell
+
+// fragment is a span about all of whose keys a recovery knows the same.
+type fragment struct {
+	// Dispute holds the latest known owner. Its Peer is that of an earlier recovery.
+	Dispute
+	// survivorEpoch is the latest epoch that the surviving replica knows.
+	survivorEpoch routing.Epoch
+	// movePeer is the other cell of a move that could change the owner.
+	movePeer routing.CellID
+	// copyHolder stores the span without serving it.
+	copyHolder routing.CellID
+	// isRelevant means that clients or other cells may ask the recovered cell about the span.
+	isRelevant bool
+}
+
+// fragmentTable combines facts about overlapping spans into disjoint fragments.
+type fragmentTable struct {
+	updates []fragmentUpdate
+}
+
+type fragmentUpdate struct {
+	span  routing.Span
+	apply func(*fragment)
+}
+
+// update applies a fact to the fragments of span, after all earlier facts.
+func (t *fragmentTable) update(span routing.Span, apply func(*fragment)) {
+	t.updates = append(t.updates, fragmentUpdate{span, apply})
+}
+
+// listFragments returns sorted fragments that cover every key. Neighbors differ.
+func (t *fragmentTable) listFragments() (merged []fragment) {
+	firstKeys := []routing.Key{{}}
+	for _, update := range t.updates {
+		firstKeys = append(firstKeys, update.span.First, update.span.Last.Next())
+	}
+	slices.SortFunc(firstKeys, routing.Key.Compare)
+	firstKeys = slices.Compact(firstKeys)
+
+	fragments := make([]fragment, len(firstKeys))
+	for _, update := range t.updates {
+		i, _ := slices.BinarySearchFunc(firstKeys, update.span.First, routing.Key.Compare)
+		for ; i < len(firstKeys) && update.span.Contains(firstKeys[i]); i++ {
+			update.apply(&fragments[i])
+		}
+	}
+	for i, f := range fragments {
+		if i == 0 || f != fragments[i-1] {
+			f.Span.First = firstKeys[i]
+			merged = append(merged, f)
+		}
+		merged[len(merged)-1].Span.Last = firstKeys[(i+1)%len(firstKeys)].Previous()
+	}
+	return merged
+}
+
+// addSurvivor starts the table from survivor, whose activated records are records.
+func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
+	known := slices.Clone(survivor.Disputes)
+	for _, record := range records {
+		known = append(known, Dispute{Record: record})
+	}
+	for _, dispute := range known {
+		span := dispute.Span
+		dispute.Span = routing.Span{}
+		t.update(span, func(f *fragment) { f.Dispute, f.survivorEpoch, f.isRelevant = dispute, dispute.Epoch, true })
+	}
+	for _, span := range survivor.listCompleteCopies() {
+		t.update(span, func(f *fragment) { f.HasData = true })
+	}
+	for move, receipt := range survivor.Receipts {
+		t.update(move.Span, func(f *fragment) { f.TimeOffset = receipt.TimeOffset })
+	}
+}
+
+// addOwners records the latest activation of each key.
+func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
+	routes := slices.Clone(evidence.Routes)
+	for _, state := range evidence.listStates() {
+		for _, dispute := range state.Disputes {
+			routes = append(routes, dispute.toRoute())
+			t.update(dispute.Span, func(f *fragment) { f.isRelevant = f.isRelevant || dispute.Peer == self })
+		}
+	}
+	for _, state := range evidence.Serving {
+		routes = append(routes, state.ListActivatedRoutes()...)
+	}
+	for _, route := range routes {
+		t.update(route.Span, func(f *fragment) {
+			if f.isRelevant = f.isRelevant || route.Cell == self; route.Epoch > f.Epoch {
+				f.Cell, f.Epoch = route.Cell, route.Epoch
+			}
+		})
+	}
+	// A serving owner also prevails over a higher epoch, which can come from an
+	// incarnation that an earlier recovery has discarded.
+	for _, state := range evidence.Serving {
+		for _, record := range state.ListOwned() {
+			t.update(record.Span, func(f *fragment) { f.Cell, f.Epoch = record.Cell, record.Epoch })
+		}
+	}
+}
+
+// addMoves records, for each key, the first of moves that its latest activation has not ended.
+func (t *fragmentTable) addMoves(self routing.CellID, moves []Move) {
+	for _, move := range moves {
+		t.update(move.Span, func(f *fragment) {
+			if f.isRelevant = true; f.movePeer == noCell && move.Epoch > f.Epoch {
+				f.movePeer = move.getPeer(self)
+			}
+		})
+	}
+}
+
+// addUnconfirmedMoves records the moves from or to self that only the records of stopped cells imply.
+func (t *fragmentTable) addUnconfirmedMoves(self routing.CellID, stopped []ReplicaState) {
+	for _, state := range stopped {
+		for _, record := range state.Records {
+			t.update(record.Span, func(f *fragment) {
+				if (f.Cell == self || record.Cell == self) && f.movePeer == noCell && record.Epoch > f.Epoch {
+					f.movePeer = state.Cell
+				}
+			})
+		}
+	}
+}
+
+// addOtherCopies records which cells store keys that would otherwise belong to self.
+func (t *fragmentTable) addOtherCopies(self routing.CellID, evidence Evidence) {
+	states := slices.Clone(evidence.Stopped)
+	for _, state := range evidence.Serving {
+		states = append(states, ReplicaState{State: &State{Cell: state.Cell, Disputes: state.Disputes}})
+	}
+	for _, state := range states {
+		for _, span := range state.listCompleteCopies() {
+			t.update(span, func(f *fragment) {
+				if f.Cell == self && !f.HasData {
+					f.copyHolder = state.Cell
+				}
+			})
+		}
+	}
+}
+
+// listCompleteCopies returns the spans that s stores, complete as of some past time.
+func (s ReplicaState) listCompleteCopies() (spans []routing.Span) {
+	for _, record := range s.ListOwned() {
+		spans = append(spans, record.Span)
+	}
+	for _, move := range s.ListMoves() {
+		if move.Source == s.Cell || s.Receipts[move].Cursor == EndCursor {
+			spans = append(spans, move.Span)
+		}
+	}
+	for _, dispute := range s.Disputes {
+		if dispute.HasData {
+			spans = append(spans, dispute.Span)
+		}
+	}
+	return spans
+}

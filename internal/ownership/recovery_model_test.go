@@ -1,0 +1,284 @@
+package ownership
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// regionModel moves spans of three keys between three cells. A cell can stop at
+// any time, and then returns as it was, or is recovered from any earlier state of
+// its incarnation or from none.
+type regionModel struct {
+	random *rand.Rand
+	cells  []*recoverableCell
+	// routes has one element for each key. orders are the running moves. Both belong to the control cell.
+	routes []routing.Route
+	orders []Move
+	// messages can be delivered at any time and any number of times.
+	messages []func()
+	trace    []string
+}
+
+type recoverableCell struct {
+	ReplicaState
+	history []ReplicaState
+	// survivor is what a survey finds while the cell is stopped, and nil otherwise.
+	survivor *ReplicaState
+	// attemptCount numbers the attempts to resolve disputes. Only the latest can commit.
+	attemptCount int
+}
+
+func newRegionModel(seed uint64) *regionModel {
+	m := &regionModel{random: rand.New(rand.NewPCG(seed, 0))}
+	for i := range byte(3) {
+		m.routes = append(m.routes, routing.Route{Span: routing.SingleKeySpan(routing.Key{15: i}), Cell: 1, Epoch: routing.InitialEpoch})
+	}
+	for _, state := range []*State{NewState(1, routing.Span{Last: m.routes[2].Span.Last}), NewState(2), NewState(3)} {
+		m.cells = append(m.cells, &recoverableCell{})
+		m.cells[state.Cell-1].commit(state, nil)
+	}
+	return m
+}
+
+func (c *recoverableCell) isServing() bool { return c.survivor == nil }
+
+func (c *recoverableCell) commit(next *State, err error) bool {
+	if err != nil || !c.isServing() {
+		return false
+	}
+	if next != c.State {
+		receipts := map[Move]Receipt{}
+		for _, move := range next.Incoming {
+			receipts[move] = c.Receipts[move]
+		}
+		c.ReplicaState = ReplicaState{next, receipts}
+		c.history = append(c.history, ReplicaState{next, maps.Clone(receipts)})
+	}
+	return true
+}
+
+func (m *regionModel) getCell(id routing.CellID) *recoverableCell { return m.cells[id-1] }
+
+func (m *regionModel) getRoutes(span routing.Span) []routing.Route {
+	return m.routes[span.First[15] : span.Last[15]+1]
+}
+
+func (m *regionModel) announceMove(destination *recoverableCell) {
+	first := m.random.IntN(len(m.routes))
+	span := routing.Span{First: m.routes[first].Span.First, Last: m.routes[first+m.random.IntN(len(m.routes)-first)].Span.Last}
+	order := Move{ID: fmt.Sprint("move-", len(m.trace)), Span: span, Source: m.routes[first].Cell, Destination: destination.Cell}
+	routes := m.getRoutes(span)
+	for _, route := range routes {
+		if route.Cell != order.Source || route.Cell == order.Destination || route.MoveDestination != noCell {
+			return
+		}
+		order.Epoch = max(order.Epoch, route.Epoch+1)
+	}
+	if m.getCell(order.Source).isServing() && destination.isServing() {
+		for i := range routes {
+			routes[i].MoveDestination = order.Destination
+		}
+		m.orders, m.trace = append(m.orders, order), append(m.trace, fmt.Sprint(order, " with epoch ", order.Epoch))
+	}
+}
+
+// runControlRound mirrors what the control cell does with the report of c.
+func (m *regionModel) runControlRound(c *recoverableCell) {
+	if !c.isServing() {
+		return
+	}
+	m.orders = slices.DeleteFunc(m.orders, func(order Move) bool { return order.Source == c.Cell && m.reconcileMove(c, order) })
+	for _, claim := range c.ListActivatedRoutes() {
+		for i, route := range m.getRoutes(claim.Span) {
+			if route.Epoch < claim.Epoch && route.MoveDestination != claim.Cell {
+				m.getRoutes(claim.Span)[i] = routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch}
+			}
+		}
+	}
+}
+
+func (m *regionModel) reconcileMove(source *recoverableCell, order Move) (hasEnded bool) {
+	if source.findOutgoingID(order.ID) >= 0 || source.IsDisputed(order.Span) {
+		return false
+	}
+	copy(order.Secret[:], fmt.Sprint(m.random.Uint64()))
+	if source.commit(source.StartMove(order)) {
+		return false
+	}
+	for i, route := range m.getRoutes(order.Span) {
+		if route.Epoch >= order.Epoch {
+			continue
+		}
+		if route.MoveDestination = noCell; source.HasHandedOff(order) {
+			route.Cell, route.Epoch = order.Destination, order.Epoch
+		}
+		m.getRoutes(order.Span)[i] = route
+	}
+	return true
+}
+
+// advanceMoves takes one step of each move of c.
+func (m *regionModel) advanceMoves(c *recoverableCell) {
+	for _, move := range c.ListMoves() {
+		peer := m.getCell(move.getPeer(c.Cell))
+		switch outgoing, isSource := c.FindOutgoing(move); {
+		case !c.isServing():
+		case !isSource:
+			if peer.isServing() && peer.Decide(move).Canceled {
+				c.commit(c.Discard(move))
+			}
+		case outgoing.Phase == HandedOff:
+			if peer.commit(peer.Activate(move, outgoing.Proof, peer.Receipts[move], 0)) {
+				m.send(func() { c.commit(c.Finish(move)) })
+			}
+		case outgoing.Phase == Fenced:
+			c.commit(c.HandOff(move, completeCopy, 0))
+			proof := c.FindProof(move.Span.First)
+			m.send(func() { peer.commit(peer.Activate(move, proof, peer.Receipts[move], 0)) })
+		case peer.commit(peer.Accept(move)):
+			peer.Receipts[move] = Receipt{Progress: completeCopy}
+			peer.commit(peer.clone(), nil)
+			c.commit(c.Fence(move, completeCopy.Sequence))
+		}
+	}
+}
+
+func (m *regionModel) advanceDisputes(c *recoverableCell) {
+	c.attemptCount++
+	for _, dispute := range c.Disputes {
+		peer := m.getCell(dispute.Peer)
+		if !c.isServing() || !peer.isServing() {
+			continue
+		}
+		peerState, attemptNumber := peer.State, c.attemptCount
+		for _, move := range peerState.ListOpenMoves(c.Cell, dispute) {
+			m.send(func() { peer.commit(peer.Revoke(move)) })
+		}
+		m.send(func() {
+			if next, _, err := c.Resolve(dispute, peerState); c.attemptCount == attemptNumber {
+				c.commit(next, err)
+			}
+		})
+	}
+}
+
+func (m *regionModel) send(deliver func()) { m.messages = append(m.messages, deliver) }
+
+func (m *regionModel) stopCell(c *recoverableCell) {
+	if c.isServing() {
+		survivors := slices.Clip(c.history)
+		// The recovery of a peer must find a replica of a cell that awaits it.
+		if len(c.Disputes) == 0 {
+			survivors = append(survivors, ReplicaState{State: NewState(c.Cell)})
+		}
+		c.survivor = &survivors[m.random.IntN(len(survivors))]
+		m.trace = append(m.trace, fmt.Sprintf("stop %v", *c.State))
+	}
+}
+
+func (m *regionModel) restartCell(c *recoverableCell) {
+	survivor := c.survivor
+	if c.survivor = nil; survivor == nil || m.random.IntN(4) == 0 {
+		return
+	}
+	evidence := Evidence{Routes: m.routes}
+	for _, other := range m.cells {
+		// An attempt does not outlast both the loss and the recovery of a cell.
+		other.attemptCount++
+		if !other.isServing() {
+			evidence.Stopped = append(evidence.Stopped, *other.survivor)
+		} else if other != c {
+			evidence.Serving = append(evidence.Serving, other.State)
+		}
+	}
+	recovery, err := Recover(*survivor, evidence)
+	c.history = nil
+	c.commit(mustCommit(recovery.State, err), nil)
+	m.trace = append(m.trace, fmt.Sprintf("recover %v\n  as %v\n  with routes %v", *survivor.State, *c.State, m.routes))
+}
+
+func (m *regionModel) takeRandomStep() {
+	steps := []func(*recoverableCell){m.announceMove, m.runControlRound, m.advanceMoves, m.advanceMoves, m.advanceDisputes, m.restartCell}
+	switch c := m.cells[m.random.IntN(len(m.cells))]; {
+	case m.random.IntN(20) == 0:
+		m.stopCell(c)
+	case m.random.IntN(4) == 0 && len(m.messages) > 0:
+		// Recent messages are the most likely to have an effect.
+		m.messages[max(0, len(m.messages)-1-int(3*m.random.ExpFloat64()))]()
+	default:
+		steps[m.random.IntN(len(steps))](c)
+	}
+}
+
+// settle restarts every cell, and runs until every move and dispute should have ended.
+func (m *regionModel) settle() {
+	for range 12 {
+		for _, c := range m.cells {
+			m.restartCell(c)
+			m.runControlRound(c)
+			m.advanceMoves(c)
+			m.advanceDisputes(c)
+		}
+		for _, deliver := range m.messages {
+			deliver()
+		}
+		m.messages = nil
+	}
+}
+
+func (m *regionModel) listOwners(route routing.Route) (owners []routing.CellID) {
+	for _, c := range m.cells {
+		if c.isServing() && c.FindOwned(route.Span.First) != nil {
+			owners = append(owners, c.Cell)
+		}
+	}
+	return owners
+}
+
+func (m *regionModel) run(stepCount int) error {
+	for range stepCount {
+		m.takeRandomStep()
+		for _, route := range m.routes {
+			if owners := m.listOwners(route); len(owners) > 1 {
+				return fmt.Errorf("key %v has the owners %v", route.Span, owners)
+			}
+		}
+	}
+	m.settle()
+	for _, c := range m.cells {
+		if len(c.Disputes)+len(c.ListMoves()) > 0 {
+			return fmt.Errorf("%v has not settled", c.Cell)
+		}
+	}
+	for _, route := range m.routes {
+		if owners := m.listOwners(route); !slices.Equal(owners, []routing.CellID{route.Cell}) {
+			return fmt.Errorf("route %v ends with the owners %v", route, owners)
+		}
+	}
+	return nil
+}
+
+func runRecoveryModels(t *testing.T, seedCount uint64) {
+	for seed := range seedCount {
+		m := newRegionModel(seed)
+		if err := m.run(10 + int(seed%400)); err != nil {
+			for _, c := range m.cells {
+				m.trace = append(m.trace, fmt.Sprintf("end %v", *c.State))
+			}
+			require.NoError(t, err, "seed %d:\n%s", seed, strings.Join(m.trace, "\n"))
+		}
+	}
+}
+
+func TestEachKeyHasOneOwnerAfterRandomRecoveries(t *testing.T) {
+	t.Parallel()
+	runRecoveryModels(t, 500)
+}

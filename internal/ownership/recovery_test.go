@@ -1,0 +1,66 @@
+package ownership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+func TestRecoveryAtEachStepOfAMove(t *testing.T) {
+	idleSource, idleDestination := NewState(1, routing.FullSpan), NewState(2)
+	handedOff := handOff(idleSource, firstMove, 0)
+	finished := mustCommit(handedOff.Finish(firstMove))
+	accepted := mustCommit(idleDestination.Accept(firstMove))
+	prepared := ReplicaState{accepted, map[Move]Receipt{firstMove: {Progress: completeCopy}}}
+	activated := mustCommit(accepted.Activate(firstMove, handedOff.FindProof(modelKey), prepared.Receipts[firstMove], 0))
+
+	for name, test := range map[string]struct {
+		survivor      ReplicaState
+		peer          *State
+		outcome       cellindexv1.SpanRecovery_Outcome
+		owner         routing.CellID
+		isDataDeleted bool
+	}{
+		"source lacks an activated handoff":      {ReplicaState{State: idleSource}, activated, cellindexv1.SpanRecovery_RELINQUISHED, 2, true},
+		"source lacks a pending handoff":         {ReplicaState{State: idleSource}, accepted, cellindexv1.SpanRecovery_KEPT, 1, false},
+		"source has an activated handoff":        {ReplicaState{State: handedOff}, activated, cellindexv1.SpanRecovery_RELINQUISHED, 2, true},
+		"source has a pending handoff":           {ReplicaState{State: handedOff}, accepted, cellindexv1.SpanRecovery_KEPT, 1, false},
+		"destination lacks an unfinished move":   {ReplicaState{State: idleDestination}, handedOff, cellindexv1.SpanRecovery_RETURNED, 1, false},
+		"destination lacks only the activation":  {prepared, finished, cellindexv1.SpanRecovery_OUTDATED, 2, false},
+		"destination has part of the final copy": {ReplicaState{State: accepted}, finished, cellindexv1.SpanRecovery_EMPTY, 2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			recovery, err := Recover(test.survivor, Evidence{Serving: []*State{test.peer}})
+			require.NoError(t, err)
+			require.Len(t, recovery.Spans, 1)
+			require.Equal(t, test.outcome, recovery.Spans[0].Outcome)
+
+			state, peer, deleted := recovery.State, test.peer, recovery.PartialCopies
+			for _, dispute := range state.Disputes {
+				require.Nil(t, state.FindOwned(modelKey))
+				for _, move := range peer.ListOpenMoves(state.Cell, dispute) {
+					peer = mustCommit(peer.Revoke(move))
+				}
+				state, deleted, err = state.Resolve(dispute, peer)
+				require.NoError(t, err)
+			}
+			require.Equal(t, test.isDataDeleted, len(deleted) > 0)
+			for _, actual := range []*State{state, peer} {
+				require.Equal(t, actual.Cell == test.owner, actual.FindOwned(modelKey) != nil, actual.Cell)
+			}
+		})
+	}
+}
+
+func TestRecoveryKeepsTheDataOfASpanThatOnlyTheMapAssignsElsewhere(t *testing.T) {
+	peer := NewState(2)
+	evidence := Evidence{Routes: []routing.Route{{Span: routing.FullSpan, Cell: 2, Epoch: 9}}, Serving: []*State{peer}}
+	recovery, err := Recover(ReplicaState{State: NewState(1, routing.FullSpan)}, evidence)
+	require.NoError(t, err)
+
+	_, _, err = recovery.State.Resolve(recovery.State.Disputes[0], peer)
+	require.ErrorContains(t, err, "cell-002 does not confirm epoch 9")
+}
