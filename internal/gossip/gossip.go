@@ -11,12 +11,10 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/datadir"
 	"github.com/vokara/cellindex/internal/mapstore"
 	"github.com/vokara/cellindex/internal/peerpb"
@@ -24,8 +22,6 @@ import (
 	"github.com/vokara/cellindex/internal/transport"
 	"github.com/vokara/cellindex/internal/witness"
 )
-
-const mapRefreshTimeout = 5 * time.Second
 
 // Host is what an Agent needs from the replicas of its node.
 type Host interface {
@@ -61,8 +57,8 @@ type Agent struct {
 
 	config Config
 	ledger *witness.Ledger
-	// newerMapAddress holds the address of a node that has a newer routing map.
-	newerMapAddress chan string
+	// newerMapAnnounced signals that a peer has a newer routing map.
+	newerMapAnnounced chan struct{}
 }
 
 // Open loads the generation ledger. Call it before the host can create replicas.
@@ -71,7 +67,7 @@ func Open(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	agent := &Agent{config: config, ledger: ledger, newerMapAddress: make(chan string, 1)}
+	agent := &Agent{config: config, ledger: ledger, newerMapAnnounced: make(chan struct{}, 1)}
 	if !found {
 		if err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt"); err != nil {
 			ledger.Close()
@@ -88,6 +84,7 @@ func (a *Agent) Run(ctx context.Context) {
 	helpers.Go(func() { a.refreshMaps(ctx) })
 	helpers.Go(func() { a.locatePeersWhileMoved(ctx) })
 	if a.verifyDirectory(ctx) {
+		a.adoptWitnessMap(ctx)
 		a.config.Host.AdmitReplicas()
 		a.runRounds(ctx)
 	}
@@ -171,15 +168,21 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 
 func (a *Agent) observeState(state *peerpb.GossipState) {
 	a.config.Peers.record(state)
-	if state.GetRoutingMapVersion() == nil {
-		return
-	}
-	if current := a.config.Maps.Current(); current == nil || routing.ParseVersion(state.RoutingMapVersion).Compare(current.Version()) > 0 {
+	if a.isNewerMap(routing.ParseVersion(state.GetRoutingMapVersion())) {
 		select {
-		case a.newerMapAddress <- state.Address:
+		case a.newerMapAnnounced <- struct{}{}:
 		default:
 		}
 	}
+}
+
+// isNewerMap is false for the zero Version, which a node without a map announces.
+func (a *Agent) isNewerMap(version routing.Version) bool {
+	var own routing.Version
+	if current := a.config.Maps.Current(); current != nil {
+		own = current.Version()
+	}
+	return version.Compare(own) > 0
 }
 
 func (a *Agent) refreshMaps(ctx context.Context) {
@@ -187,20 +190,19 @@ func (a *Agent) refreshMaps(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case address := <-a.newerMapAddress:
-			if err := a.refreshMap(ctx, address); err != nil {
-				a.config.Logger.Debug("failed to fetch a newer routing map", "address", address, "error", err)
-			}
+		case <-a.newerMapAnnounced:
+			a.fetchNewestMap(ctx)
 		}
 	}
 }
 
-func (a *Agent) refreshMap(ctx context.Context, address string) error {
-	connection, err := a.config.Pool.Get(address)
-	if err != nil {
-		return err
+// fetchNewestMap adopts the newest routing map that a reachable peer has announced.
+func (a *Agent) fetchNewestMap(ctx context.Context) {
+	peers := a.config.Peers
+	for node, version := peers.findNewestMap(); a.isNewerMap(version); node, version = peers.findNewestMap() {
+		if err := a.config.Maps.RefreshFrom(ctx, a.config.Pool, peers.Address(node)); err != nil {
+			a.config.Logger.Debug("failed to fetch a newer routing map", "node", node, "error", err)
+		}
+		peers.forgetMap(node)
 	}
-	ctx, cancel := context.WithTimeout(ctx, mapRefreshTimeout)
-	defer cancel()
-	return a.config.Maps.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection))
 }

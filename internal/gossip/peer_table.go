@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
 )
 
 // diskFullValidity is how long a report of a full disk counts. A node with a full
@@ -21,6 +22,7 @@ type PeerTable struct {
 type peerState struct {
 	address        string
 	diskFullExpiry time.Time
+	mapVersion     routing.Version
 }
 
 // NewPeerTable returns an empty table.
@@ -41,11 +43,32 @@ func (t *PeerTable) getState(node string) peerState {
 }
 
 func (t *PeerTable) record(reported *peerpb.GossipState) {
-	state := peerState{address: reported.GetAddress()}
+	state := peerState{address: reported.GetAddress(), mapVersion: routing.ParseVersion(reported.GetRoutingMapVersion())}
 	if reported.GetDiskFull() {
 		state.diskFullExpiry = time.Now().Add(diskFullValidity)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.peers[reported.GetNode()] = state
+}
+
+// findNewestMap returns the highest announced version of the routing map, and a node that holds it.
+func (t *PeerTable) findNewestMap() (holder string, newest routing.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for node, state := range t.peers {
+		if state.mapVersion.Compare(newest) > 0 {
+			holder, newest = node, state.mapVersion
+		}
+	}
+	return holder, newest
+}
+
+// forgetMap discards the map version of node until node announces one again.
+func (t *PeerTable) forgetMap(node string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.peers[node]
+	state.mapVersion = routing.Version{}
+	t.peers[node] = state
 }

@@ -54,6 +54,14 @@ func (a *Agent) attemptVerification(ctx context.Context) error {
 	return a.handleRollback(a.exchangeWithAll(ctx, reachable))
 }
 
+// adoptWitnessMap fetches a newer routing map that a witness has announced. A replica
+// probes its cell's nodes in the map before it votes, and so finds a later incarnation.
+func (a *Agent) adoptWitnessMap(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	a.fetchNewestMap(ctx)
+}
+
 type witnessAnswer struct {
 	node routing.Node
 	// err is nil or a *rollbackError.

@@ -45,12 +45,6 @@ func (h *Host) openFilesWith(openLog func(vfs.FS, string) (*raftlog.Log, error),
 	return &replicaFiles{log, store}, nil
 }
 
-func (f *replicaFiles) readLogPosition() (position logPosition, err error) {
-	position.index = f.log.LastIndex()
-	position.term, err = f.log.Term(position.index)
-	return position, err
-}
-
 func (f *replicaFiles) close() error { return errors.Join(f.store.Close(), f.log.Close()) }
 
 func (f *replicaFiles) closeOrLog(logger *slog.Logger) {

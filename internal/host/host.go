@@ -66,6 +66,8 @@ type Config struct {
 	Pool           *transport.Pool
 	NewApplication func(Environment) Application
 	Logger         *slog.Logger
+	// InspectedKeyspaces hold the state of an Application that a recovery must correct.
+	InspectedKeyspaces []byte
 
 	// Zero selects a default for each of the following.
 	DiskReserveBytes       int64

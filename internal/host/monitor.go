@@ -31,7 +31,8 @@ const (
 )
 
 // monitor inspects the replica's cell until the directory is gone. It calls no
-// other node while the replica has a leader or leads only active members.
+// other node while the replica has a leader, or leads only active members and
+// the routing map lists no others.
 func (r *hostedReplica) monitor() {
 	for {
 		if outcome := r.inspectCell(); outcome != keepDirectory {

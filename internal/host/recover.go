@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 // InspectReplicas implements peerpb.HostServiceServer.
@@ -25,33 +27,35 @@ func (h *Host) InspectReplicas(ctx context.Context, target *peerpb.HostTarget) (
 	response := &peerpb.InspectReplicasResponse{}
 	for _, r := range h.listCellReplicas(cell) {
 		inspection := &peerpb.ReplicaInspection{Sequence: r.name.Sequence, Manifest: r.getManifest()}
-		if position, err := r.readLogPosition(ctx); err != nil {
+		if files, err := r.inspectFiles(ctx); err != nil {
 			inspection.OpenError = err.Error()
 		} else {
-			inspection.LastTerm, inspection.LastIndex = position.term, position.index
+			inspection.LastTerm, inspection.LastIndex, inspection.State = files.LastTerm, files.LastIndex, files.State
 		}
 		response.Replicas = append(response.Replicas, inspection)
 	}
 	return response, nil
 }
 
-// readLogPosition requires directorySlot, because it opens the files of a suspect replica.
-func (r *hostedReplica) readLogPosition(ctx context.Context) (logPosition, error) {
-	switch report := r.describe(); report.State {
-	case peerpb.ReplicaReport_RUNNING:
-		return logPosition{report.Status.LastTerm, report.Status.LastIndex}, nil
-	case peerpb.ReplicaReport_STARTING, peerpb.ReplicaReport_QUARANTINED:
-		return logPosition{}, errors.New(report.Detail)
+// inspectFiles requires directorySlot, because it opens the files of a suspect replica.
+func (r *hostedReplica) inspectFiles(ctx context.Context) (inspection replica.Inspection, err error) {
+	keyspaces := r.host.config.InspectedKeyspaces
+	if !r.isSuspect() {
+		err = errors.New(cmp.Or(r.describe().Detail, "the replica is stopping"))
+		if running := r.getInstance(); running != nil {
+			running.useStore(func(*storage.Store) { inspection, err = running.replica.Inspect(keyspaces) })
+		}
+		return inspection, err
 	}
 	if err := r.stop(ctx); err != nil {
-		return logPosition{}, err
+		return inspection, err
 	}
 	files, err := r.openFiles()
 	if err != nil {
-		return logPosition{}, err
+		return inspection, err
 	}
 	defer files.closeOrLog(r.logger)
-	return files.readLogPosition()
+	return replica.Inspect(files.log, files.store, keyspaces)
 }
 
 // RecoverReplica implements peerpb.HostServiceServer. If it is interrupted, the
@@ -84,11 +88,11 @@ func (h *Host) RecoverReplica(ctx context.Context, request *peerpb.RecoverReplic
 			return nil, err
 		}
 	}
-	return &peerpb.RecoverReplicaResponse{}, h.restartAsIncarnation(listed[index], request.Cell)
+	return &peerpb.RecoverReplicaResponse{}, h.restartAsIncarnation(listed[index], request)
 }
 
 // restartAsIncarnation restarts source from its files even if rewriting them fails.
-func (h *Host) restartAsIncarnation(source *hostedReplica, descriptor *peerpb.CellDescriptor) error {
+func (h *Host) restartAsIncarnation(source *hostedReplica, request *peerpb.RecoverReplicaRequest) error {
 	if err := source.stop(h.ctx); err != nil {
 		return err
 	}
@@ -97,11 +101,11 @@ func (h *Host) restartAsIncarnation(source *hostedReplica, descriptor *peerpb.Ce
 	}
 	defer source.manifestSlot.Release(1)
 	manifest := source.getManifest()
-	recovered := &peerpb.ReplicaManifest{Owner: manifest.Owner, ReplicaId: manifest.ReplicaId, Cell: descriptor}
-	err := source.rewriteFiles(recovered)
+	recovered := &peerpb.ReplicaManifest{Owner: manifest.Owner, ReplicaId: manifest.ReplicaId, Cell: request.Cell}
+	err := source.rewriteFiles(recovered, request)
 	if err == nil {
 		manifest = recovered
-		source.logger.Warn("an operator started a new incarnation from this replica", "incarnation", descriptor.Incarnation)
+		source.logger.Warn("an operator started a new incarnation from this replica", "incarnation", request.Cell.Incarnation)
 	}
 	restarted := h.newHostedReplica(source.name, manifest)
 	h.forgetReplica(source)
@@ -110,14 +114,26 @@ func (h *Host) restartAsIncarnation(source *hostedReplica, descriptor *peerpb.Ce
 	return err
 }
 
-func (r *hostedReplica) rewriteFiles(manifest *peerpb.ReplicaManifest) error {
+func (r *hostedReplica) rewriteFiles(manifest *peerpb.ReplicaManifest, request *peerpb.RecoverReplicaRequest) error {
 	files, err := r.openFiles()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(replica.Recover(files.log, files.store, manifest.Cell), files.close()); err != nil {
+	if err := errors.Join(files.startIncarnation(request), files.close()); err != nil {
 		return err
 	}
 	directory := r.host.config.Directory
 	return writeManifest(directory.FS(), directory.ReplicaPath(r.name), manifest)
+}
+
+// startIncarnation refuses effects that were computed for another end of the log.
+func (f *replicaFiles) startIncarnation(request *peerpb.RecoverReplicaRequest) error {
+	inspection, err := replica.Inspect(f.log, f.store, nil)
+	if err != nil {
+		return err
+	}
+	if inspection.LastIndex != request.LastIndex {
+		return status.Errorf(codes.Aborted, "the log ends at index %d, expected %d as when it was inspected", inspection.LastIndex, request.LastIndex)
+	}
+	return replica.Recover(f.log, f.store, request.Cell, request.Effects)
 }

@@ -24,6 +24,9 @@ const (
 // repairMembers runs on the leader. It asks the node of each silent member what
 // has become of it, creates missing learners, and rebuilds lost replicas in
 // place. A node that does not answer is left to the control cell.
+//
+// It also asks the nodes that only the routing map lists for the cell, because
+// they may host a later incarnation, which shares no node with this one.
 func (i *instance) repairMembers(status *peerpb.ReplicaStatus) disposition {
 	silentByNode := map[string]*peerpb.MemberProgress{}
 	for _, progress := range status.Members {
@@ -31,16 +34,20 @@ func (i *instance) repairMembers(status *peerpb.ReplicaStatus) disposition {
 			silentByNode[status.Cell.FindMember(progress.ReplicaId).Node] = progress
 		}
 	}
-	if len(silentByNode) == 0 {
-		return keepDirectory
-	}
-	peers := i.probeNodes(slices.DeleteFunc(i.listPeers(), func(node routing.Node) bool { return silentByNode[node.Name] == nil }))
+	peers := i.probeNodes(slices.DeleteFunc(i.listPeers(), func(node routing.Node) bool {
+		isMember := slices.ContainsFunc(status.Cell.Members, func(member *peerpb.Member) bool { return member.Node == node.Name })
+		return isMember && silentByNode[node.Name] == nil
+	}))
 	if outcome := i.decideDisposition(peers); outcome != keepDirectory {
 		return outcome
 	}
 	i.reportAddresses(status.Cell, peers)
 	for _, peer := range peers {
-		err := i.repairMember(status.Cell, silentByNode[peer.node.Name], peer)
+		progress := silentByNode[peer.node.Name]
+		if progress == nil {
+			continue
+		}
+		err := i.repairMember(status.Cell, progress, peer)
 		if err != nil && !errors.Is(err, replica.ErrChangeInProgress) && i.ctx.Err() == nil {
 			i.logger.Warn("failed to repair a replica", "peer", peer.node.Name, "error", err)
 		}

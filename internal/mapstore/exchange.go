@@ -3,6 +3,7 @@ package mapstore
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -10,10 +11,13 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/transport"
 )
 
 // maxUpdateBytes is ten times the size of a map of 8,192 cells and 100,000 moved buckets.
 const maxUpdateBytes = 64 << 20
+
+const refreshTimeout = 5 * time.Second
 
 // UpdateFor returns the smallest update for a receiver that holds version
 // known, which is the zero Version if it holds no map.
@@ -49,4 +53,15 @@ func (s *Store) Refresh(ctx context.Context, node cellindexv1.RoutingServiceClie
 		return fmt.Errorf("get routing map: %w", err)
 	}
 	return s.Apply(update)
+}
+
+// RefreshFrom is Refresh with the node at address, and a timeout.
+func (s *Store) RefreshFrom(ctx context.Context, pool *transport.Pool, address string) error {
+	connection, err := pool.Get(address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	return s.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection))
 }

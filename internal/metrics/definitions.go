@@ -24,6 +24,8 @@ var replicaMetrics = []definition[*peerpb.ReplicaReport]{
 		func(r *peerpb.ReplicaReport) float64 { return toFloat(r.State == peerpb.ReplicaReport_SUSPECT) }},
 	{"replica_disk_bytes", "Size of the replica's files.",
 		func(r *peerpb.ReplicaReport) float64 { return float64(r.DiskBytes) }},
+	{"replica_unflushed_bytes", "Applied writes that a restart would replay from the log.",
+		func(r *peerpb.ReplicaReport) float64 { return float64(r.UnflushedBytes) }},
 	{"replica_scrubs_total", "Scrubs that the replica has led.",
 		func(r *peerpb.ReplicaReport) float64 { return float64(r.Scrub.GetCompletedCount()) }},
 	{"replica_divergences_total", "Replicas that those scrubs found divergent.",

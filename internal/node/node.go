@@ -203,6 +203,7 @@ func (n *Node) openHost() (err error) {
 		Dialer:                 n.dialer,
 		Pool:                   n.pool,
 		NewApplication:         n.newApplication,
+		InspectedKeyspaces:     cell.OwnershipKeyspaces,
 		Logger:                 n.config.Logger,
 		DiskReserveBytes:       n.config.DiskReserveBytes,
 		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond,

@@ -8,13 +8,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/peer"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/recovery"
 	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
 )
 
 const (
@@ -31,18 +32,24 @@ type recoveryService struct {
 }
 
 func (s *recoveryService) RecoverCell(ctx context.Context, request *cellindexv1.RecoverCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
-	routingMap, cell, err := s.resolveCell(request.Cell)
+	routingMap, reports, err := status.CollectWithNewestMap(ctx, s.node.pool, s.node.maps)
+	if err != nil {
+		return nil, err
+	}
+	cell, err := s.resolveCell(routingMap, request.Cell)
 	if err != nil {
 		return nil, err
 	}
 	if cell == routing.ControlCell {
-		return nil, status.Error(codes.FailedPrecondition, "the control cell is rebuilt without data loss by cellindex control recover")
+		return nil, grpcstatus.Error(codes.FailedPrecondition, "the control cell is rebuilt without data loss by cellindex control recover")
 	}
-	return recovery.RecoverCell(ctx, s.node.pool, routingMap, cell, request)
+	region := recovery.Region{Pool: s.node.pool, Map: routingMap, Cells: status.ObserveCells(routingMap, reports)}
+	return region.RecoverCell(ctx, cell, request)
 }
 
 func (s *recoveryService) ScrubCell(ctx context.Context, request *cellindexv1.ScrubCellRequest) (*cellindexv1.ScrubCellResponse, error) {
-	routingMap, cell, err := s.resolveCell(request.Cell)
+	routingMap := s.node.maps.Current()
+	cell, err := s.resolveCell(routingMap, request.Cell)
 	if err != nil {
 		return nil, err
 	}
@@ -64,13 +71,13 @@ func (s *recoveryService) ScrubCell(ctx context.Context, request *cellindexv1.Sc
 	return response, nil
 }
 
-func (s *recoveryService) resolveCell(name string) (*routing.Map, routing.CellID, error) {
+func (s *recoveryService) resolveCell(routingMap *routing.Map, name string) (routing.CellID, error) {
 	cell, err := routing.ParseCellID(name)
 	if err != nil {
-		return nil, 0, status.Error(codes.InvalidArgument, err.Error())
+		return 0, grpcstatus.Error(codes.InvalidArgument, err.Error())
 	}
-	if routingMap := s.node.maps.Current(); routingMap != nil && routingMap.CellNodes(cell) != nil {
-		return routingMap, cell, nil
+	if routingMap != nil && routingMap.CellNodes(cell) != nil {
+		return cell, nil
 	}
-	return nil, 0, status.Errorf(codes.NotFound, "%s is not in the routing map of %s", cell, s.node.self.Name)
+	return 0, grpcstatus.Errorf(codes.NotFound, "%s is not in the routing map of %s", cell, s.node.self.Name)
 }

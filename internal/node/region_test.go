@@ -205,10 +205,10 @@ func (r *testRegion) bootstrapCell(route routing.Route) {
 }
 
 func (r *testRegion) connectClient() {
-	var err error
-	r.client, err = client.New(r.t.Context(), client.Config{Endpoints: []string{r.w.address}, Network: r.network.NewEndpoint("client")})
+	connected, err := client.New(r.t.Context(), client.Config{Endpoints: []string{r.w.address}, Network: r.network.NewEndpoint("client")})
 	require.NoError(r.t, err)
-	r.t.Cleanup(func() { require.NoError(r.t, r.client.Close()) })
+	r.t.Cleanup(func() { require.NoError(r.t, connected.Close()) })
+	r.client = connected
 }
 
 // findBucket returns the name of a bucket that a cell owns.

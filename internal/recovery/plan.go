@@ -22,20 +22,6 @@ const (
 	conditionUnreachable = "unreachable"
 )
 
-// survey is what the reachable nodes hold of one cell.
-type survey struct {
-	cell           routing.CellID
-	reachableNodes map[string]routing.Node
-	// copies is sorted by node and sequence.
-	copies []replicaCopy
-}
-
-// replicaCopy is one replica directory on a reachable node.
-type replicaCopy struct {
-	*peerpb.ReplicaInspection
-	node routing.Node
-}
-
 func (c replicaCopy) describe() *cellindexv1.CellRecoveryPlan_Replica {
 	suspicion := c.Manifest.Suspicion
 	replica := &cellindexv1.CellRecoveryPlan_Replica{
@@ -83,13 +69,11 @@ type plan struct {
 
 // planRecovery chooses the source, from sourceNode unless that is empty.
 func (s survey) planRecovery(sourceNode string) (plan, error) {
-	candidates := slices.DeleteFunc(slices.Clone(s.copies), func(c replicaCopy) bool {
-		return c.LastIndex == 0 || (sourceNode != "" && c.node.Name != sourceNode)
-	})
-	if len(candidates) == 0 {
+	source, found := s.findMostCompleteCopy(sourceNode)
+	if !found {
 		return plan{}, fmt.Errorf("%s has no readable replica on %s", s.cell, cmp.Or(sourceNode, "any reachable node"))
 	}
-	source, current := slices.MaxFunc(candidates, compareCompleteness), s.findNewestDescriptor()
+	current := s.findNewestDescriptor()
 	if intact := s.listIntactVoters(current); len(intact) > len(current.ListVoters())/2 {
 		return plan{}, fmt.Errorf("%s needs no recovery: the replicas on %s are a majority of its %d voters, and none is suspect",
 			s.cell, strings.Join(intact, ", "), len(current.ListVoters()))
@@ -99,7 +83,8 @@ func (s survey) planRecovery(sourceNode string) (plan, error) {
 		Cell:        s.cell.String(),
 		Incarnation: descriptor.Incarnation,
 		Source:      source.describe(),
-		Replicas:    s.describeReplicas(current),
+		Replicas:    s.describeReplicas(current.Members),
+		Voters:      []string{source.node.Name},
 	}
 	for _, voter := range current.ListVoters() {
 		if voter.Node != source.node.Name {
@@ -108,6 +93,35 @@ func (s survey) planRecovery(sourceNode string) (plan, error) {
 	}
 	summary.DiscardedNodes = sortAndCompact(summary.DiscardedNodes)
 	return plan{summary, source, descriptor}, nil
+}
+
+// planRecreation gives up the replicas on mappedNodes. It refuses while any replica
+// is readable, or may be once it has started.
+func (s survey) planRecreation(mappedNodes []string) (*cellindexv1.CellRecoveryPlan, error) {
+	if source, found := s.findMostCompleteCopy(""); found {
+		return nil, fmt.Errorf("%s has a readable replica on %s, which 'cellindex cell recover' can keep", s.cell, source.node.Name)
+	}
+	for _, c := range s.copies {
+		if c.OpenError != "" && c.Manifest.Suspicion == nil {
+			return nil, fmt.Errorf("the replica of %s on %s is not known to be damaged: %s", s.cell, c.node.Name, c.OpenError)
+		}
+	}
+	var members []*peerpb.Member
+	for _, node := range mappedNodes {
+		members = append(members, &peerpb.Member{Node: node})
+	}
+	return &cellindexv1.CellRecoveryPlan{Cell: s.cell.String(), Replicas: s.describeReplicas(members), DiscardedNodes: sortAndCompact(mappedNodes)}, nil
+}
+
+// findMostCompleteCopy chooses among the readable copies on node, or on all nodes if node is empty.
+func (s survey) findMostCompleteCopy(node string) (_ replicaCopy, found bool) {
+	candidates := slices.DeleteFunc(slices.Clone(s.copies), func(c replicaCopy) bool {
+		return c.LastIndex == 0 || (node != "" && c.node.Name != node)
+	})
+	if len(candidates) == 0 {
+		return replicaCopy{}, false
+	}
+	return slices.MaxFunc(candidates, compareCompleteness), true
 }
 
 func (s survey) findNewestDescriptor() (newest *peerpb.CellDescriptor) {
@@ -156,11 +170,11 @@ func newMember(replicaID uint64, node routing.Node, role peerpb.Member_Role) *pe
 	return &peerpb.Member{ReplicaId: replicaID, Node: node.Name, Rack: node.Rack, Address: node.Address, Role: role}
 }
 
-func (s survey) describeReplicas(current *peerpb.CellDescriptor) (replicas []*cellindexv1.CellRecoveryPlan_Replica) {
+func (s survey) describeReplicas(members []*peerpb.Member) (replicas []*cellindexv1.CellRecoveryPlan_Replica) {
 	for _, c := range s.copies {
 		replicas = append(replicas, c.describe())
 	}
-	for _, member := range current.Members {
+	for _, member := range members {
 		if slices.ContainsFunc(s.copies, func(c replicaCopy) bool { return c.node.Name == member.Node }) {
 			continue
 		}

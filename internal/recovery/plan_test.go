@@ -82,3 +82,22 @@ func TestPlanIsRefusedWithoutAReadableCopy(t *testing.T) {
 	_, err := s.planRecovery("")
 	require.EqualError(t, err, "cell-007 has no readable replica on any reachable node")
 }
+
+func TestRecreationIsRefusedWhileAReplicaMayBeReadable(t *testing.T) {
+	s := newTestSurvey()
+	s.addCopy(1, 2, 90, outdated)
+	mappedNodes := []string{"node-2", "node-1"}
+	_, err := s.planRecreation(mappedNodes)
+	require.ErrorContains(t, err, "cell-007 has a readable replica on node-1")
+
+	s.copies = nil
+	s.addCopy(1, 0, 0, nil)
+	s.copies[0].OpenError = "replaying its log"
+	_, err = s.planRecreation(mappedNodes)
+	require.ErrorContains(t, err, "is not known to be damaged: replaying its log")
+
+	s.copies[0].Manifest.Suspicion = corrupt
+	actual, err := s.planRecreation(mappedNodes)
+	require.NoError(t, err)
+	require.Equal(t, []string{"node-1", "node-2"}, actual.DiscardedNodes)
+}

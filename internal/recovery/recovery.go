@@ -1,71 +1,85 @@
 // Package recovery restarts a cell that has lost its majority for good, as a new
-// incarnation seeded from its most complete replica. This can lose acknowledged
-// writes, so only an operator starts it, by naming the voters to discard.
+// incarnation: from its most complete replica, or empty if it has none. This can
+// lose acknowledged writes, so only an operator starts it, by naming the voters to
+// discard. The lost writes can include steps of a move, so the new incarnation
+// starts with an ownership that is corrected against the rest of the region.
 package recovery
 
 import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
 	"github.com/vokara/cellindex/internal/transport"
 )
 
-// inspectionTimeout allows for opening the log and store of a suspect replica.
-const inspectionTimeout = 10 * time.Second
+// Region is a recent observation of a region, and the means to call its nodes.
+type Region struct {
+	Pool *transport.Pool
+	// Map is the newest that a reachable node holds.
+	Map   *routing.Map
+	Cells []*status.Cell
+}
 
 // RecoverCell implements the method of cellindexv1.RecoveryServiceServer.
-func RecoverCell(ctx context.Context, pool *transport.Pool, routingMap *routing.Map, cell routing.CellID, request *cellindexv1.RecoverCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
-	newTarget := func(node routing.Node) *peerpb.HostTarget {
-		return &peerpb.HostTarget{RegionId: routingMap.RegionID(), Node: node.Name, CellId: uint32(cell)}
-	}
-	// The map may not list the cell's latest members, so every node is asked.
-	inspections := peer.CallAll(ctx, pool, routingMap.Nodes(), inspectionTimeout,
-		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.InspectReplicasResponse, error) {
-			return peerpb.NewHostServiceClient(connection).InspectReplicas(ctx, newTarget(node))
-		})
-	recovery, err := newSurvey(cell, routingMap.Nodes(), inspections).planRecovery(request.SourceNode)
+func (r Region) RecoverCell(ctx context.Context, id routing.CellID, request *cellindexv1.RecoverCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
+	recovery, err := r.surveyRegion(ctx, id).planRecovery(request.SourceNode)
 	if err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
+		return nil, grpcstatus.Error(codes.FailedPrecondition, err.Error())
 	}
-	if request.DryRun {
-		return recovery.summary, nil
-	}
-	if actual, expected := sortAndCompact(request.DiscardedNodes), recovery.summary.DiscardedNodes; !slices.Equal(actual, expected) {
-		return nil, status.Errorf(codes.FailedPrecondition, "the request discards the replicas on %v, but recovering %s discards those on %v", actual, cell, expected)
-	}
-
-	source := recovery.source
-	connection, err := pool.Get(source.node.Address)
+	source, summary := recovery.source, recovery.summary
+	survivor, err := source.parseState(id)
 	if err != nil {
 		return nil, err
 	}
-	order := &peerpb.RecoverReplicaRequest{Target: newTarget(source.node), Sequence: source.Sequence, Cell: recovery.descriptor}
-	if _, err := peerpb.NewHostServiceClient(connection).RecoverReplica(ctx, order); err != nil {
-		return nil, fmt.Errorf("recover %s on %s: %w", cell, source.node.Name, err)
+	effects, err := r.correctOwnership(ctx, survivor, summary)
+	if err != nil || request.DryRun {
+		return summary, err
 	}
-	recovery.summary.Applied = true
-	return recovery.summary, nil
+	if err := checkDiscardedNodes(summary, request.DiscardedNodes); err != nil {
+		return nil, err
+	}
+
+	connection, err := r.Pool.Get(source.node.Address)
+	if err != nil {
+		return nil, err
+	}
+	order := &peerpb.RecoverReplicaRequest{
+		Target: r.newTarget(source.node, id), Sequence: source.Sequence, LastIndex: source.LastIndex, Cell: recovery.descriptor, Effects: effects,
+	}
+	if _, err := peerpb.NewHostServiceClient(connection).RecoverReplica(ctx, order); err != nil {
+		return nil, fmt.Errorf("recover %s on %s: %w", id, source.node.Name, err)
+	}
+	summary.Applied = true
+	return summary, nil
 }
 
-func newSurvey(cell routing.CellID, nodes []routing.Node, inspections map[string]*peerpb.InspectReplicasResponse) survey {
-	result := survey{cell: cell, reachableNodes: map[string]routing.Node{}}
-	for _, node := range nodes {
-		if response := inspections[node.Name]; response != nil {
-			result.reachableNodes[node.Name] = node
-			for _, inspection := range response.Replicas {
-				result.copies = append(result.copies, replicaCopy{inspection, node})
-			}
-		}
+// PlanRecreation checks request. It returns the plan, which lacks the incarnation
+// and the voters, and the effects that give the result of cell.InitialEffects its spans.
+func (r Region) PlanRecreation(ctx context.Context, id routing.CellID, request *cellindexv1.RecreateCellRequest) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
+	mapped, _ := r.Map.Cell(id)
+	summary, err := r.surveyRegion(ctx, id).planRecreation(mapped.Nodes)
+	if err != nil {
+		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, err.Error())
 	}
-	return result
+	effects, err := r.correctOwnership(ctx, newEmptyState(id), summary)
+	if err == nil && !request.DryRun {
+		err = checkDiscardedNodes(summary, request.DiscardedNodes)
+	}
+	return summary, effects, err
+}
+
+func checkDiscardedNodes(summary *cellindexv1.CellRecoveryPlan, requested []string) error {
+	if actual, expected := sortAndCompact(requested), summary.DiscardedNodes; !slices.Equal(actual, expected) {
+		return grpcstatus.Errorf(codes.FailedPrecondition, "the request discards the replicas on %v, but recovering %s discards those on %v", actual, summary.Cell, expected)
+	}
+	return nil
 }

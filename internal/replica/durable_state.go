@@ -25,9 +25,9 @@ func Bootstrap(log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDe
 
 // Recover makes a stopped replica the origin of a new incarnation of its cell.
 // It treats every entry in the log as committed, since any may have been
-// acknowledged. The replica must be the only voter in descriptor; others join
-// through ReplaceMember. After a crash, Recover can be repeated.
-func Recover(log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDescriptor) error {
+// acknowledged, and then applies effects. The replica must be the only voter in
+// descriptor; others join through ReplaceMember. After a crash, Recover can be repeated.
+func Recover(log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDescriptor, effects kv.Batch) error {
 	hardState, err := alignLogWithStore(log, store)
 	if err != nil {
 		return err
@@ -35,7 +35,7 @@ func Recover(log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDesc
 	if err := replayLog(log, store, log.LastIndex()); err != nil {
 		return err
 	}
-	return writeBaseState(log, store, log.LastIndex()+1, hardState.GetTerm()+1, descriptor, nil)
+	return writeBaseState(log, store, log.LastIndex()+1, hardState.GetTerm()+1, descriptor, effects)
 }
 
 // writeBaseState applies descriptor and effects as the entry (index, term), and
@@ -62,7 +62,7 @@ func writeBaseState(log *raftlog.Log, store *storage.Store, index, term uint64, 
 // a log without it holds no later committed entry.
 func alignLogWithStore(log *raftlog.Log, store *storage.Store) (*raftpb.HardState, error) {
 	appliedIndex, appliedTerm := store.Applied()
-	if term, err := log.Term(appliedIndex); err != nil || term != appliedTerm {
+	if !containsEntry(log, appliedIndex, appliedTerm) {
 		if appliedIndex+1 < log.FirstIndex() {
 			return nil, fmt.Errorf("%w: the store ends at index %d and the log starts at %d", kv.ErrCorruption, appliedIndex, log.FirstIndex())
 		}
@@ -76,6 +76,11 @@ func alignLogWithStore(log *raftlog.Log, store *storage.Store) (*raftpb.HardStat
 		state.Term, state.Vote = new(logged.GetTerm()), new(logged.GetVote())
 	}
 	return state, nil
+}
+
+func containsEntry(log *raftlog.Log, index, term uint64) bool {
+	actualTerm, err := log.Term(index)
+	return err == nil && actualTerm == term
 }
 
 // replayLog applies the entries up to lastIndex that the store lacks.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/ownership"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/routing"
 )
@@ -67,6 +68,15 @@ func observeCell(cell routing.Cell, replicas map[string]*peerpb.ReplicaReport, n
 	}
 	c.Status = c.evaluate()
 	return c
+}
+
+// ParseOwnership returns the state that the leader of a data cell reports, or nil
+// unless the cell serves.
+func (c *Cell) ParseOwnership() (*ownership.State, error) {
+	if !c.Status.Serving || !c.Leader.GetCell().GetIsLeader() {
+		return nil, nil
+	}
+	return ownership.ParseReport(c.ID, c.Leader.Cell)
 }
 
 func (c *Cell) evaluate() *cellindexv1.CellStatus {
@@ -133,7 +143,7 @@ func (c *Cell) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaSta
 		replica.State = stoppedStates[report.State]
 		replica.Detail, _, _ = strings.Cut(report.Detail, "\n")
 	default:
-		replica.AppliedIndex, replica.DiskBytes = report.Status.AppliedIndex, report.DiskBytes
+		replica.AppliedIndex, replica.DiskBytes, replica.UnflushedBytes = report.Status.AppliedIndex, report.DiskBytes, report.UnflushedBytes
 		replica.State, replica.Detail = c.describeRunningMember(member, report)
 		replica.Healthy = replica.State == stateLeader || replica.State == stateFollower
 	}

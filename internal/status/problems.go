@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
@@ -40,6 +41,8 @@ func findCellProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 			problems = append(problems, newProblem(degraded, "control_unavailable", cell.Status.Id, message))
 		case !cell.Status.Serving:
 			problems = append(problems, newProblem(unavailable, "cell_unavailable", cell.Status.Id, "no leader has a majority: "+describeVoters(cell)))
+		case len(cell.Leader.GetCell().GetDisputes()) > 0:
+			problems = append(problems, newProblem(unavailable, "span_disputed", cell.Status.Id, describeDisputes(cell.Leader.Cell.Disputes)))
 		case cell.Leader.GetScrub().GetUnresolved():
 			problems = append(problems, newProblem(degraded, "cell_diverged", cell.Status.Id, "its replicas hold different data, and no majority agrees"))
 		case cell.ID != routing.ControlCell && len(cell.Status.Voters) < replicationFactor:
@@ -71,6 +74,16 @@ func describeVoters(cell *Cell) string {
 		}
 	}
 	return strings.Join(descriptions, ", ")
+}
+
+func describeDisputes(disputes []*peerpb.Dispute) string {
+	var peers []string
+	for _, dispute := range disputes {
+		peers = append(peers, routing.CellID(dispute.Peer).String())
+	}
+	slices.Sort(peers)
+	return fmt.Sprintf("was recovered, and awaits %s to determine the owner of %s",
+		strings.Join(slices.Compact(peers), ", "), english.Plural(len(disputes), "span", ""))
 }
 
 func findNodeProblems(nodes []*cellindexv1.NodeStatus) (problems []*cellindexv1.Problem) {

@@ -75,6 +75,9 @@ func evaluateNodes(routingMap *routing.Map, reports Reports, cells []*Cell) []*c
 			CpuSeconds:         report.GetProcess().GetCpuSeconds(),
 			PeakMemoryBytes:    report.GetProcess().GetPeakMemoryBytes(),
 		}
+		for _, replica := range report.GetReplicas() {
+			status.UnflushedBytes += replica.UnflushedBytes
+		}
 		if version := report.GetRoutingMapVersion(); version != nil {
 			status.RoutingMapVersion = routing.ParseVersion(version).String()
 		}

@@ -56,3 +56,24 @@ func CollectReports(ctx context.Context, pool *transport.Pool, routingMap *routi
 			return report, err
 		})
 }
+
+// CollectWithNewestMap adopts the newest routing map that any reachable node holds,
+// and returns it with the reports of its nodes.
+func CollectWithNewestMap(ctx context.Context, pool *transport.Pool, maps *mapstore.Store) (routingMap *routing.Map, reports Reports, err error) {
+	for routingMap != maps.Current() {
+		routingMap = maps.Current()
+		reports = CollectReports(ctx, pool, routingMap)
+		for _, report := range reports {
+			if routing.ParseVersion(report.RoutingMapVersion).Compare(maps.Current().Version()) <= 0 {
+				continue
+			}
+			if err := maps.RefreshFrom(ctx, pool, report.Address); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	if routingMap == nil {
+		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, "node is not part of a region")
+	}
+	return routingMap, reports, nil
+}

@@ -129,7 +129,7 @@ func (n *Node) StartEmpty(replicaID uint64, descriptor *peerpb.CellDescriptor) {
 func (n *Node) Recover(descriptor *peerpb.CellDescriptor) {
 	n.Crash()
 	n.openFiles()
-	require.NoError(n.group.t, replica.Recover(n.log, n.store, descriptor))
+	require.NoError(n.group.t, replica.Recover(n.log, n.store, descriptor, nil))
 	n.startReplica()
 }
 

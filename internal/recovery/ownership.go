@@ -1,0 +1,90 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/status"
+)
+
+// maxConcurrentSurveys is low, because a node inspects one replica at a time.
+const maxConcurrentSurveys = 8
+
+// correctOwnership returns the effects that recover the ownership of survivor,
+// and describes them in summary.
+func (r Region) correctOwnership(ctx context.Context, survivor ownership.ReplicaState, summary *cellindexv1.CellRecoveryPlan) (kv.Batch, error) {
+	evidence, err := r.collectEvidence(ctx, survivor.Cell)
+	if err != nil {
+		return nil, err
+	}
+	recovery, err := ownership.Recover(survivor, evidence)
+	if err != nil {
+		return nil, err
+	}
+	summary.Spans = recovery.Spans
+	return cell.RecoveryEffects(recovery)
+}
+
+func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (ownership.Evidence, error) {
+	evidence := ownership.Evidence{Routes: slices.Collect(r.Map.Routes())}
+	var stopped []*status.Cell
+	for _, other := range r.Cells {
+		if other.ID == recovered || other.ID == routing.ControlCell {
+			continue
+		}
+		switch state, err := other.ParseOwnership(); {
+		case err != nil:
+			return evidence, err
+		case state == nil:
+			stopped = append(stopped, other)
+		default:
+			evidence.Serving = append(evidence.Serving, state)
+		}
+	}
+	evidence.Stopped = make([]ownership.ReplicaState, len(stopped))
+	var surveys errgroup.Group
+	surveys.SetLimit(maxConcurrentSurveys)
+	for i, other := range stopped {
+		surveys.Go(func() error {
+			evidence.Stopped[i] = r.readStoppedCell(ctx, other)
+			return ctx.Err()
+		})
+	}
+	return evidence, surveys.Wait()
+}
+
+// readStoppedCell returns the state of the most complete replica. If there is none
+// that it can read, it returns an empty state, so that one lost cell never blocks
+// the recovery of another.
+func (r Region) readStoppedCell(ctx context.Context, stopped *status.Cell) ownership.ReplicaState {
+	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool { return stopped.Replicas[node.Name] == nil })
+	if source, found := r.surveyNodes(ctx, stopped.ID, nodes).findMostCompleteCopy(""); found {
+		if state, err := source.parseState(stopped.ID); err == nil {
+			return state
+		}
+	}
+	return newEmptyState(stopped.ID)
+}
+
+func (c replicaCopy) parseState(expected routing.CellID) (ownership.ReplicaState, error) {
+	state, err := cell.ParseReplicaState(c.State)
+	if err == nil && state.Cell != expected {
+		err = fmt.Errorf("its cell ID is %d, expected %d", uint32(state.Cell), uint32(expected))
+	}
+	if err != nil {
+		return state, fmt.Errorf("read the ownership of %s on %s: %w", expected, c.node.Name, err)
+	}
+	return state, nil
+}
+
+func newEmptyState(id routing.CellID) ownership.ReplicaState {
+	return ownership.ReplicaState{State: ownership.NewState(id)}
+}

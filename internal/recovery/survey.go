@@ -1,0 +1,55 @@
+package recovery
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// inspectionTimeout allows for opening the log and store of a suspect replica.
+const inspectionTimeout = 10 * time.Second
+
+// survey is what the reachable nodes hold of one cell.
+type survey struct {
+	cell           routing.CellID
+	reachableNodes map[string]routing.Node
+	// copies is sorted by node and sequence.
+	copies []replicaCopy
+}
+
+// replicaCopy is one replica directory on a reachable node.
+type replicaCopy struct {
+	*peerpb.ReplicaInspection
+	node routing.Node
+}
+
+// surveyRegion asks every node, because the map may not list the cell's latest members.
+func (r Region) surveyRegion(ctx context.Context, cell routing.CellID) survey {
+	return r.surveyNodes(ctx, cell, r.Map.Nodes())
+}
+
+func (r Region) surveyNodes(ctx context.Context, cell routing.CellID, nodes []routing.Node) survey {
+	inspections := peer.CallAll(ctx, r.Pool, nodes, inspectionTimeout,
+		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.InspectReplicasResponse, error) {
+			return peerpb.NewHostServiceClient(connection).InspectReplicas(ctx, r.newTarget(node, cell))
+		})
+	result := survey{cell: cell, reachableNodes: map[string]routing.Node{}}
+	for _, node := range nodes {
+		if response := inspections[node.Name]; response != nil {
+			result.reachableNodes[node.Name] = node
+			for _, inspection := range response.Replicas {
+				result.copies = append(result.copies, replicaCopy{inspection, node})
+			}
+		}
+	}
+	return result
+}
+
+func (r Region) newTarget(node routing.Node, cell routing.CellID) *peerpb.HostTarget {
+	return &peerpb.HostTarget{RegionId: r.Map.RegionID(), Node: node.Name, CellId: uint32(cell)}
+}

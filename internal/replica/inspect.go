@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/raftlog"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// Inspection describes the state from which Recover would start.
+type Inspection struct {
+	LastTerm, LastIndex uint64
+	// State holds writes that reproduce the inspected keyspaces as of LastIndex.
+	State kv.Batch
+}
+
+// Inspect reads keyspaces, which must be small, as if every entry of log had been
+// applied to store. It changes neither, so the replica may be running.
+func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspection Inspection, err error) {
+	// The view can include later entries. Effects are blind writes, so repeating them is harmless.
+	appliedIndex, appliedTerm := store.Applied()
+	if inspection.State, err = readKeyspaces(store, keyspaces); err != nil {
+		return inspection, err
+	}
+	if !containsEntry(log, appliedIndex, appliedTerm) {
+		inspection.LastTerm, inspection.LastIndex = appliedTerm, appliedIndex
+		return inspection, nil
+	}
+	inspection.LastIndex = log.LastIndex()
+	if inspection.LastTerm, err = log.Term(inspection.LastIndex); err != nil {
+		return inspection, err
+	}
+	err = scanLog(log, appliedIndex+1, inspection.LastIndex, func(entries []*raftpb.Entry) error {
+		return copyEffects(&inspection.State, entries, keyspaces)
+	})
+	return inspection, err
+}
+
+// Inspect runs the function Inspect on the replica's log and store, which the caller keeps open.
+func (r *Replica) Inspect(keyspaces []byte) (Inspection, error) {
+	return Inspect(r.config.Log, r.config.Store, keyspaces)
+}
+
+func readKeyspaces(store *storage.Store, keyspaces []byte) (state kv.Batch, err error) {
+	view := store.NewView()
+	defer view.Close()
+	for _, keyspace := range keyspaces {
+		err := kv.Scan(view, kv.PrefixRange([]byte{keyspace}), func(key, value []byte) error {
+			state.Set(key, value)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// copyEffects passes the writes of entries that start in keyspaces to writer.
+func copyEffects(writer kv.Writer, entries []*raftpb.Entry, keyspaces []byte) error {
+	for _, entry := range entries {
+		if isSystemEntry(entry) {
+			continue
+		}
+		for operation, err := range kv.Batch(entry.Data).All() {
+			if err != nil {
+				return err
+			}
+			if len(operation.Key) > 0 && slices.Contains(keyspaces, operation.Key[0]) {
+				operation.ApplyTo(writer)
+			}
+		}
+	}
+	return nil
+}
