@@ -11,6 +11,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/peer"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
@@ -75,22 +76,37 @@ func (l *leader) replanPendingCells(ctx context.Context, isPlaceable func(*celli
 	})
 }
 
-// createDataCell copies the settings of any serving cell.
 func (l *leader) createDataCell(ctx context.Context, planned routing.Cell) error {
-	for _, existing := range l.cells {
-		if report := existing.Leader.GetCell(); report.GetIsLeader() {
-			effects, err := cell.InitialEffects(planned.ID, time.Duration(report.GarbageGracePeriod))
-			if err != nil {
-				return err
-			}
-			return l.createReplicas(ctx, planned, 1, effects)
-		}
+	effects, err := l.newCellEffects(planned.ID)
+	if err != nil {
+		return err
 	}
-	return errors.New("no data cell is serving")
+	return l.createReplicas(ctx, planned, 1, effects)
 }
 
-// createReplicas bootstraps a cell that is not yet in the routing map, and so
-// cannot hold data. It requires every replica, because moves fill the cell at once.
+// recordCellSettings copies the settings of any serving cell, so that a cell can be
+// recreated after all of them are lost.
+func recordCellSettings(ctx context.Context, l *leader) error {
+	for _, existing := range l.cells {
+		if report := existing.Leader.GetCell(); report.GetIsLeader() && l.state.GarbageGracePeriod == nil {
+			return l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+				state.GarbageGracePeriod = new(report.GarbageGracePeriod)
+			})
+		}
+	}
+	return nil
+}
+
+// newCellEffects returns the contents of a data cell that owns no span.
+func (l *leader) newCellEffects(id routing.CellID) (kv.Batch, error) {
+	if l.state.GarbageGracePeriod == nil {
+		return nil, errors.New("the garbage grace period is unknown, because no data cell has served")
+	}
+	return cell.InitialEffects(id, time.Duration(*l.state.GarbageGracePeriod))
+}
+
+// createReplicas bootstraps an incarnation that has never served, and so cannot
+// hold data. It requires every replica, because moves fill a new cell at once.
 func (l *leader) createReplicas(ctx context.Context, cell routing.Cell, incarnation uint64, effects []byte) error {
 	var nodes []routing.Node
 	var members []*peerpb.Member

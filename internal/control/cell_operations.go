@@ -46,14 +46,14 @@ func (l *leader) startCellAddition(ctx context.Context, operation *cellindexv1.O
 
 func (l *leader) startCellRemoval(ctx context.Context, operation *cellindexv1.Operation, names []string) error {
 	for _, name := range names {
-		id, err := routing.ParseCellID(name)
-		if err != nil || id == routing.ControlCell || l.findCell(id) == nil {
-			return grpcstatus.Errorf(codes.NotFound, "the region has no data cell %q", name)
+		cell, err := l.findDataCell(name)
+		if err != nil {
+			return err
 		}
-		if !l.findCell(id).Status.Serving {
-			return newRefusal(fmt.Sprintf("%s is not serving, so its buckets cannot be moved", id), nil)
+		if !cell.Status.Serving {
+			return newRefusal(fmt.Sprintf("%s is not serving, so its buckets cannot be moved", cell.ID), nil)
 		}
-		operation.Cells = unite(operation.Cells, []string{id.String()})
+		operation.Cells = unite(operation.Cells, []string{cell.Status.Id})
 	}
 	if removedCount, limit := len(operation.Cells), len(l.routingMap.DataCells())-1; removedCount < 1 || removedCount > limit {
 		return newRefusal(fmt.Sprintf("request names %d cells, expected 1 to %d, since one cell must remain", removedCount, limit), nil)

@@ -82,17 +82,7 @@ func (c *Controller) fetchNewerMap(ctx context.Context, known *routing.Map, addr
 		err = fetched.Set(known)
 	}
 	for i := 0; i < len(addresses) && fetched.Current() == known; i++ {
-		err = c.refreshFrom(ctx, fetched, addresses[i])
+		err = fetched.RefreshFrom(ctx, c.config.Pool, addresses[i])
 	}
 	return fetched.Current(), err
-}
-
-func (c *Controller) refreshFrom(ctx context.Context, maps *mapstore.Store, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	connection, err := c.config.Pool.Get(address)
-	if err != nil {
-		return err
-	}
-	return maps.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -24,13 +25,15 @@ func (r *testRegion) register(request *peerpb.RegisterNodeRequest) error {
 
 func TestNodesThatJoinTogetherShareOneMapVersionAndReceiveReplicas(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 8}, func(t *testing.T, r *testRegion) {
+		time.Sleep(settleDuration)
+		expected := r.controller.config.Maps.Current().Version().Next()
 		var registrations errgroup.Group
 		for index := range 6 {
 			node := r.addRunningNode(formatNodeName(r.nodeCount+index), fmt.Sprint("rack-", index%3+1))
 			registrations.Go(func() error { return r.register(newRegistration(node)) })
 		}
 		require.NoError(t, registrations.Wait())
-		require.Equal(t, routing.Version{ControlEpoch: 1, Sequence: 2}, r.controller.config.Maps.Current().Version())
+		require.Equal(t, expected, r.controller.config.Maps.Current().Version())
 
 		r.waitUntil("every node has two data replicas and the newest map", func() bool {
 			return !slices.ContainsFunc(r.ListNodeNames()[ReplicaCount:], func(name string) bool {

@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/peer"
 	"github.com/vokara/cellindex/internal/peerpb"
@@ -32,6 +35,8 @@ type step func(context.Context, *leader) error
 // reconcilers run in this order in every round.
 var reconcilers = []step{
 	advanceMoves,
+	recordOwners,
+	recordCellSettings,
 	fenceCells,
 	reconcilePermits,
 	recordMemberships,
@@ -175,4 +180,12 @@ func (l *leader) findCell(id routing.CellID) *status.Cell {
 		return nil
 	}
 	return l.cells[index]
+}
+
+// findDataCell returns the cell that a request names.
+func (l *leader) findDataCell(name string) (*status.Cell, error) {
+	if id, err := routing.ParseCellID(name); err == nil && id != routing.ControlCell && l.findCell(id) != nil {
+		return l.findCell(id), nil
+	}
+	return nil, grpcstatus.Errorf(codes.NotFound, "the region has no data cell %q", name)
 }

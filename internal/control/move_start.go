@@ -78,14 +78,14 @@ func (l *leader) planMove(message *cellindexv1.Span) (ownership.Move, error) {
 // least used cell that passes the check.
 func (l *leader) chooseDestination(name string, source routing.CellID, diskBytes uint64) (routing.CellID, error) {
 	if name != "" {
-		id, err := routing.ParseCellID(name)
-		if err != nil || id == routing.ControlCell || l.findCell(id) == nil {
-			return 0, grpcstatus.Errorf(codes.NotFound, "the region has no data cell %q", name)
+		destination, err := l.findDataCell(name)
+		if err != nil {
+			return 0, err
 		}
-		if id == source {
-			return 0, grpcstatus.Errorf(codes.AlreadyExists, "the bucket is already in %s", id)
+		if destination.ID == source {
+			return 0, grpcstatus.Errorf(codes.AlreadyExists, "the bucket is already in %s", source)
 		}
-		return id, l.checkDestination(l.findCell(id), diskBytes)
+		return destination.ID, l.checkDestination(destination, diskBytes)
 	}
 	candidates := slices.DeleteFunc(slices.Clone(l.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source })
 	slices.SortStableFunc(candidates, func(a, b *status.Cell) int { return cmp.Compare(l.estimateUsage(a), l.estimateUsage(b)) })

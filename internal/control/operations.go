@@ -26,16 +26,24 @@ func isRunning(operation *cellindexv1.Operation) bool {
 	return operation.State == cellindexv1.Operation_RUNNING
 }
 
+// findOperation returns nil for an unknown ID.
+func findOperation(operations []*cellindexv1.Operation, id string) *cellindexv1.Operation {
+	for _, operation := range operations {
+		if operation.Id == id {
+			return operation
+		}
+	}
+	return nil
+}
+
 // StartOperation implements cellindexv1.AdminServiceServer.
 func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.StartOperationRequest) (*cellindexv1.Operation, error) {
 	if request.Id == "" || len(request.Id) > maxOperationIDLength {
 		return nil, grpcstatus.Errorf(codes.InvalidArgument, "id has %d bytes, expected 1 to %d", len(request.Id), maxOperationIDLength)
 	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Operation, error) {
-		for _, operation := range l.state.Operations {
-			if operation.Id == request.Id {
-				return operation, l.checkRepetition(operation, request)
-			}
+		if operation := findOperation(l.state.Operations, request.Id); operation != nil {
+			return operation, l.checkRepetition(operation, request)
 		}
 		operation := &cellindexv1.Operation{Id: request.Id, Kind: request.Kind, State: cellindexv1.Operation_RUNNING, StartTime: timestamppb.Now()}
 		if request.DryRun {

@@ -1,13 +1,9 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/peerpb"
@@ -22,29 +18,23 @@ func (c *Controller) RecoverControl(ctx context.Context, request *cellindexv1.Re
 	defer c.recoveryMutex.Unlock()
 	// The future leader has no log yet, so it only observes and plans.
 	l := newLeader(c.config, nil)
-	if err := c.observeWithNewestMap(ctx, l); err != nil {
+	var err error
+	if l.routingMap, l.reports, err = status.CollectWithNewestMap(ctx, l.Pool, l.Maps); err != nil {
 		return nil, err
 	}
+	l.cells = status.ObserveCells(l.routingMap, l.reports)
 	if err := l.checkRecovery(); err != nil {
 		return nil, err
 	}
-	l.state = recoverState(l.routingMap, l.cells)
-	for _, report := range l.reports {
-		for _, replica := range report.Replicas {
-			l.state.NextCellId = max(l.state.NextCellId, replica.CellId+1)
-		}
+	if l.state, err = l.recoverState(); err != nil {
+		return nil, err
 	}
 	recoveredMap, err := l.recoverMap()
 	if err != nil {
 		return nil, err
 	}
 	controlCell, _ := recoveredMap.Cell(routing.ControlCell)
-	response := &cellindexv1.ControlRecovery{
-		ControlEpoch:     recoveredMap.Version().ControlEpoch,
-		Voters:           controlCell.Nodes,
-		ReservationCount: uint32(len(l.state.Operations)),
-		MoveCount:        uint32(len(l.state.Moves)),
-	}
+	response := l.describeRecovery(recoveredMap.Version().ControlEpoch, controlCell.Nodes)
 	if request.DryRun {
 		return response, nil
 	}
@@ -58,23 +48,21 @@ func (c *Controller) RecoverControl(ctx context.Context, request *cellindexv1.Re
 	return response, pushMap(ctx, c.config, recoveredMap, l.reports)
 }
 
-func (c *Controller) observeWithNewestMap(ctx context.Context, l *leader) error {
-	for l.routingMap != c.config.Maps.Current() {
-		l.routingMap = c.config.Maps.Current()
-		l.reports = status.CollectReports(ctx, l.Pool, l.routingMap)
-		for _, report := range l.reports {
-			if routing.ParseVersion(report.RoutingMapVersion).Compare(l.Maps.Current().Version()) > 0 {
-				if err := c.refreshFrom(ctx, l.Maps, report.Address); err != nil {
-					return err
-				}
-			}
+func (l *leader) describeRecovery(controlEpoch uint64, voters []string) *cellindexv1.ControlRecovery {
+	recovery := &cellindexv1.ControlRecovery{
+		ControlEpoch: controlEpoch,
+		Voters:       voters,
+		MoveCount:    uint32(len(l.state.Moves)),
+		Automation:   l.state.Automation,
+		Operations:   l.state.Operations,
+		SettingsLost: len(l.routingMap.ControlBackup()) == 0,
+	}
+	for _, operation := range l.state.Operations {
+		if permitsStop(operation.Kind) {
+			recovery.ReservationCount++
 		}
 	}
-	if l.routingMap == nil {
-		return grpcstatus.Error(codes.FailedPrecondition, "node is not part of a region")
-	}
-	l.cells = status.ObserveCells(l.routingMap, l.reports)
-	return nil
+	return recovery
 }
 
 func (l *leader) checkRecovery() error {
@@ -100,26 +88,37 @@ func (l *leader) checkRecovery() error {
 	return nil
 }
 
-// recoverState imports permits as maintenance, since their nodes may be stopped.
-func recoverState(routingMap *routing.Map, cells []*status.Cell) *peerpb.ControlState {
-	state := newState(routingMap, ReplicaCount)
-	state.Moves = recoverMoves(routingMap)
-	operations := map[string]*cellindexv1.Operation{}
-	for _, cell := range cells {
-		if cell.Descriptor == nil {
-			continue
-		}
-		state.ReplicaCount = max(state.ReplicaCount, uint32(len(listFinalNodes(cell))))
-		for _, permit := range cell.Descriptor.Permits {
-			id := permit.OperationId
-			if operations[id] == nil {
-				operations[id] = &cellindexv1.Operation{Id: id, Kind: cellindexv1.Operation_MAINTENANCE, State: cellindexv1.Operation_RUNNING}
-				addOperation(state, operations[id])
-			}
-			operations[id].Nodes = unite(operations[id].Nodes, permit.Nodes)
+// recoverState completes the backup in the routing map, which can be outdated, from the reports.
+func (l *leader) recoverState() (*peerpb.ControlState, error) {
+	state, err := restoreBackup(l.routingMap)
+	if err != nil {
+		return nil, err
+	}
+	state.Moves = recoverMoves(l.routingMap)
+	for _, cell := range l.cells {
+		importPermits(state, cell.Descriptor.GetPermits())
+		if cell.Descriptor != nil && len(l.routingMap.ControlBackup()) == 0 {
+			state.ReplicaCount = max(state.ReplicaCount, uint32(len(listFinalNodes(cell))))
 		}
 	}
-	return state
+	for _, report := range l.reports {
+		for _, replica := range report.Replicas {
+			state.NextCellId = max(state.NextCellId, replica.CellId+1)
+		}
+	}
+	return state, nil
+}
+
+// importPermits treats the permits of unknown operations as maintenance, since their nodes may be stopped.
+func importPermits(state *peerpb.ControlState, permits []*peerpb.Permit) {
+	for _, permit := range permits {
+		operation := findOperation(state.Operations, permit.OperationId)
+		if operation == nil {
+			operation = &cellindexv1.Operation{Id: permit.OperationId, Kind: cellindexv1.Operation_MAINTENANCE, State: cellindexv1.Operation_RUNNING}
+			addOperation(state, operation)
+		}
+		operation.Nodes = unite(operation.Nodes, permit.Nodes)
+	}
 }
 
 // recoverMap returns the first map of a new control epoch, with a new control cell.
@@ -136,44 +135,16 @@ func (l *leader) recoverMap() (*routing.Map, error) {
 		return nil, err
 	}
 	config := routing.MapConfig{
-		RegionID: routingMap.RegionID(),
-		Version:  routing.Version{ControlEpoch: max(l.controlEpoch(), l.findCell(routing.ControlCell).Status.Incarnation) + 1, Sequence: 1},
-		Hasher:   routingMap.Hasher(),
-		Nodes:    routingMap.Nodes(),
-		Cells:    append(routingMap.DataCells(), routing.Cell{ID: routing.ControlCell, Nodes: planner.controlCell.Nodes}),
-		Routes:   slices.Collect(routingMap.Routes()),
+		RegionID:      routingMap.RegionID(),
+		Version:       routing.Version{ControlEpoch: max(l.controlEpoch(), l.findCell(routing.ControlCell).Status.Incarnation) + 1, Sequence: 1},
+		Hasher:        routingMap.Hasher(),
+		Nodes:         routingMap.Nodes(),
+		Cells:         append(routingMap.DataCells(), routing.Cell{ID: routing.ControlCell, Nodes: planner.controlCell.Nodes}),
+		Routes:        slices.Collect(routingMap.Routes()),
+		ControlBackup: routingMap.ControlBackup(),
 	}
 	for _, cell := range l.cells {
 		config.Version.ControlEpoch = max(config.Version.ControlEpoch, cell.Descriptor.GetControlEpoch()+1)
 	}
 	return routing.NewMap(config)
-}
-
-// adoptNewerRoutes applies the handoffs that routingMap has missed. The higher epoch wins.
-func adoptNewerRoutes(routingMap *routing.Map, cells []*status.Cell) (*routing.Map, error) {
-	var claims []*cellindexv1.Route
-	for _, cell := range cells {
-		for _, report := range cell.Replicas {
-			claims = append(append(claims, report.Cell.GetRoutes()...), report.Cell.GetRedirects()...)
-		}
-	}
-	slices.SortFunc(claims, func(a, b *cellindexv1.Route) int { return cmp.Compare(b.Epoch, a.Epoch) })
-	for _, message := range claims {
-		claim, err := routing.ParseRoute(message)
-		if err != nil {
-			return nil, err
-		}
-		var change routing.Change
-		for route := range routingMap.RoutesIn(claim.Span) {
-			if route.Epoch < claim.Epoch {
-				change.SetRoutes = append(change.SetRoutes, routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch})
-			}
-		}
-		if !change.IsEmpty() {
-			if routingMap, err = routingMap.Apply(change); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return routingMap, nil
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,5 +37,32 @@ func TestRecoveredControlCellFencesCellsAndImportsPermits(t *testing.T) {
 		r.waitUntilEmpty(minority[:ReplicaCount]...)
 		require.Empty(t, r.listCells(func(cell controltest.CellState) bool { return cell.ControlEpoch != 2 }))
 		require.Len(t, r.listFirstCellVoters(), 5)
+	})
+}
+
+func TestRecoveredControlCellKeepsSettingsAndDrains(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 12, rackCount: 3, cellCount: 8}, func(t *testing.T, r *testRegion) {
+		r.requireAccepted(drain, "node-11")
+		r.waitUntilEmpty("node-11")
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true), MaxCellRecordCount: 7})
+		pausedDrain := r.requireAccepted(drain, "node-12")
+		r.StopNodes("node-01", "node-02")
+
+		recovery, err := r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
+		require.NoError(t, err)
+		require.False(t, recovery.SettingsLost)
+		require.True(t, recovery.Automation.GetPaused())
+		require.EqualValues(t, 7, recovery.Automation.MaxCellRecordCount)
+
+		r.bootstrapLeader()
+		r.startNodes("node-01", "node-02")
+		time.Sleep(settleDuration)
+		require.Equal(t, []string{"automation is paused"}, r.findOperation(pausedDrain.Id).GetObstacles())
+		require.NotZero(t, r.DescribeNode("node-12").ReplicaCount)
+
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(false)})
+		r.waitUntilEmpty("node-12")
+		time.Sleep(settleDuration)
+		require.Zero(t, r.DescribeNode("node-11").ReplicaCount, "a drained node receives no replica")
 	})
 }

@@ -36,6 +36,52 @@ func listMemberNodes(routingMap *routing.Map, cell *status.Cell) (nodes []string
 	return nodes
 }
 
+// recordOwners copies into the routing map the changes of ownership that no move
+// explains, which come from the recovery of a cell.
+func recordOwners(ctx context.Context, l *leader) error {
+	corrected, err := adoptNewerRoutes(l.routingMap, l.cells)
+	if err != nil || corrected == l.routingMap {
+		return err
+	}
+	return l.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) { *change = corrected.Diff(l.routingMap) })
+}
+
+// adoptNewerRoutes applies the activations that routingMap has missed. The higher
+// epoch wins. An announced move remains announced until advanceMoves ends it.
+func adoptNewerRoutes(routingMap *routing.Map, cells []*status.Cell) (*routing.Map, error) {
+	claims, err := listActivatedRoutes(cells)
+	if err != nil {
+		return nil, err
+	}
+	for _, claim := range claims {
+		var change routing.Change
+		for route := range routingMap.RoutesIn(claim.Span) {
+			if route.Epoch < claim.Epoch && route.MoveDestination != claim.Cell {
+				change.SetRoutes = append(change.SetRoutes, routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch})
+			}
+		}
+		if _, isInMap := routingMap.Cell(claim.Cell); isInMap && !change.IsEmpty() {
+			if routingMap, err = routingMap.Apply(change); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return routingMap, nil
+}
+
+func listActivatedRoutes(cells []*status.Cell) (routes []routing.Route, err error) {
+	for _, cell := range cells {
+		state, err := cell.ParseOwnership()
+		if err != nil {
+			return nil, err
+		}
+		if state != nil {
+			routes = append(routes, state.ListActivatedRoutes()...)
+		}
+	}
+	return routes, nil
+}
+
 // distributeMap sends the committed map to every reachable node that lacks it.
 func (l *leader) distributeMap(ctx context.Context) error {
 	return pushMap(ctx, l.Config, l.routingMap, l.reports)

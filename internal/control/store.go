@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -141,6 +142,11 @@ func (s *store) update(ctx context.Context, edit func(*peerpb.ControlState, *rou
 	state, previousMap, nextMap := s.state.CloneVT(), s.routingMap, s.routingMap
 	var change routing.Change
 	edit(state, &change)
+	if backup, err := encodeBackup(state); err != nil {
+		return err
+	} else if !bytes.Equal(backup, previousMap.ControlBackup()) {
+		change.ControlBackup = backup
+	}
 	if !change.IsEmpty() {
 		if nextMap, err = previousMap.Apply(change); err != nil {
 			return err

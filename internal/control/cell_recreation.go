@@ -1,0 +1,65 @@
+package control
+
+import (
+	"context"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/placement"
+	"github.com/vokara/cellindex/internal/recovery"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// RecreateCell implements cellindexv1.AdminServiceServer.
+func (c *Controller) RecreateCell(ctx context.Context, request *cellindexv1.RecreateCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
+	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
+		lost, err := l.findDataCell(request.Cell)
+		if err != nil {
+			return nil, err
+		}
+		plan, spanEffects, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRecreation(ctx, lost.ID, request)
+		if err != nil {
+			return nil, err
+		}
+		if plan.Voters, err = l.placeLostCell(lost.ID); err != nil {
+			return nil, newRefusal(err.Error(), nil)
+		}
+		effects, err := l.newCellEffects(lost.ID)
+		if err != nil || request.DryRun {
+			return plan, err
+		}
+		plan.Incarnation, err = l.startEmptyIncarnation(ctx, routing.Cell{ID: lost.ID, Nodes: plan.Voters}, append(effects, spanEffects...))
+		plan.Applied = true
+		return plan, err
+	})
+}
+
+// placeLostCell chooses the nodes of a cell as if it had no replicas.
+func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
+	otherCells := slices.DeleteFunc(l.newPlanner().dataLayout.Cells(), func(cell placement.Cell) bool { return cell.ID == id })
+	return placement.NewLayout(l.describeNodes(isDataNode), otherCells, int(l.state.ReplicaCount)).PlaceCell(id, 0)
+}
+
+// startEmptyIncarnation publishes the new nodes before it creates their replicas,
+// because an old replica that returns finds the new incarnation through the map.
+func (l *leader) startEmptyIncarnation(ctx context.Context, cell routing.Cell, effects kv.Batch) (incarnation uint64, err error) {
+	if err := l.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) { change.SetCells = []routing.Cell{cell} }); err != nil {
+		return 0, err
+	}
+	if err := l.distributeMap(ctx); err != nil {
+		return 0, err
+	}
+	incarnation = deriveIncarnation(l.routingMap.Version())
+	l.Logger.Warn("an operator is recreating a cell without its data", "cell", cell.ID, "nodes", cell.Nodes, "incarnation", incarnation)
+	return incarnation, l.createReplicas(ctx, cell, incarnation, effects)
+}
+
+// deriveIncarnation returns an incarnation above all that a cell had before version.
+// Only its lost replicas knew the latest one, so this relies on the order of map
+// versions, and leaves room for 1,000 recoveries between two of them.
+func deriveIncarnation(version routing.Version) uint64 {
+	const incarnationsPerVersion, versionsPerEpoch = 1_000, 1_000_000_000
+	return (version.ControlEpoch*versionsPerEpoch + version.Sequence) * incarnationsPerVersion
+}
