@@ -3,12 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/display"
 )
 
 func newBucketListCommand(env *environment) *cobra.Command {
@@ -57,5 +57,5 @@ func listAllBuckets(ctx context.Context, region *client.Client, request *cellind
 }
 
 func formatVersioning(bucket *cellindexv1.Bucket) string {
-	return strings.ToLower(bucket.Versioning.String())
+	return display.FormatEnum(bucket.Versioning)
 }

@@ -1,14 +1,8 @@
 package cli
 
 import (
-	"fmt"
-	"io"
-	"strings"
-
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/routing"
@@ -16,12 +10,14 @@ import (
 
 func newCellRecoverCommand(env *environment) *cobra.Command {
 	request := &cellindexv1.RecoverCellRequest{}
-	var dryRun bool
+	var options recoveryOptions
 	command := &cobra.Command{
 		Use:   "recover CELL",
 		Short: "Restart a cell whose majority is destroyed, accepting data loss",
 		Long: `Start a new incarnation of a cell from its most complete replica. Writes that only
-the other voters stored are lost, even if they were acknowledged.
+the other voters stored are lost, even if they were acknowledged. The plan also lists
+the spans whose moves the replica may have missed. For a cell without any replica,
+see 'cellindex cell recreate'.
 
 Without --discard, the command prints its plan, changes nothing and exits 3. It
 is refused while a majority of intact voters is reachable. Before you discard an
@@ -30,26 +26,18 @@ unreachable node, make sure that it is stopped and not merely cut off.`,
   cellindex cell recover cell-017 --discard node-212,node-540`,
 		Args: requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			request.Cell, request.DryRun = arguments[0], dryRun || !command.Flags().Changed("discard")
+			request.Cell, request.DryRun, request.DiscardedNodes = arguments[0], options.isPlanOnly(command), options.discardedNodes
 			plan, err := callAnyEndpoint(command.Context(), env, func(connection *grpc.ClientConn) (*cellindexv1.CellRecoveryPlan, error) {
 				return cellindexv1.NewRecoveryServiceClient(connection).RecoverCell(command.Context(), request)
 			})
-			if status.Code(err) == codes.FailedPrecondition {
-				return withExitCode(exitRefused, fmt.Errorf("recovery refused: %w. Nothing was changed", err))
-			}
 			if err != nil {
-				return err
+				return explainRefusal(env, "recovery", err)
 			}
-			if err := printResult(env, plan, func(output io.Writer) error { return printRecoveryPlan(output, plan) }); err != nil || plan.Applied || dryRun {
-				return err
-			}
-			return withExitCode(exitRefused, fmt.Errorf("recovery of %s requires --discard. Nothing was changed", plan.Cell))
+			return options.printPlan(env, plan)
 		},
 	}
-	flags := command.Flags()
-	flags.BoolVar(&dryRun, "dry-run", false, "Print the plan without applying it")
-	flags.StringSliceVar(&request.DiscardedNodes, "discard", nil, "The voters to give up, as `NODE,...`; must match the plan")
-	flags.StringVar(&request.SourceNode, "from", "", "Use the replica on `NODE` (default: the most complete one)")
+	options.addFlags(command.Flags())
+	command.Flags().StringVar(&request.SourceNode, "from", "", "Use the replica on `NODE` (default: the most complete one)")
 	return command
 }
 
@@ -59,31 +47,5 @@ func requireCellArgument(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	_, err := routing.ParseCellID(arguments[0])
-	return err
-}
-
-func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) error {
-	rows := table{{"NODE", "REPLICA", "CONDITION", "LAST TERM", "LAST INDEX", "DETAIL"}}
-	for _, replica := range plan.Replicas {
-		lastTerm, lastIndex := "-", "-"
-		if replica.LastIndex > 0 {
-			lastTerm, lastIndex = fmt.Sprint(replica.LastTerm), fmt.Sprint(replica.LastIndex)
-		}
-		rows.addRow(replica.Node, fmt.Sprint(replica.Id), replica.Condition, lastTerm, lastIndex, replica.Detail)
-	}
-	if err := rows.print(output); err != nil {
-		return err
-	}
-	source := plan.Source
-	if plan.Applied {
-		_, err := fmt.Fprintf(output, "\n%s restarted as incarnation %d from %s. Any write after log index %d is lost.\n",
-			plan.Cell, plan.Incarnation, source.Node, source.LastIndex)
-		return err
-	}
-	_, err := fmt.Fprintf(output, `
-%s would restart as incarnation %d from the %s replica on %s.
-Any write after log index %d would be lost, even if it was acknowledged. To proceed:
-  cellindex cell recover %[1]s --from %[4]s --discard=%[6]s
-`, plan.Cell, plan.Incarnation, source.Condition, source.Node, source.LastIndex, strings.Join(plan.DiscardedNodes, ","))
 	return err
 }

@@ -49,6 +49,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newCellRemoveCommand(env),
 			newCellScrubCommand(env),
 			newCellRecoverCommand(env),
+			newCellRecreateCommand(env),
 		),
 
 		// Tools.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,8 +17,8 @@ func newControlRecoverCommand(env *environment) *cobra.Command {
 		Use:   "recover",
 		Short: "Rebuild a control cell whose majority is destroyed",
 		Long: `Create a new control cell from the nodes' routing maps and the cells' own state,
-and fence the old one. Reservations and moves are kept. Running drains and the
-automation settings are not, so repeat those commands. No object is affected.
+and fence the old one. The automation settings, running operations and moves are
+kept, and printed. No object is affected.
 
 The command is refused (exit code 3) while a majority of the control cell is
 intact, or while half of the nodes are unreachable.`,
@@ -31,14 +32,28 @@ intact, or while half of the nodes are unreachable.`,
 			if err != nil {
 				return explainRefusal(env, "recovery", err)
 			}
-			verb := "Created"
-			if request.DryRun {
-				verb = "Would create"
-			}
-			return printResult(env, recovery, printLine(fmt.Sprintf("%s control epoch %d on %s, with %d reservations and %d moves.",
-				verb, recovery.ControlEpoch, strings.Join(recovery.Voters, ", "), recovery.ReservationCount, recovery.MoveCount)))
+			return printResult(env, recovery, func(output io.Writer) error { return printControlRecovery(output, recovery, request.DryRun) })
 		},
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "Print the plan without applying it")
 	return command
+}
+
+func printControlRecovery(output io.Writer, recovery *cellindexv1.ControlRecovery, isDryRun bool) error {
+	verb := "Created"
+	if isDryRun {
+		verb = "Would create"
+	}
+	summary := table{
+		{fmt.Sprintf("%s control epoch %d on %s, with %d reservations and %d moves.",
+			verb, recovery.ControlEpoch, strings.Join(recovery.Voters, ", "), recovery.ReservationCount, recovery.MoveCount)},
+		{describeAutomation(recovery.Automation)},
+	}
+	if recovery.SettingsLost {
+		summary.addRow("These are the defaults, because no node has a copy of the settings. Repeat any pause, setting or drain.")
+	}
+	if len(recovery.Operations) == 0 {
+		return summary.print(output)
+	}
+	return printSections(output, []table{summary, buildOperationTable(recovery.Operations...)})
 }

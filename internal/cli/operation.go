@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/display"
 	"github.com/vokara/cellindex/internal/wait"
 )
 
@@ -69,11 +70,11 @@ func (o *operationOptions) addFlags(flags *pflag.FlagSet) {
 
 // runOperation starts request, waits for it and prints its final state.
 func (o *operationOptions) runOperation(ctx context.Context, env *environment, request *cellindexv1.StartOperationRequest) error {
-	request.Id, request.DryRun = formatEnum(request.Kind)+"-"+strings.ToLower(rand.Text()[:10]), o.dryRun
+	request.Id, request.DryRun = display.FormatEnum(request.Kind)+"-"+strings.ToLower(rand.Text()[:10]), o.dryRun
 	return env.withControl(ctx, func(control *controlConnection) error {
 		operation, err := control.admin().StartOperation(ctx, request)
 		if err != nil {
-			return explainRefusal(env, formatEnum(request.Kind), err)
+			return explainRefusal(env, display.FormatEnum(request.Kind), err)
 		}
 		if !o.dryRun && operation.Kind != cellindexv1.Operation_MAINTENANCE {
 			if err := o.waitUntil(ctx, env, func(ctx context.Context) (progress string, isDone bool, err error) {
@@ -104,10 +105,6 @@ func fetchOperation(ctx context.Context, control *controlConnection, id string) 
 	return nil, fmt.Errorf("the control cell no longer lists %s", id)
 }
 
-func formatEnum(value fmt.Stringer) string {
-	return strings.ReplaceAll(strings.ToLower(value.String()), "_", "-")
-}
-
 func describeProgress(operation *cellindexv1.Operation) string {
 	switch {
 	case operation.State == cellindexv1.Operation_PLANNED:
@@ -123,7 +120,7 @@ func describeProgress(operation *cellindexv1.Operation) string {
 func buildOperationTable(operations ...*cellindexv1.Operation) table {
 	rows := table{{"OPERATION", "STATE", "PROGRESS", "SUBJECTS"}}
 	for _, operation := range operations {
-		rows.addRow(operation.Id, formatEnum(operation.State), describeProgress(operation), strings.Join(slices.Concat(operation.Nodes, operation.Cells), " "))
+		rows.addRow(operation.Id, display.FormatEnum(operation.State), describeProgress(operation), strings.Join(slices.Concat(operation.Nodes, operation.Cells), " "))
 	}
 	return rows
 }

@@ -59,6 +59,19 @@ func (t table) print(output io.Writer) error {
 	return writer.Flush()
 }
 
+// printSections separates sections by empty lines.
+func printSections(output io.Writer, sections []table) error {
+	for i, section := range sections {
+		if i > 0 {
+			fmt.Fprintln(output)
+		}
+		if err := section.print(output); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // escapeText quotes text that contains control characters, so that a name
 // cannot break a table or send escape sequences to a terminal.
 func escapeText(text string) string {

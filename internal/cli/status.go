@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/display"
 )
 
 const (
@@ -56,19 +57,11 @@ func printStatus(output io.Writer, region *cellindexv1.RegionStatus, showAll boo
 	} else {
 		sections = append(sections, table{{"Add --all to list every cell and node."}})
 	}
-	for i, section := range sections {
-		if i > 0 {
-			fmt.Fprintln(output)
-		}
-		if err := section.print(output); err != nil {
-			return err
-		}
-	}
-	return nil
+	return printSections(output, sections)
 }
 
 func formatHeadline(region *cellindexv1.RegionStatus) string {
-	headline := fmt.Sprintf("%s: %d of %d cells serve, %d of %d nodes answer", strings.ToUpper(formatHealth(region.Health)),
+	headline := fmt.Sprintf("%s: %d of %d cells serve, %d of %d nodes answer", strings.ToUpper(display.FormatHealth(region.Health)),
 		countIf(region.Cells, (*cellindexv1.CellStatus).GetServing), len(region.Cells),
 		countIf(region.Nodes, (*cellindexv1.NodeStatus).GetReachable), len(region.Nodes))
 	if region.AffectedAccountFraction > 0 {
@@ -101,7 +94,7 @@ func tabulateSummary(region *cellindexv1.RegionStatus) table {
 	}
 	return table{
 		{"Region:", fmt.Sprintf("%s, routing map %s, as seen from %s", region.RegionId, region.RoutingMapVersion, region.Observer)},
-		{"Control cell:", fmt.Sprintf("%s, %d of %d voters healthy", formatHealth(region.Control.GetHealth()), region.Control.GetHealthyVoterCount(), len(region.Control.GetVoters()))},
+		{"Control cell:", fmt.Sprintf("%s, %d of %d voters healthy", display.FormatHealth(region.Control.GetHealth()), region.Control.GetHealthyVoterCount(), len(region.Control.GetVoters()))},
 		{"Data cells:", fmt.Sprintf("%d healthy, %d degraded, %d unavailable",
 			cellCounts[cellindexv1.Health_HEALTH_HEALTHY], cellCounts[cellindexv1.Health_HEALTH_DEGRADED], cellCounts[cellindexv1.Health_HEALTH_UNAVAILABLE])},
 		{"Worst node failure:", formatFailureImpact(region.WorstNodeFailure)},
@@ -124,7 +117,7 @@ func tabulateCells(region *cellindexv1.RegionStatus) table {
 		for _, replica := range cell.GetReplicas() {
 			replicas = append(replicas, formatReplica(replica))
 		}
-		rows.addRow(cell.GetId(), formatHealth(cell.GetHealth()), cmp.Or(cell.GetLeader(), "-"), humanize.IBytes(cell.GetDiskBytes()),
+		rows.addRow(cell.GetId(), display.FormatHealth(cell.GetHealth()), cmp.Or(cell.GetLeader(), "-"), humanize.IBytes(cell.GetDiskBytes()),
 			strconv.Itoa(int(cell.GetCallsPerSecond())), strings.Join(replicas, ", "))
 	}
 	return rows
@@ -141,19 +134,16 @@ func formatReplica(replica *cellindexv1.CellReplicaStatus) string {
 }
 
 func tabulateNodes(nodes []*cellindexv1.NodeStatus) table {
-	rows := table{{"NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "DISK FREE", "UPTIME"}}
+	rows := table{{"NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "DISK FREE", "UNFLUSHED", "UPTIME"}}
 	for _, node := range nodes {
-		diskFree, uptime := "-", "unreachable"
+		diskFree, unflushed, uptime := "-", "-", "unreachable"
 		if node.Reachable {
-			diskFree, uptime = humanize.IBytes(node.DiskAvailableBytes), (time.Duration(node.UptimeSeconds) * time.Second).String()
+			diskFree, unflushed = humanize.IBytes(node.DiskAvailableBytes), humanize.IBytes(node.UnflushedBytes)
+			uptime = (time.Duration(node.UptimeSeconds) * time.Second).String()
 		}
-		rows.addRow(node.Name, node.Rack, node.Address, fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount), diskFree, uptime)
+		rows.addRow(node.Name, node.Rack, node.Address, fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount), diskFree, unflushed, uptime)
 	}
 	return rows
-}
-
-func formatHealth(health cellindexv1.Health) string {
-	return strings.ToLower(strings.TrimPrefix(health.String(), "HEALTH_"))
 }
 
 func countIf[Element any](elements []Element, matches func(Element) bool) (count int) {

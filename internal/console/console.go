@@ -18,7 +18,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/display"
 )
 
 const (
@@ -36,13 +36,9 @@ var pageTemplate = template.Must(template.New("console.html").Funcs(template.Fun
 	"formatCount":   humanize.Comma,
 	"formatRate":    func(rate float64) string { return humanize.Comma(int64(rate + 0.5)) },
 	"formatPercent": func(fraction float64) string { return fmt.Sprintf("%.2f%%", 100*fraction) },
-	"formatHealth":  formatHealth,
+	"formatHealth":  display.FormatHealth,
 	"join":          strings.Join,
 }).ParseFS(assets, "console.html"))
-
-func formatHealth(health cellindexv1.Health) string {
-	return strings.ToLower(strings.TrimPrefix(health.String(), "HEALTH_"))
-}
 
 type console struct {
 	takeSnapshot func(context.Context) (Snapshot, error)

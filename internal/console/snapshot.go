@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/display"
 	"github.com/vokara/cellindex/internal/routing"
 	"github.com/vokara/cellindex/internal/status"
 	"github.com/vokara/cellindex/internal/transport"
@@ -71,7 +72,7 @@ func describeOperations(response *cellindexv1.ListOperationsResponse) (activitie
 			continue
 		}
 		subjects := slices.Concat(operation.Nodes, operation.Cells)
-		activity := Activity{Kind: formatEnum(operation.Kind), Subject: subjects[0], State: strings.Join(operation.Obstacles, "; ")}
+		activity := Activity{Kind: display.FormatEnum(operation.Kind), Subject: subjects[0], State: strings.Join(operation.Obstacles, "; ")}
 		if len(subjects) > 1 {
 			activity.Subject += fmt.Sprintf(" and %d more", len(subjects)-1)
 		}
@@ -88,7 +89,7 @@ func describeMoves(moves []*cellindexv1.Move) (activities []Activity) {
 		if move.EndTime != nil {
 			continue
 		}
-		state := formatEnum(move.State)
+		state := display.FormatEnum(move.State)
 		if move.Bucket != "" {
 			state += " " + move.Account + "/" + move.Bucket
 		}
@@ -98,8 +99,4 @@ func describeMoves(moves []*cellindexv1.Move) (activities []Activity) {
 		})
 	}
 	return activities
-}
-
-func formatEnum(value fmt.Stringer) string {
-	return strings.ReplaceAll(strings.ToLower(value.String()), "_", " ")
 }

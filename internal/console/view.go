@@ -8,6 +8,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/display"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/routing"
 )
@@ -120,7 +121,7 @@ func listReplicaActivities(snapshot Snapshot) (activities []Activity) {
 		for _, replica := range snapshot.Reports[name].Replicas {
 			cell, descriptor := routing.CellID(replica.CellId), replica.Status.GetCell()
 			if replica.State != peerpb.ReplicaReport_RUNNING {
-				state := formatEnum(replica.State) + " " + replica.Detail
+				state := display.FormatEnum(replica.State) + " " + replica.Detail
 				activities = append(activities, Activity{Kind: "recovery", Subject: fmt.Sprintf("%s on %s", cell, name), State: state})
 			} else if replica.Status.GetServing() && descriptor.GetReplacement() != nil {
 				activities = append(activities, describeReplacement(cell, descriptor))
@@ -134,7 +135,7 @@ func describeReplacement(cell routing.CellID, descriptor *peerpb.CellDescriptor)
 	activity := Activity{Kind: "replacement", Subject: cell.String()}
 	for _, member := range descriptor.Members {
 		if member.ReplicaId == descriptor.Replacement.NewReplicaId {
-			activity.State = fmt.Sprintf("new replica on %s is %s", member.Node, formatEnum(member.Role))
+			activity.State = fmt.Sprintf("new replica on %s is %s", member.Node, display.FormatEnum(member.Role))
 		}
 	}
 	return activity

@@ -2,9 +2,7 @@
 package recovery_test
 
 import (
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,34 +27,16 @@ func TestOperatorRecoversACellWithThePrintedCommand(t *testing.T) {
 	require.Equal(t, 3, refusal.ExitCode)
 	require.Contains(t, refusal.Stderr, "cell-001 needs no recovery")
 
-	destroyed := region.Nodes[1:3]
-	for _, node := range destroyed {
-		node.Kill()
-	}
-	for _, node := range destroyed {
-		require.NoError(t, os.RemoveAll(node.DataDirectory))
-		require.NoError(t, node.Start())
-	}
-	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
-		return !slices.ContainsFunc(status.Nodes, func(node *cellindexv1.NodeStatus) bool { return node.RoutingMapVersion == "" })
-	})
+	wipeNodes(t, region, region.Nodes[1:3]...)
 	require.Contains(t, region.RequireCLI("status"), "UNAVAILABLE: 0 of 1 cells serve")
 
-	plan := region.RunCLI("cell", "recover", "cell-001")
-	require.Equal(t, 3, plan.ExitCode)
-	_, command, _ := strings.Cut(plan.Stdout, "  cellindex ")
-	require.Equal(t, "cell recover cell-001 --from node-1 --discard=node-2,node-3\n", command)
-	region.RequireCLI(strings.Fields(command)...)
+	command := getPrintedCommand(t, region, "cell", "recover", "cell-001")
+	require.Equal(t, "cell recover cell-001 --from node-1 --discard=node-2,node-3", strings.Join(command, " "))
+	region.RequireCLI(command...)
 
 	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Cells[0].HealthyVoterCount == 3 })
 	require.Contains(t, region.RequireCLI("bucket", "list", "acme"), "photos")
-	var auditLogs []byte
-	for _, node := range region.Nodes {
-		content, err := os.ReadFile(filepath.Join(node.DataDirectory, "audit.log"))
-		require.NoError(t, err)
-		auditLogs = append(auditLogs, content...)
-	}
-	require.Contains(t, string(auditLogs), "discardedNodes")
+	require.Contains(t, readAuditLogs(t, region), "discardedNodes")
 }
 
 func TestLeaderReturnsOnAnotherAddressWithoutAFailedCall(t *testing.T) {

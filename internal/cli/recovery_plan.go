@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/display"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+// recoveryOptions are the flags with which an operator confirms a loss of data.
+type recoveryOptions struct {
+	dryRun         bool
+	discardedNodes []string
+}
+
+func (o *recoveryOptions) addFlags(flags *pflag.FlagSet) {
+	flags.BoolVar(&o.dryRun, "dry-run", false, "Print the plan without applying it")
+	flags.StringSliceVar(&o.discardedNodes, "discard", nil, "The voters to give up, as `NODE,...`; must match the plan")
+}
+
+func (o *recoveryOptions) isPlanOnly(command *cobra.Command) bool {
+	return o.dryRun || !command.Flags().Changed("discard")
+}
+
+// printPlan returns a refusal if plan lacks only the operator's confirmation.
+func (o *recoveryOptions) printPlan(env *environment, plan *cellindexv1.CellRecoveryPlan) error {
+	if err := printResult(env, plan, func(output io.Writer) error { return printRecoveryPlan(output, plan) }); err != nil || plan.Applied || o.dryRun {
+		return err
+	}
+	return withExitCode(exitRefused, fmt.Errorf("recovery of %s requires --discard. Nothing was changed", plan.Cell))
+}
+
+func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) error {
+	sections := []table{tabulateInspectedReplicas(plan.Replicas)}
+	if len(plan.Spans) > 0 {
+		spans, err := tabulateRecoveredSpans(plan.Spans)
+		if err != nil {
+			return err
+		}
+		sections = append(sections, spans)
+	}
+	if slices.ContainsFunc(plan.Spans, func(span *cellindexv1.SpanRecovery) bool { return span.AwaitedCell != "" }) {
+		sections = append(sections, table{
+			{plan.Cell + " does not serve a span before the awaited cell has answered. That cell"},
+			{"gets the span instead if it is a later owner or has the only copy."},
+		})
+	}
+	if plan.Source == nil {
+		return printSections(output, append(sections, summarizeRecreation(plan)))
+	}
+	return printSections(output, append(sections, summarizeRecovery(plan)))
+}
+
+func tabulateInspectedReplicas(replicas []*cellindexv1.CellRecoveryPlan_Replica) table {
+	rows := table{{"NODE", "REPLICA", "CONDITION", "LAST TERM", "LAST INDEX", "DETAIL"}}
+	for _, replica := range replicas {
+		lastTerm, lastIndex := "-", "-"
+		if replica.LastIndex > 0 {
+			lastTerm, lastIndex = fmt.Sprint(replica.LastTerm), fmt.Sprint(replica.LastIndex)
+		}
+		rows.addRow(replica.Node, fmt.Sprint(replica.Id), replica.Condition, lastTerm, lastIndex, replica.Detail)
+	}
+	return rows
+}
+
+var lossesByOutcome = map[cellindexv1.SpanRecovery_Outcome]string{
+	cellindexv1.SpanRecovery_KEPT:         "writes that the replica lacks",
+	cellindexv1.SpanRecovery_OUTDATED:     "writes after the replica's copy, also those before the move",
+	cellindexv1.SpanRecovery_EMPTY:        "every bucket",
+	cellindexv1.SpanRecovery_RELINQUISHED: "nothing: another cell owns it",
+	cellindexv1.SpanRecovery_RETURNED:     "writes after the handoff, if any: the move is canceled",
+}
+
+func tabulateRecoveredSpans(spans []*cellindexv1.SpanRecovery) (table, error) {
+	rows := table{{"SPAN", "OUTCOME", "AWAITS", "LOST"}}
+	for _, recovered := range spans {
+		span, err := routing.ParseSpan(recovered.Span)
+		if err != nil {
+			return nil, err
+		}
+		rows.addRow(span.String(), display.FormatEnum(recovered.Outcome), cmp.Or(recovered.AwaitedCell, "-"), lossesByOutcome[recovered.Outcome])
+	}
+	return rows, nil
+}
+
+func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
+	source := plan.Source
+	if plan.Applied {
+		return table{{fmt.Sprintf("%s restarted as incarnation %d from %s. Any write after log index %d is lost.", plan.Cell, plan.Incarnation, source.Node, source.LastIndex)}}
+	}
+	return table{
+		{fmt.Sprintf("%s would restart as incarnation %d from the %s replica on %s.", plan.Cell, plan.Incarnation, source.Condition, source.Node)},
+		{fmt.Sprintf("Any write after log index %d would be lost, even if it was acknowledged. To proceed:", source.LastIndex)},
+		{fmt.Sprintf("  cellindex cell recover %s --from %s --discard=%s", plan.Cell, source.Node, strings.Join(plan.DiscardedNodes, ","))},
+	}
+}
+
+func summarizeRecreation(plan *cellindexv1.CellRecoveryPlan) table {
+	voters := strings.Join(plan.Voters, ", ")
+	if plan.Applied {
+		return table{{fmt.Sprintf("%s restarted empty on %s, as incarnation %d. Its buckets are lost.", plan.Cell, voters, plan.Incarnation)}}
+	}
+	return table{
+		{fmt.Sprintf("%s would restart empty on %s.", plan.Cell, voters)},
+		{"Every bucket of the cell would be lost. To proceed:"},
+		{fmt.Sprintf("  cellindex cell recreate %s --discard=%s", plan.Cell, strings.Join(plan.DiscardedNodes, ","))},
+	}
+}

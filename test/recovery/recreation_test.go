@@ -1,0 +1,66 @@
+package recovery_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+)
+
+func TestOperatorRecreatesEveryCellAfterAMove(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{TLS: true})
+	region.RequireCLI("bucket", "create", "acme/photos")
+	region.RequireCLI("bucket", "move", "acme/photos")
+	refusal := region.RunCLI("cell", "recreate", "cell-001", "--discard", "node-1,node-2,node-3")
+	require.Equal(t, 3, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, "cell-001 has a readable replica")
+
+	wipeNodes(t, region, region.Nodes[:3]...)
+	require.Contains(t, region.RunCLI("cell", "recreate", "cell-001", "--discard", "node-1").Stderr, "discards those on [node-1 node-2 node-3]")
+	for _, cell := range []string{"cell-001", "cell-002"} {
+		require.Contains(t, region.RequireCLI(getPrintedCommand(t, region, "cell", "recreate", cell)...), "every bucket")
+	}
+
+	region.WaitUntil(devcluster.IsFullyReplicated)
+	require.NotContains(t, region.RequireCLI("bucket", "list", "acme"), "photos")
+	region.RequireCLI("bucket", "create", "acme/photos")
+	region.RequireCLI("cell", "remove", "cell-001")
+	require.Contains(t, region.RequireCLI("bucket", "list", "acme"), "photos")
+	require.Contains(t, readAuditLogs(t, region), "RecreateCell")
+}
+
+func TestReplicasThatReturnAfterARecreationNeverAnswer(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{NodeCount: 6, CellCount: 1}})
+	oldClient := region.NewClient()
+	_, err := oldClient.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: "acme", Bucket: "lost"})
+	require.NoError(t, err)
+	region.RequireCLI("automation", "pause")
+	var oldNodes []*devcluster.Process
+	for _, name := range region.WaitForCell(1).Voters {
+		oldNodes = append(oldNodes, region.FindNode(name))
+		region.FindNode(name).Kill()
+	}
+
+	region.RequireCLI(getPrintedCommand(t, region, "cell", "recreate", "cell-001")...)
+	region.RequireCLI("bucket", "create", "acme/new")
+	for _, node := range oldNodes {
+		require.NoError(t, node.Start())
+	}
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		_, err := oldClient.GetBucket(t.Context(), &cellindexv1.GetBucketRequest{Account: "acme", Bucket: "lost"})
+		require.Equal(t, cellindexv1.Error_NO_SUCH_BUCKET, cellindexv1.AsError(err).GetReason())
+		return !slices.ContainsFunc(oldNodes, func(node *devcluster.Process) bool {
+			_, err := os.Stat(filepath.Join(node.DataDirectory, "archive", "cell-001.1"))
+			return err != nil
+		})
+	})
+	require.Contains(t, region.RequireCLI("bucket", "list", "acme"), "new")
+}
