@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/index/indextest"
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/kv/kvtest"
 	"github.com/vokara/cellindex/internal/routing"
@@ -79,7 +80,8 @@ func (f *fixture) tryInScope(scope Scope, request *pb.Request) (*pb.Response, er
 		return f.evaluator.Evaluate(f.store, scope, request)
 	}
 	f.evaluator.Flush(f.store)
-	return f.reader.Read(f.store, scope, request)
+	response, err := f.reader.Read(f.store, scope, request)
+	return indextest.ReceiveResponse(response), err
 }
 
 func (f *fixture) try(body pb.RequestBody) (*pb.Response, error) {

@@ -34,19 +34,17 @@ func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *
 	if err != nil {
 		return nil, err
 	}
-	objects := &objectCursor{iterator: iterator, routingKey: b.routingKey, marker: query.marker, result: summaryBuilder{limit: query.limit}}
+	objects := &objectCursor{iterator: iterator, routingKey: b.routingKey, marker: query.marker, result: newSummaryEncoder()}
+	defer objects.result.release()
 	found, err := query.collectPage(objects)
 	if err != nil {
 		return nil, err
 	}
-	response := &cellindexv1.ListObjectsResponse{
-		Objects:        objects.result.summaries,
-		CommonPrefixes: found.commonPrefixes,
-		IsTruncated:    found.isTruncated,
-	}
+	response := &cellindexv1.ListObjectsResponse{CommonPrefixes: found.commonPrefixes, IsTruncated: found.isTruncated}
+	objects.result.attachSummaries(response)
 	if found.isTruncated {
 		if response.NextMarker = found.lastCommonPrefix; response.NextMarker == "" {
-			response.NextMarker = objects.result.last().Key
+			response.NextMarker = string(objects.result.lastKey)
 		}
 		response.NextContinuationToken = encodeContinuationToken(response.NextMarker)
 	}
@@ -63,7 +61,7 @@ type objectCursor struct {
 	iterator   kv.Iterator
 	routingKey routing.Key
 	marker     string
-	result     summaryBuilder
+	result     *summaryEncoder
 }
 
 func (c *objectCursor) seekStart() bool { return c.seek(c.marker + "\x00") }
@@ -80,6 +78,7 @@ func (c *objectCursor) collect() error {
 	if err := current.decode(c.iterator.Value()); err != nil {
 		return err
 	}
-	c.result.add(c.key(), &current)
+	const isLatest = false // Only ListObjectVersions sets it.
+	c.result.addSummary(c.key(), &current, isLatest)
 	return nil
 }

@@ -15,19 +15,16 @@ func (b *bucketReader) listObjectVersions(request *cellindexv1.ListObjectVersion
 	if err != nil {
 		return nil, err
 	}
+	defer versions.result.release()
 	found, err := query.collectPage(versions)
 	if err != nil {
 		return nil, err
 	}
-	response := &cellindexv1.ListObjectVersionsResponse{
-		Versions:       versions.result.summaries,
-		CommonPrefixes: found.commonPrefixes,
-		IsTruncated:    found.isTruncated,
-	}
+	response := &cellindexv1.ListObjectVersionsResponse{CommonPrefixes: found.commonPrefixes, IsTruncated: found.isTruncated}
+	versions.result.attachSummaries(response)
 	if found.isTruncated {
 		if response.NextKeyMarker = found.lastCommonPrefix; response.NextKeyMarker == "" {
-			last := versions.result.last()
-			response.NextKeyMarker, response.NextVersionIdMarker = last.Key, last.VersionId
+			response.NextKeyMarker, response.NextVersionIdMarker = string(versions.result.lastKey), versions.lastCollected.formatID()
 		}
 	}
 	return response.Envelope(), nil
@@ -57,7 +54,9 @@ type versionCursor struct {
 	routingKey     routing.Key
 	marker         string
 	markerSequence sequence
-	result         summaryBuilder
+	result         *summaryEncoder
+	// lastCollected holds only the ID of that version.
+	lastCollected version
 
 	current, history           kv.Iterator
 	currentValid, historyValid bool
@@ -71,7 +70,7 @@ type versionCursor struct {
 }
 
 func (b *bucketReader) newVersionCursor(query listing, versionIDMarker string) (c *versionCursor, err error) {
-	c = &versionCursor{routingKey: b.routingKey, marker: query.marker, result: summaryBuilder{limit: query.limit}}
+	c = &versionCursor{routingKey: b.routingKey, marker: query.marker, result: newSummaryEncoder()}
 	if c.markerSequence, err = b.findMarkerSequence(query.marker, versionIDMarker); err != nil {
 		return nil, err
 	}
@@ -143,7 +142,9 @@ func (c *versionCursor) key() []byte {
 }
 
 func (c *versionCursor) collect() error {
-	c.result.add(c.key(), &c.selected).IsLatest = c.atCurrent || c.historySlot == latestMarkerSlot
+	c.lastCollected = version{sequence: c.selected.sequence, isNull: c.selected.isNull}
+	isLatest := c.atCurrent || c.historySlot == latestMarkerSlot
+	c.result.addSummary(c.key(), &c.selected, isLatest)
 	return nil
 }
 

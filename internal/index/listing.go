@@ -2,10 +2,7 @@ package index
 
 import (
 	"bytes"
-	"slices"
 	"strings"
-
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 // cursor iterates in object key order over the entries that a listing's prefix
@@ -101,62 +98,3 @@ func findCommonPrefix(key []byte, prefixSize int, delimiter []byte) string {
 	}
 	return string(key[:prefixSize+offset+len(delimiter)])
 }
-
-// summaryBuilder allocates the summaries of a page, and their strings, in blocks.
-type summaryBuilder struct {
-	limit     int
-	summaries []*cellindexv1.ObjectSummary
-	unused    []cellindexv1.ObjectSummary
-	// text only grows, so the strings cut from it remain valid.
-	text strings.Builder
-}
-
-// The first block is small because many listings find few entries.
-const (
-	firstSummaryBlockSize = 8
-	summaryBlockSize      = 128
-	// summaryTextOverhead estimates a summary's text apart from its key.
-	summaryTextOverhead = 56
-)
-
-func (s *summaryBuilder) add(key []byte, source *version) *cellindexv1.ObjectSummary {
-	if len(s.unused) == 0 {
-		s.allocateBlock(len(key))
-	}
-	summary := &s.unused[0]
-	s.unused = s.unused[1:]
-	s.summaries = append(s.summaries, summary)
-
-	var scratch [maxETagSize]byte
-	summary.Key = s.copyText(key)
-	summary.VersionId = nullVersionID
-	if !source.isNull {
-		summary.VersionId = s.copyText(source.sequence.appendText(scratch[:0]))
-	}
-	summary.Size, summary.LastModifiedMs, summary.DeleteMarker = source.size, source.lastModifiedMs, source.isDeleteMarker
-	summary.Etag = s.copyText(source.etag.appendText(scratch[:0]))
-	if storageClass, owner := decodeListedAttributes(source.attributes); storageClass != nil || owner != nil {
-		summary.StorageClass, summary.Owner = s.copyText(storageClass), s.copyText(owner)
-	}
-	return summary
-}
-
-func (s *summaryBuilder) allocateBlock(keySize int) {
-	size := summaryBlockSize
-	if len(s.summaries) == 0 {
-		size = firstSummaryBlockSize
-	}
-	size = min(size, s.limit-len(s.summaries))
-	s.unused = make([]cellindexv1.ObjectSummary, size)
-	s.summaries = slices.Grow(s.summaries, size)
-	s.text.Reset()
-	s.text.Grow(size * (keySize + summaryTextOverhead))
-}
-
-func (s *summaryBuilder) copyText(value []byte) string {
-	start := s.text.Len()
-	s.text.Write(value)
-	return s.text.String()[start:]
-}
-
-func (s *summaryBuilder) last() *cellindexv1.ObjectSummary { return s.summaries[len(s.summaries)-1] }

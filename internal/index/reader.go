@@ -14,7 +14,9 @@ type Reader struct {
 }
 
 // Read answers a valid request from view, which must be a consistent snapshot.
-// The response may alias request and the values that view.Get returns.
+// The response may alias request and the values that view.Get returns. The
+// objects and versions of a listing are already in the wire format, so they appear
+// in their fields only after the response is marshalled and unmarshalled.
 func (r *Reader) Read(view kv.Reader, scope Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	switch body := request.GetBody().(type) {
 	case *cellindexv1.Request_GetObject:

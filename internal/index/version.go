@@ -109,6 +109,13 @@ func (v *version) formatID() string {
 	return v.sequence.String()
 }
 
+func (v *version) appendID(buffer []byte) []byte {
+	if v.isNull {
+		return append(buffer, nullVersionID...)
+	}
+	return v.sequence.appendText(buffer)
+}
+
 // clone returns a copy of v that aliases no buffer.
 func (v *version) clone() version {
 	cloned := *v

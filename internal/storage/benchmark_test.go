@@ -15,6 +15,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/bench/workload"
 	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/index/indextest"
 	"github.com/vokara/cellindex/internal/routing"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -169,14 +170,15 @@ func (l *leader) executeBatch(b *testing.B) {
 }
 
 func (l *leader) timeRead(view *storage.View, scope index.Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
-	defer func(startTime time.Time) { l.readDuration += time.Since(startTime) }(time.Now())
+	startTime := time.Now()
 	response, err := l.reader.Read(view, scope, request)
 	if err == nil {
 		size := response.SizeVT()
 		l.frame = slices.Grow(l.frame[:0], size)[:size]
 		_, err = response.MarshalToSizedBufferVT(l.frame)
 	}
-	return response, err
+	l.readDuration += time.Since(startTime)
+	return indextest.ReceiveResponse(response), err
 }
 
 type countingFS struct {

@@ -14,6 +14,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/index/indextest"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 	"github.com/vokara/cellindex/internal/routing"
@@ -105,4 +106,8 @@ func Submit(target *cell.Cell, call cell.Call) <-chan cell.Result {
 
 type resultChannel chan cell.Result
 
-func (c resultChannel) CompleteCall(result *cell.Result) { c <- *result }
+func (c resultChannel) CompleteCall(result *cell.Result) {
+	received := *result
+	received.Response = indextest.ReceiveResponse(result.Response)
+	c <- received
+}

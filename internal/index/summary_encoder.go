@@ -1,0 +1,91 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// summariesField is the number of both ListObjectsResponse.objects and
+// ListObjectVersionsResponse.versions.
+const summariesField = 1
+
+// The fields of ObjectSummary.
+const (
+	summaryKeyField = 1 + iota
+	summaryVersionIDField
+	summarySizeField
+	summaryETagField
+	summaryLastModifiedField
+	summaryStorageClassField
+	summaryOwnerField
+	summaryIsLatestField
+	summaryDeleteMarkerField
+)
+
+// summaryEncoder writes the summaries of a page in the wire format, straight from
+// stored versions. A node only sends them, and building and then marshalling a
+// message for each would double the cost of a cached page.
+type summaryEncoder struct {
+	encoded []byte
+	// summary is the last added message, and lastKey aliases it.
+	summary, lastKey []byte
+}
+
+var summaryEncoderPool = sync.Pool{New: func() any { return new(summaryEncoder) }}
+
+// newSummaryEncoder returns an empty encoder that the caller releases.
+func newSummaryEncoder() *summaryEncoder { return summaryEncoderPool.Get().(*summaryEncoder) }
+
+func (e *summaryEncoder) release() {
+	e.encoded = e.encoded[:0]
+	summaryEncoderPool.Put(e)
+}
+
+func (e *summaryEncoder) addSummary(key []byte, source *version, isLatest bool) {
+	var scratch [64]byte
+	summary := appendTextField(e.summary[:0], summaryKeyField, key)
+	e.lastKey = summary[len(summary)-len(key):]
+	summary = appendTextField(summary, summaryVersionIDField, source.appendID(scratch[:0]))
+	summary = appendIntegerField(summary, summarySizeField, source.size)
+	summary = appendTextField(summary, summaryETagField, source.etag.appendText(scratch[:0]))
+	summary = appendIntegerField(summary, summaryLastModifiedField, source.lastModifiedMs)
+	storageClass, owner := decodeListedAttributes(source.attributes)
+	summary = appendTextField(summary, summaryStorageClassField, storageClass)
+	summary = appendTextField(summary, summaryOwnerField, owner)
+	summary = appendBoolField(summary, summaryIsLatestField, isLatest)
+	e.summary = appendBoolField(summary, summaryDeleteMarkerField, source.isDeleteMarker)
+	e.encoded = appendTextField(e.encoded, summariesField, e.summary)
+}
+
+// attachSummaries makes the summaries unknown fields of response. Marshalling
+// copies those verbatim, so the receiver decodes them as summariesField.
+func (e *summaryEncoder) attachSummaries(response proto.Message) {
+	response.ProtoReflect().SetUnknown(bytes.Clone(e.encoded))
+}
+
+// appendTextField, like the two functions below, omits a zero value and requires
+// a number below 16, whose tag is one byte.
+func appendTextField(buffer []byte, number byte, value []byte) []byte {
+	if len(value) == 0 {
+		return buffer
+	}
+	return append(binary.AppendUvarint(append(buffer, number<<3|byte(protowire.BytesType)), uint64(len(value))), value...)
+}
+
+func appendIntegerField(buffer []byte, number byte, value int64) []byte {
+	if value == 0 {
+		return buffer
+	}
+	return binary.AppendUvarint(append(buffer, number<<3|byte(protowire.VarintType)), uint64(value))
+}
+
+func appendBoolField(buffer []byte, number byte, value bool) []byte {
+	if !value {
+		return buffer
+	}
+	return appendIntegerField(buffer, number, 1)
+}
