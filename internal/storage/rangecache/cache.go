@@ -51,7 +51,7 @@ func (c *Cache) evictExcess() {
 			return
 		}
 		if oldest.partition.removeIfUnread(oldest) {
-			c.size.Add(-oldest.getFixedSize())
+			c.size.Add(-oldest.fixedSize)
 		} else {
 			c.enqueueSegment(oldest)
 		}

@@ -38,6 +38,12 @@ func (s *versionedStore) setKeys(value []byte, keys ...[]byte) {
 	}
 }
 
+func (s *versionedStore) deleteKey(key []byte) {
+	state, version := s.addVersion()
+	state.Delete(key)
+	s.partition.Delete(key, version)
+}
+
 // scanRange returns the number of keys in bounds, and whether they were all cached.
 func (s *versionedStore) scanRange(t *testing.T, bounds kv.Range, version uint64) (keyCount int, isCached bool) {
 	scan := s.partition.NewIterator(s.versions[version], version, bounds)
@@ -90,12 +96,7 @@ func TestIteratorEqualsTheStoreAtItsVersion(t *testing.T) {
 				padding := make([]byte, rapid.SampledFrom([]int{0, maxRunSize / 2}).Draw(t, "padding size"))
 				store.setKeys(fmt.Append(padding, len(store.versions)), rapid.SliceOfN(keyGenerator, 1, 8).Draw(t, "keys")...)
 			},
-			"delete": func(t *rapid.T) {
-				key := keyGenerator.Draw(t, "key")
-				state, version := store.addVersion()
-				state.Delete(key)
-				store.partition.Delete(key, version)
-			},
+			"delete": func(t *rapid.T) { store.deleteKey(keyGenerator.Draw(t, "key")) },
 			"delete range": func(t *rapid.T) {
 				bounds := drawRange(t)
 				state, version := store.addVersion()
@@ -128,6 +129,19 @@ func TestRangeStaysCachedUntilItHasManyUnreadWrites(t *testing.T) {
 		store.setKeys(nil, keys...)
 	}
 	require.False(t, store.requireScan(t, bounds, len(keys)))
+}
+
+func TestEmptiedSegmentsAreJoined(t *testing.T) {
+	store := newVersionedStore(New(1 << 20))
+	keys, bounds := makeKeys("k", 10)
+	store.setKeys(make([]byte, maxRunSize), keys...)
+	store.requireScan(t, bounds, len(keys))
+	require.Equal(t, len(keys), store.partition.segments.Len())
+	for _, key := range keys {
+		store.deleteKey(key)
+	}
+	require.True(t, store.requireScan(t, bounds, 0))
+	require.Equal(t, 1, store.partition.segments.Len())
 }
 
 func TestScanOlderThanTheWriteLogIsNotCached(t *testing.T) {

@@ -25,7 +25,7 @@ type run struct {
 	rows   rows
 }
 
-// segment is a cached run. The mutex of its partition guards it, and its bounds never change.
+// segment is a cached run. The mutex of its partition guards it.
 type segment struct {
 	partition *Partition
 	run
@@ -34,11 +34,8 @@ type segment struct {
 	writes  rows
 	version uint64
 	wasRead bool
-}
-
-// getFixedSize returns the size that remains after the segment's removal, until it leaves Cache.queue.
-func (s *segment) getFixedSize() int64 {
-	return int64(segmentOverhead + len(s.bounds.Start) + len(s.bounds.End))
+	// fixedSize is constant, and counts until the segment leaves Cache.queue.
+	fixedSize int64
 }
 
 func (s *segment) setContents(sorted, writes rows) {
@@ -114,14 +111,33 @@ func (p *Partition) findRun(key []byte, version uint64) (_ run, isCached bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	found := p.findContainingLocked(key)
-	if found == nil || found.version > version {
+	if found == nil {
 		return run{}, false
 	}
-	if len(found.writes) > 0 {
-		found.setContents(found.rows.applyWrites(found.writes), nil)
-	}
+	found = p.consolidateLocked(found)
 	found.wasRead = true
-	return found.run, true
+	return found.run, found.version <= version
+}
+
+// consolidateLocked merges the writes of current. While that leaves it empty, it
+// is joined with an adjacent successor, so that a listing after a mass deletion does
+// not visit every segment that once had keys. The result contains current's bounds.
+func (p *Partition) consolidateLocked(current *segment) *segment {
+	for {
+		if len(current.writes) > 0 {
+			current.setContents(current.rows.applyWrites(current.writes), nil)
+		}
+		if len(current.rows) > 0 {
+			return current
+		}
+		next := p.findContainingLocked(current.bounds.End)
+		if next == nil {
+			return current
+		}
+		p.removeLocked(current)
+		next.bounds.Start, next.version = current.bounds.Start, max(next.version, current.version)
+		current = next
+	}
 }
 
 // addRuns offers runs within bounds that the store holds at version.
@@ -152,12 +168,13 @@ func (p *Partition) insertLocked(added run, version uint64) {
 		}
 	}
 	inserted := &segment{partition: p, run: run{bounds: added.bounds}, version: version}
+	inserted.fixedSize = int64(segmentOverhead + len(added.bounds.Start) + len(added.bounds.End))
 	inserted.setContents(added.rows, nil)
 	p.segments.ReplaceOrInsert(added.bounds.End, inserted)
 	for keyspace := kv.GetKeyspace(added.bounds.Start); keyspace <= kv.GetKeyspace(added.bounds.End); keyspace++ {
 		p.scannedKeyspaces[keyspace] = true
 	}
-	p.cache.size.Add(inserted.getFixedSize())
+	p.cache.size.Add(inserted.fixedSize)
 	p.cache.enqueueSegment(inserted)
 }
 
