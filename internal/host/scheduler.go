@@ -18,8 +18,8 @@ const (
 	// withholds compactions from the cells that serve.
 	electionWaitTimeout  = 5 * time.Second
 	electionPollInterval = 50 * time.Millisecond
-	// cacheWarmupDuration leaves the disk to the reads that fill the caches after a power loss.
-	cacheWarmupDuration = 20 * time.Second
+	// warmupTimeout bounds the time for which filling the page cache withholds compactions.
+	warmupTimeout = 60 * time.Second
 )
 
 // recoverStoredReplicas starts the replicas with which the process started.
@@ -41,7 +41,10 @@ func (h *Host) recoverStoredReplicas(stored []*hostedReplica) {
 	leaderless := h.waitForLeaders(stored)
 	h.config.Logger.Info("recovered stored replicas", "replica_count", len(stored), "leaderless_count", len(leaderless),
 		"replay_duration", replayDuration.Round(time.Millisecond), "total_duration", time.Since(startTime).Round(time.Millisecond))
-	wait.Sleep(h.ctx, cacheWarmupDuration)
+
+	ctx, cancel := context.WithTimeout(h.ctx, warmupTimeout)
+	defer cancel()
+	h.config.Engine.WarmPageCache(ctx)
 }
 
 func (h *Host) replayInOrder(stored []*hostedReplica) {

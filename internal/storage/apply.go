@@ -116,7 +116,7 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 	default:
 		s.sizeUntilFlush -= rangeDeletionCost
 		bounds := kv.Range{Start: operation.Key, End: operation.End}
-		s.sweeper.recordRangeDeletion(bounds)
+		s.reclaimer.recordRangeDeletion(bounds)
 		state.caches.recordRangeDeletion(bounds, state.applied.index)
 		return batch.DeleteRange(operation.Key, operation.End, nil)
 	}

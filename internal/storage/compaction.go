@@ -1,83 +1,64 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// compactionPool limits the concurrent compactions of all stores of a node.
-//
-// Lock order: storesMutex, then a Pebble database's mutex, then slotsMutex.
+// compactionStallTimeout is the time without progress after which a compaction
+// no longer occupies its slot, so that a stalled store does not block the others.
+const compactionStallTimeout = 10 * time.Second
+
+// compactionPool limits the concurrent compactions of all stores of a node. It
+// never waits for a store, and Pebble may call it with any mutex held.
 type compactionPool struct {
-	wake, closed chan struct{}
-
-	storesMutex sync.Mutex
-	stores      []pebble.DBForCompaction
-
-	slotsMutex                   sync.Mutex
+	mutex                        sync.Mutex
 	freeSlotCount, withholdCount int
+	// requests has at most one element per store.
+	requests []compactionRequest
 }
 
-func newCompactionPool(slotCount int) *compactionPool {
-	p := &compactionPool{wake: make(chan struct{}, 1), closed: make(chan struct{}), freeSlotCount: slotCount}
-	go p.run()
-	return p
+type compactionRequest struct {
+	scheduler *storeScheduler
+	pebble.WaitingCompaction
 }
 
-func (p *compactionPool) close() { close(p.closed) }
+func compareUrgency(a, b compactionRequest) int {
+	return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(b.Score, a.Score))
+}
 
-func (p *compactionPool) run() {
-	for {
-		select {
-		case <-p.closed:
+// update makes change under the mutex, and then grants the free slots.
+func (p *compactionPool) update(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+	slices.SortStableFunc(p.requests, compareUrgency)
+	for ; p.freeSlotCount > 0; p.freeSlotCount-- {
+		index := slices.IndexFunc(p.requests, func(r compactionRequest) bool { return p.withholdCount == 0 || r.scheduler.hasBacklog() })
+		if index < 0 {
 			return
-		case <-p.wake:
-			for p.grantMostUrgent() {
-			}
 		}
+		p.requests[index].scheduler.grants <- p.newGrant()
+		p.requests = slices.Delete(p.requests, index, index+1)
 	}
 }
 
-// grantMostUrgent reports whether it has started a compaction.
-func (p *compactionPool) grantMostUrgent() bool {
-	if !p.acquireSlot() {
-		return false
-	}
-	p.storesMutex.Lock()
-	defer p.storesMutex.Unlock()
-	for store := p.findMostUrgentLocked(); store != nil; store = p.findMostUrgentLocked() {
-		if store.Schedule(compactionGrant{p}) {
-			return true
+// submitRequest replaces any earlier request of the store.
+func (p *compactionPool) submitRequest(request compactionRequest) {
+	p.update(func() {
+		p.removeRequestLocked(request.scheduler)
+		if len(request.scheduler.grants) == 0 {
+			p.requests = append(p.requests, request)
 		}
-	}
-	p.slotsMutex.Lock()
-	defer p.slotsMutex.Unlock()
-	p.freeSlotCount++
-	return false
+	})
 }
 
-func (p *compactionPool) findMostUrgentLocked() pebble.DBForCompaction {
-	var chosen pebble.DBForCompaction
-	var urgency pebble.WaitingCompaction
-	for _, store := range p.stores {
-		isWaiting, candidate := store.GetWaitingCompaction()
-		if isWaiting && (candidate.Priority > urgency.Priority || (candidate.Priority == urgency.Priority && candidate.Score >= urgency.Score)) {
-			chosen, urgency = store, candidate
-		}
-	}
-	return chosen
-}
-
-func (p *compactionPool) acquireSlot() bool {
-	p.slotsMutex.Lock()
-	defer p.slotsMutex.Unlock()
-	if p.withholdCount > 0 || p.freeSlotCount == 0 {
-		return false
-	}
-	p.freeSlotCount--
-	return true
+func (p *compactionPool) removeRequestLocked(scheduler *storeScheduler) {
+	p.requests = slices.DeleteFunc(p.requests, func(r compactionRequest) bool { return r.scheduler == scheduler })
 }
 
 func (p *compactionPool) withhold() (release func()) {
@@ -85,53 +66,89 @@ func (p *compactionPool) withhold() (release func()) {
 	return sync.OnceFunc(func() { p.update(func() { p.withholdCount-- }) })
 }
 
-func (p *compactionPool) update(change func()) {
-	p.slotsMutex.Lock()
-	change()
-	p.slotsMutex.Unlock()
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
+// compactionGrant is a slot of the pool.
+type compactionGrant struct {
+	releaseSlot func()
+	stallTimer  *time.Timer
 }
 
-// storeScheduler is the pebble.CompactionScheduler of one store. It grants nothing
-// until start, because pebble.Open waits for the compactions that it begins.
+func (p *compactionPool) newGrant() *compactionGrant {
+	releaseSlot := sync.OnceFunc(func() { p.update(func() { p.freeSlotCount++ }) })
+	return &compactionGrant{releaseSlot, time.AfterFunc(compactionStallTimeout, releaseSlot)}
+}
+
+func (*compactionGrant) Started()                                  {}
+func (*compactionGrant) MeasureCPU(pebble.CompactionGoroutineKind) {}
+
+// CumulativeStats is called as the compaction writes.
+func (g *compactionGrant) CumulativeStats(pebble.CompactionGrantHandleStats) {
+	g.stallTimer.Reset(compactionStallTimeout)
+}
+
+func (g *compactionGrant) Done() {
+	g.stallTimer.Stop()
+	g.releaseSlot()
+}
+
+// storeScheduler is the pebble.CompactionScheduler of one store. It has its own
+// goroutine, because the store answers only between writes of its manifest. It grants
+// nothing until start, because pebble.Open waits for the compactions that it begins.
 type storeScheduler struct {
 	pool  *compactionPool
 	store pebble.DBForCompaction
+	// grants is empty while the pool has a request of the store, so a send never blocks.
+	grants        chan *compactionGrant
+	wake, closing chan struct{}
+	running       sync.WaitGroup
+}
+
+func newStoreScheduler(pool *compactionPool) *storeScheduler {
+	return &storeScheduler{pool: pool, grants: make(chan *compactionGrant, 1), wake: make(chan struct{}, 1), closing: make(chan struct{})}
 }
 
 func (s *storeScheduler) Register(_ int, store pebble.DBForCompaction) { s.store = store }
 
-func (s *storeScheduler) start() {
-	s.pool.storesMutex.Lock()
-	defer s.pool.storesMutex.Unlock()
-	s.pool.stores = append(s.pool.stores, s.store)
-	s.pool.update(func() {})
+func (s *storeScheduler) start() { s.running.Go(s.run) }
+
+func (s *storeScheduler) run() {
+	for {
+		if isWaiting, waiting := s.store.GetWaitingCompaction(); isWaiting {
+			s.pool.submitRequest(compactionRequest{s, waiting})
+		}
+		select {
+		case <-s.closing:
+			return
+		case <-s.wake:
+		case grant := <-s.grants:
+			if !s.store.Schedule(grant) {
+				grant.Done()
+			}
+		}
+	}
 }
 
 func (s *storeScheduler) Unregister() {
-	s.pool.storesMutex.Lock()
-	defer s.pool.storesMutex.Unlock()
-	s.pool.stores = slices.DeleteFunc(s.pool.stores, func(store pebble.DBForCompaction) bool { return store == s.store })
+	close(s.closing)
+	s.running.Wait()
+	s.pool.update(func() { s.pool.removeRequestLocked(s) })
+	if len(s.grants) > 0 {
+		(<-s.grants).Done()
+	}
 }
 
 // hasBacklog uses the concurrency that Pebble asks for, which it raises with the
 // depth of L0 and the compaction debt. It takes no lock.
 func (s *storeScheduler) hasBacklog() bool { return s.store.GetAllowedWithoutPermission() > 1 }
 
-// TrySchedule leaves every grant to the pool's goroutine.
+// TrySchedule leaves every grant to the scheduler's goroutine.
 func (s *storeScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	s.pool.update(func() {})
+	s.UpdateGetAllowedWithoutPermission()
 	return false, nil
 }
 
-func (s *storeScheduler) UpdateGetAllowedWithoutPermission() { s.pool.update(func() {}) }
-
-type compactionGrant struct{ pool *compactionPool }
-
-func (compactionGrant) Started()                                          {}
-func (compactionGrant) MeasureCPU(pebble.CompactionGoroutineKind)         {}
-func (compactionGrant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
-func (g compactionGrant) Done()                                           { g.pool.update(func() { g.pool.freeSlotCount++ }) }
+func (s *storeScheduler) UpdateGetAllowedWithoutPermission() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}

@@ -10,11 +10,11 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,13 +53,13 @@ type EngineConfig struct {
 
 // Engine holds what the stores of one node share. It is safe for concurrent use.
 type Engine struct {
-	config          EngineConfig
-	rows            *rowcache.Cache
-	ranges          *rangecache.Cache
-	blocks          *pebble.Cache
-	files           *pebble.FileCache
-	compactions     *compactionPool
-	readChunkBudget atomic.Int64
+	config      EngineConfig
+	rows        *rowcache.Cache
+	ranges      *rangecache.Cache
+	blocks      *pebble.Cache
+	files       *pebble.FileCache
+	compactions *compactionPool
+	warmup      *warmup
 
 	mutex            sync.Mutex
 	storeCount       int
@@ -77,20 +77,24 @@ func NewEngine(config EngineConfig) *Engine {
 		ranges:           rangecache.New(rangeCacheSize),
 		blocks:           pebble.NewCache(config.CacheSize - rowCacheSize - rangeCacheSize + maxStoreCount*memtableAllowance),
 		files:            pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
-		compactions:      newCompactionPool(max(1, runtime.GOMAXPROCS(0)/2)),
+		compactions:      &compactionPool{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/2)},
+		warmup:           &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
 		releaseAllowance: func() {},
 	}
-	e.readChunkBudget.Store(config.CacheSize / readChunkSize)
 	e.addToStoreCount(0)
 	return e
 }
 
-// WithholdCompactions starts no compaction until release is called.
+// WithholdCompactions starts no compaction until release is called, except in a store with a backlog.
 func (e *Engine) WithholdCompactions() (release func()) { return e.compactions.withhold() }
+
+// WarmPageCache reads the tables with which the stores were opened, as far as they
+// fit in EngineConfig.CacheSize. It begins with those that calls read most, and
+// returns early once ctx has ended.
+func (e *Engine) WarmPageCache(ctx context.Context) { e.warmup.fetchTables(ctx) }
 
 // Close releases the caches. Close every store first.
 func (e *Engine) Close() {
-	e.compactions.close()
 	e.files.Unref()
 	e.blocks.Unref()
 	e.rows.Close()

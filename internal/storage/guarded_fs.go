@@ -2,7 +2,6 @@ package storage
 
 import (
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,9 +19,9 @@ import (
 // cannot be misled, because each operation of a Store checks its health.
 type guardedFS struct {
 	vfs.FS
-	health          *health
-	scheduler       *storeScheduler
-	readChunkBudget *atomic.Int64
+	health    *health
+	scheduler *storeScheduler
+	warmup    *warmup
 }
 
 // guardChange runs change unless the store has failed, and never returns an error.
@@ -68,7 +67,7 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	if err != nil {
 		return nil, err
 	}
-	return &readFile{File: file, chunkBudget: fs.readChunkBudget}, nil
+	return readFile{file, fs.warmup.findTable(path)}, nil
 }
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {

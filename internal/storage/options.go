@@ -27,7 +27,7 @@ const (
 // measurements behind them.
 func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 guardedFS{s.engine.config.FS, s.health, scheduler, &s.engine.readChunkBudget},
+		FS:                 guardedFS{s.engine.config.FS, s.health, scheduler, s.engine.warmup},
 		Cache:              s.engine.blocks,
 		FileCache:          s.engine.files,
 		Logger:             pebbleLogger{s.logger, s.health},

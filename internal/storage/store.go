@@ -21,6 +21,7 @@ type Store struct {
 	options   *pebble.Options
 	db        *pebble.DB
 	sweeper   *sweeper
+	reclaimer *reclaimer
 
 	state atomic.Pointer[storeState]
 
@@ -55,7 +56,8 @@ func (e *Engine) Open(directory string) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
-	scheduler := &storeScheduler{pool: s.engine.compactions}
+	s.engine.warmup.addStore(s.directory)
+	scheduler := newStoreScheduler(s.engine.compactions)
 	s.options = s.newOptions(scheduler)
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
@@ -63,7 +65,7 @@ func (s *Store) open() (err error) {
 	if err := errors.Join(s.loadState(), s.engine.config.FS.RemoveAll(s.getIncomingDirectory())); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
-	s.sweeper = newSweeper(s)
+	s.sweeper, s.reclaimer = newSweeper(s), &reclaimer{store: s}
 	scheduler.start()
 	return nil
 }
@@ -90,6 +92,7 @@ func (s *Store) Close() error {
 	defer s.engine.addToStoreCount(-1)
 	s.health.beginClose()
 	s.sweeper.wait()
+	s.reclaimer.wait()
 	return s.db.Close()
 }
 
@@ -106,6 +109,14 @@ func (s *Store) Flush() error {
 		return err
 	}
 	return s.health.waitForFlush(flushed)
+}
+
+// compactRange returns early if the store closes. It logs an error, which costs only speed or space.
+func (s *Store) compactRange(bounds kv.Range) {
+	const parallelize = false
+	if err := s.db.Compact(s.health.closing, bounds.Start, bounds.End, parallelize); err != nil && s.health.closing.Err() == nil {
+		s.logger.Warn("compaction of deleted keys failed", "error", err)
+	}
 }
 
 // FlushedIndex returns an index up to which the log is no longer needed. A read

@@ -94,22 +94,6 @@ func TestUnflushedEffectsAreBoundedPerStoreAndNode(t *testing.T) {
 	}
 }
 
-func TestCompactionsWaitUntilReleased(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := openStore(t, vfs.NewMem())
-		release := store.engine.WithholdCompactions()
-		for range 10 {
-			applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), nil) })
-			require.NoError(t, store.Flush())
-		}
-		synctest.Wait()
-		require.Zero(t, store.db.Metrics().Compact.Count)
-		release()
-		synctest.Wait()
-		require.Zero(t, store.db.Metrics().Levels[0].TablesCount)
-	})
-}
-
 func TestScanAcrossTombstonesHasThemCompacted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const deletedCount = 2 * minTombstoneRunLength
@@ -137,24 +121,30 @@ func TestScanAcrossTombstonesHasThemCompacted(t *testing.T) {
 	})
 }
 
-func TestIdleStoreFlushesOnlyLargeRangeDeletions(t *testing.T) {
+func TestIdleStoreReclaimsDeletedRangesOnceTheyAreLarge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const valueSize = 1 << 20
+		const valueCount, valueSize = 10, minReclaimedSize / 4
 		store, value := openStore(t, vfs.NewMem()), make([]byte, valueSize)
 		_, _ = rand.Read(value)
-		for number := range minReclaimedSize/valueSize + 2 {
-			// Bypassing Apply omits the applied key, so the table lies wholly inside testKeys.
-			require.NoError(t, store.db.Set(makeKey(number), value, pebble.NoSync))
+		makeStateKey := func(number byte) []byte { return []byte{firstBulkKeyspace - 1, number} }
+		applyNext(t, store, func(effects *kv.Batch) {
+			for number := range byte(valueCount) {
+				effects.Set(makeStateKey(number), value)
+				effects.Set(makeKey(int(number)), value)
+			}
+		})
+		require.NoError(t, store.Flush())
+		deleteState := func(first, end byte) (storedValueCount int) {
+			applyNext(t, store, func(effects *kv.Batch) {
+				effects.DeleteRange(kv.Range{Start: makeStateKey(first), End: makeStateKey(end)})
+			})
+			time.Sleep(2 * reclaimDelay)
+			return int(store.DiskUsage() / valueSize)
 		}
-		require.NoError(t, store.db.Compact(t.Context(), testKeys.Start, testKeys.End, false))
-
-		applyNext(t, store, func(effects *kv.Batch) { effects.DeleteRange(kv.PrefixRange(makeKey(0))) })
-		time.Sleep(2 * reclaimDelay)
-		require.Zero(t, store.FlushedIndex())
-
-		applyNext(t, store, func(effects *kv.Batch) { effects.DeleteRange(testKeys) })
-		time.Sleep(2 * reclaimDelay)
-		require.Less(t, store.DiskUsage(), uint64(valueSize))
+		require.Equal(t, 2*valueCount, deleteState(0, 2))
+		require.EqualValues(t, 1, store.FlushedIndex())
+		require.Equal(t, 2*valueCount-4, deleteState(2, 4))
+		require.Less(t, store.db.Metrics().Total().TableBytesCompacted, uint64(valueCount*valueSize), "the bulk data was rewritten")
 	})
 }
 

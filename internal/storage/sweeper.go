@@ -9,7 +9,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/dutycycle"
 	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/wait"
 )
 
 const (
@@ -22,12 +21,6 @@ const (
 	// sweepTimeShare limits the time for which a store has a sweep running.
 	sweepTimeShare = 0.1
 	sweepBurst     = 2 * time.Second
-
-	// Range deletions that cover minReclaimedSize bytes on disk within
-	// reclaimDelay get a flush. Flushing for the small ones that expire retry
-	// results would multiply the compactions of a lightly loaded store.
-	reclaimDelay     = 10 * time.Second
-	minReclaimedSize = 8 << 20
 )
 
 // rangeIterator is the kv.Iterator of a View. It reports runs of tombstones.
@@ -64,17 +57,12 @@ func (i *rangeIterator) Close() error {
 
 // sweeper compacts ranges in which scans meet many tombstones. Pebble's own
 // heuristics miss those in the memtable and those that are few for their table.
-// It also flushes large range deletions, which free no space from a memtable.
 type sweeper struct {
 	store   *Store
 	limiter *dutycycle.Limiter
 	// running is locked for the duration of a sweep.
 	running sync.Mutex
 	done    sync.WaitGroup
-
-	rangesMutex sync.Mutex
-	// deletedRanges is not empty while a call of reclaimRanges is waiting.
-	deletedRanges []kv.Range
 }
 
 func newSweeper(store *Store) *sweeper {
@@ -89,41 +77,9 @@ func (s *sweeper) requestSweep(bounds kv.Range) {
 	}
 	s.done.Go(func() {
 		defer s.running.Unlock()
-		const parallelize = false
-		closing := s.store.health.closing
-		if err := s.store.db.Compact(closing, bounds.Start, bounds.End, parallelize); err != nil && closing.Err() == nil {
-			s.store.logger.Warn("compaction of tombstones failed", "error", err)
-		}
+		s.store.compactRange(bounds)
 		s.limiter.Charge(startTime, time.Now())
 	})
-}
-
-func (s *sweeper) recordRangeDeletion(bounds kv.Range) {
-	s.rangesMutex.Lock()
-	defer s.rangesMutex.Unlock()
-	if len(s.deletedRanges) == 0 {
-		s.done.Go(s.reclaimRanges)
-	}
-	s.deletedRanges = append(s.deletedRanges, kv.Range{Start: bytes.Clone(bounds.Start), End: bytes.Clone(bounds.End)})
-}
-
-func (s *sweeper) reclaimRanges() {
-	if !wait.Sleep(s.store.health.closing, reclaimDelay) {
-		return
-	}
-	s.rangesMutex.Lock()
-	deletedRanges := s.deletedRanges
-	s.deletedRanges = nil
-	s.rangesMutex.Unlock()
-
-	var deletedSize uint64
-	for _, bounds := range deletedRanges {
-		size, _ := s.store.EstimateSize(bounds) // After an error the next ordinary flush frees the space.
-		deletedSize += size
-	}
-	if deletedSize >= minReclaimedSize {
-		_, _ = s.store.db.AsyncFlush() // It fails only on a read-only database.
-	}
 }
 
 func (s *sweeper) wait() { s.done.Wait() }
