@@ -6,9 +6,8 @@
 // crash keeps or loses as a whole.
 //
 // At most one record is unsynced, so an invalid record that is followed by a
-// valid one is corruption and not a torn write. Each sync is followed by an
-// empty record, the seal, which extends that test to the last record. The seal
-// is not synced, and the next record overwrites it.
+// valid one is corruption and not a torn write. A syncMarker extends that test to
+// the last record.
 //
 // One goroutine at a time may call Append, Sync, Reset, Truncate and Close, and
 // only Close after an error. The other methods are safe for concurrent use and
@@ -35,6 +34,7 @@ type Log struct {
 	// record is the next record: space for its header, then the unsynced operations.
 	record []byte
 	spares sparePool
+	marker syncMarker
 
 	// filesMu is read-locked during reads of segment files, and locked to close one.
 	filesMu sync.RWMutex
@@ -73,7 +73,11 @@ func (l *Log) Sync() error {
 	if err != nil {
 		return err
 	}
+	l.enableDirectIO(active)
 	endOffset, err := active.writeRecord(l.record)
+	if err == nil {
+		err = l.marker.recordSize(active, endOffset)
+	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", l.getSegmentPath(active.sequence), err)
 	}
@@ -102,7 +106,7 @@ func (l *Log) Truncate(index uint64) error {
 		l.segments = l.segments[1:]
 		l.mu.Unlock()
 		l.filesMu.Unlock()
-		if err := errors.Join(oldest.file.Close(), l.recycleSegment(oldest)); err != nil {
+		if err := errors.Join(oldest.close(), l.recycleSegment(oldest)); err != nil {
 			return fmt.Errorf("free %s: %w", l.getSegmentPath(oldest.sequence), err)
 		}
 	}
@@ -115,8 +119,11 @@ func (l *Log) Close() error {
 	l.filesMu.Lock()
 	defer l.filesMu.Unlock()
 	var errs []error
+	if l.marker.file != nil {
+		errs = append(errs, l.marker.file.Close())
+	}
 	for _, segment := range l.segments {
-		errs = append(errs, segment.file.Close())
+		errs = append(errs, segment.close())
 	}
 	return errors.Join(errs...)
 }

@@ -185,8 +185,26 @@ func TestRecycledSegmentsBoundDiskUsageAndHideOldRecords(t *testing.T) {
 
 	names, err := fs.List(testDirectory)
 	require.NoError(t, err)
-	require.Len(t, names, 2)
+	require.Len(t, names, 3, "expected a segment, a spare and the marker")
 	require.EqualValues(t, lastIndex, openLog(t, fs).LastIndex())
+}
+
+func TestLogOnRealDiskSurvivesReopening(t *testing.T) {
+	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	log, err := Create(vfs.Default, directory)
+	require.NoError(t, err)
+	expected := model{terms: []uint64{0}}
+	for range 10 {
+		for range 20 {
+			expected = expected.applyRandomOperation(t, log, random)
+			require.True(t, expected.matches(t, log))
+		}
+		require.NoError(t, log.Close())
+		log, err = Open(vfs.Default, directory)
+		require.NoError(t, err)
+		require.True(t, expected.matches(t, log))
+	}
+	require.NoError(t, log.Close())
 }
 
 func TestFailedSyncIsNotVisible(t *testing.T) {

@@ -46,6 +46,9 @@ func (l *Log) create() error {
 	if len(names) > 0 {
 		return os.ErrExist
 	}
+	if err := l.openMarker(); err != nil {
+		return err
+	}
 	l.prepareSpare(minSegmentCapacity)
 	if _, err := l.addSegment(1, 0); err != nil {
 		return err
@@ -71,13 +74,23 @@ func (l *Log) load() error {
 	if len(l.segments) == 0 {
 		return fmt.Errorf("no segment: %w", os.ErrNotExist)
 	}
-	// The seal destroys a torn record, which a later write could otherwise complete.
+	return l.repairTail()
+}
+
+func (l *Log) repairTail() error {
 	active := l.segments[len(l.segments)-1]
-	if err := active.writeSeal(active.size); err != nil {
+	if err := l.openMarker(); err != nil {
 		return err
 	}
-	// A process that died before a sync leaves state that is readable and not durable.
-	if err := active.file.SyncData(); err != nil {
+	if err := l.marker.verifySize(active); err != nil {
+		return err
+	}
+	// An empty record destroys a torn one, which a later write could otherwise complete.
+	// Its sync also covers a process that died between a write and its sync.
+	if _, err := active.writeRecord(make([]byte, recordHeaderSize)); err != nil {
+		return err
+	}
+	if err := l.marker.recordSize(active, active.size); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(l.fs, l.directory)

@@ -68,7 +68,7 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	start, last := locations[0].offset, locations[len(locations)-1]
 	content := make([]byte, last.offset+last.size-start)
-	if count, err := source.file.ReadAt(content, int64(start)); count < len(content) {
+	if count, err := source.getReader().ReadAt(content, int64(start)); count < len(content) {
 		return nil, fmt.Errorf("read log entry %d: %w", low, err)
 	}
 

@@ -3,11 +3,15 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/atomicfile"
+	"github.com/vokara/cellindex/internal/directio"
 )
 
 const (
@@ -29,6 +33,9 @@ type segment struct {
 	sequence uint64
 	header   segmentHeader
 	file     vfs.File
+	// direct, if set, replaces file from the first append on. A replay before that reads the page cache.
+	direct     atomic.Pointer[directio.File]
+	directOnce sync.Once
 	// size is the offset at which the records end, and capacity the file's size
 	// when it was opened. The last record may extend the file.
 	size, capacity int64
@@ -37,21 +44,51 @@ type segment struct {
 // writeRecord syncs record at the end of the segment, and returns its end offset.
 func (s *segment) writeRecord(record []byte) (endOffset int64, err error) {
 	finishRecord(record, s.header.Salt)
+	endOffset = s.size + int64(len(record))
+	if direct := s.direct.Load(); direct != nil {
+		return endOffset, direct.Append(record)
+	}
 	if _, err := s.file.WriteAt(record, s.size); err != nil {
 		return 0, err
 	}
-	if err := s.file.SyncData(); err != nil {
-		return 0, err
-	}
-	endOffset = s.size + int64(len(record))
-	return endOffset, s.writeSeal(endOffset)
+	return endOffset, s.file.SyncData()
 }
 
-func (s *segment) writeSeal(offset int64) error {
-	seal := make([]byte, recordHeaderSize)
-	finishRecord(seal, s.header.Salt)
-	_, err := s.file.WriteAt(seal, offset)
-	return err
+// getReader avoids the page cache once writes bypass it.
+func (s *segment) getReader() io.ReaderAt {
+	if direct := s.direct.Load(); direct != nil {
+		return direct
+	}
+	return s.file
+}
+
+func (s *segment) close() error { return errors.Join(s.closeDirect(), s.file.Close()) }
+
+func (s *segment) closeDirect() error {
+	if direct := s.direct.Swap(nil); direct != nil {
+		return direct.Close()
+	}
+	return nil
+}
+
+// enableDirectIO leaves active buffered if the system lacks direct I/O, or if the
+// log's file system is a wrapper, whose faults must not be bypassed.
+func (l *Log) enableDirectIO(active *segment) {
+	active.directOnce.Do(func() {
+		if l.fs != vfs.Default {
+			return
+		}
+		if direct, err := directio.Open(l.getSegmentPath(active.sequence), active.size); err == nil {
+			active.direct.Store(direct)
+		}
+	})
+}
+
+// disableDirectIO frees the buffer and the descriptor of a segment that takes no more records.
+func (l *Log) disableDirectIO(full *segment) error {
+	l.filesMu.Lock()
+	defer l.filesMu.Unlock()
+	return full.closeDirect()
 }
 
 // sparePool holds the files that become the next segments.
@@ -86,6 +123,9 @@ func (l *Log) prepareActiveSegment() (*segment, error) {
 	}
 	if active.size < active.capacity {
 		return active, nil
+	}
+	if err := l.disableDirectIO(active); err != nil {
+		return nil, err
 	}
 	next, err := l.addSegment(active.sequence+1, active.size)
 	if err != nil {
