@@ -62,7 +62,7 @@ func (r *hostedReplica) describe() *peerpb.ReplicaReport {
 		report.State, report.Detail = peerpb.ReplicaReport_SUSPECT, manifest.Suspicion.Reason
 	case running != nil:
 		report.State, report.Status = peerpb.ReplicaReport_RUNNING, running.replica.Status()
-		report.DiskBytes = r.diskBytes.Load()
+		report.DiskBytes, report.UnflushedBytes = r.diskBytes.Load(), running.store.UnflushedSize()
 	case failure != nil:
 		report.State, report.Detail = peerpb.ReplicaReport_QUARANTINED, failure.Error()
 	default:

@@ -90,3 +90,12 @@ func TestNodeOfAnotherRegionAtAMembersAddressIsIgnored(t *testing.T) {
 		require.ErrorContains(t, err, `belongs to region "test-region", not to region "other-region"`)
 	})
 }
+
+func TestStatusShowsUnflushedBytes(t *testing.T) {
+	runInRegion(t, 2, func(t *testing.T, r *testRegion) {
+		actual := r.getStatus()
+		first, second := actual.Cells[0].Replicas[0].UnflushedBytes, actual.Cells[1].Replicas[0].UnflushedBytes
+		require.Positive(t, first)
+		require.Equal(t, first+second, actual.Nodes[0].UnflushedBytes)
+	})
+}

@@ -45,6 +45,7 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 	}
 	err := s.limitUnflushedSize(size)
 	if err == nil {
+		s.unflushed.appliedSize.Add(uint64(size))
 		err = s.commitEffects(position{index, term}, effects)
 	}
 	if err != nil {
@@ -67,7 +68,7 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 	threshold, state := s.engine.drawFlushThreshold(), *s.state.Load()
 	s.sizeUntilFlush, state.filter = threshold-addedSize, state.filter.rotate(threshold)
 	s.state.Store(&state)
-	s.lastFlush, err = s.db.AsyncFlush()
+	s.lastFlush, err = s.startFlush()
 	return err
 }
 

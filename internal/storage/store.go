@@ -23,7 +23,8 @@ type Store struct {
 	sweeper   *sweeper
 	reclaimer *reclaimer
 
-	state atomic.Pointer[storeState]
+	state     atomic.Pointer[storeState]
+	unflushed unflushedCounter
 
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	sizeUntilFlush int
@@ -104,7 +105,7 @@ func (s *Store) Applied() (index, term uint64) {
 
 // Flush makes every applied entry durable.
 func (s *Store) Flush() error {
-	flushed, err := s.db.AsyncFlush()
+	flushed, err := s.startFlush()
 	if err != nil {
 		return err
 	}
