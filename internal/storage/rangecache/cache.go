@@ -16,6 +16,7 @@ import (
 type Cache struct {
 	maxSize int64
 	size    atomic.Int64
+	misses  missHistory
 
 	// mutex is never held while locking a Partition.
 	mutex sync.Mutex
@@ -24,7 +25,7 @@ type Cache struct {
 }
 
 // New returns a cache that holds about maxSize bytes of the Go heap.
-func New(maxSize int64) *Cache { return &Cache{maxSize: maxSize} }
+func New(maxSize int64) *Cache { return &Cache{maxSize: maxSize, misses: newMissHistory(maxSize)} }
 
 func (c *Cache) enqueueSegment(added *segment) {
 	c.mutex.Lock()

@@ -46,12 +46,12 @@ func (s *versionedStore) deleteKey(key []byte) {
 
 // scanRange returns the number of keys in bounds, and whether they were all cached.
 func (s *versionedStore) scanRange(t *testing.T, bounds kv.Range, version uint64) (keyCount int, isCached bool) {
-	scan := s.partition.NewIterator(s.versions[version], version, bounds)
-	for valid := scan.SeekGE(bounds.Start); valid; valid = scan.Next() {
+	opened := s.partition.NewIterator(s.versions[version], version, bounds)
+	for valid := opened.SeekGE(bounds.Start); valid; valid = opened.Next() {
 		keyCount++
 	}
-	require.NoError(t, scan.Close())
-	return keyCount, scan.(*iterator).stored == nil
+	require.NoError(t, opened.Close())
+	return keyCount, opened.(*iterator).stored == nil
 }
 
 func (s *versionedStore) requireScan(t *testing.T, bounds kv.Range, expectedKeyCount int) (isCached bool) {
@@ -159,7 +159,9 @@ func TestEvictionKeepsTheSizeLimitAndRangesThatAreRead(t *testing.T) {
 	hot.requireScan(t, kv.AllKeys(), 0)
 	keys, _ := makeKeys("k", 100)
 	for _, key := range keys {
-		cold.requireScan(t, kv.PrefixRange(key), 0)
+		for range 2 {
+			cold.requireScan(t, kv.PrefixRange(key), 0)
+		}
 		cold.setKeys(make([]byte, segmentOverhead), key)
 		require.LessOrEqual(t, cache.size.Load(), cache.maxSize)
 		require.True(t, hot.requireScan(t, kv.AllKeys(), 0))
@@ -170,6 +172,17 @@ func TestEvictionKeepsTheSizeLimitAndRangesThatAreRead(t *testing.T) {
 	cache.evictExcess()
 	require.Zero(t, cache.size.Load())
 	require.Zero(t, hot.partition.segments.Len()+cold.partition.segments.Len())
+}
+
+func TestFullCacheAdmitsOnlyARepeatedMiss(t *testing.T) {
+	store := newVersionedStore(New(64 * segmentOverhead))
+	keys, _ := makeKeys("k", 64)
+	for _, key := range keys {
+		store.requireScan(t, kv.PrefixRange(key), 0)
+	}
+	for _, expected := range []bool{false, false, true} {
+		require.Equal(t, expected, store.requireScan(t, kv.PrefixRange([]byte("new")), 0))
+	}
 }
 
 // failingReader has iterators that fail before their first key.

@@ -6,13 +6,18 @@ import (
 	"github.com/vokara/cellindex/internal/kv"
 )
 
-// iterator reads cached runs until it reaches a key that none contains. It then
-// reads the store until the next seek, and offers what it has read when it is closed.
-type iterator struct {
+// scan describes what an iterator reads.
+type scan struct {
 	partition *Partition
-	store     kv.Reader
 	version   uint64
 	bounds    kv.Range
+}
+
+// iterator reads cached runs until it reaches a key that none contains. It then
+// reads the store until the next seek.
+type iterator struct {
+	scan
+	store kv.Reader
 
 	current row
 	isValid bool
@@ -21,16 +26,15 @@ type iterator struct {
 	following rows
 	runEnd    []byte
 
-	// stored and recorder are nil until the first miss.
-	stored   kv.Iterator
-	recorder *recorder
-	err      error
+	// stored is nil until the first miss.
+	stored kv.Iterator
+	err    error
 }
 
 // NewIterator returns an iterator over bounds in store, which must read the
 // state at version. It buffers what it reads, so it suits only short scans.
 func (p *Partition) NewIterator(store kv.Reader, version uint64, bounds kv.Range) kv.Iterator {
-	return &iterator{partition: p, store: store, version: version, bounds: bounds}
+	return &iterator{scan: scan{p, version, bounds}, store: store}
 }
 
 func (i *iterator) Key() []byte   { return i.current.key }
@@ -79,22 +83,16 @@ func (i *iterator) advanceInCache() bool {
 
 func (i *iterator) seekInStore(key []byte) bool {
 	if i.stored == nil && i.err == nil {
-		i.stored, i.err = i.store.NewIterator(i.bounds)
-		i.recorder = newRecorder()
+		if i.stored, i.err = i.store.NewIterator(i.bounds); i.err == nil && i.partition.cache.admitsScan(key) {
+			i.stored = newRecorder(i.stored, i.scan)
+		}
 	}
-	if i.err != nil {
-		return false
-	}
-	i.recorder.recordSeek(key)
-	return i.loadStoredRow(i.stored.SeekGE(key))
+	return i.err == nil && i.loadStoredRow(i.stored.SeekGE(key))
 }
 
 func (i *iterator) loadStoredRow(exists bool) bool {
 	if exists {
 		i.current = row{key: i.stored.Key(), value: i.stored.Value()}
-		i.recorder.recordRow(i.current)
-	} else {
-		i.recorder.finishAt(bytes.Clone(i.bounds.End))
 	}
 	return exists
 }
@@ -103,12 +101,5 @@ func (i *iterator) Close() error {
 	if i.stored == nil || i.err != nil {
 		return i.err
 	}
-	defer i.recorder.release()
-	// A read error looks like the end of the range, so the runs are valid only without one.
-	if err := i.stored.Close(); err != nil {
-		return err
-	}
-	i.recorder.finishAtLastKey()
-	i.partition.addRuns(i.recorder.finished, i.bounds, i.version)
-	return nil
+	return i.stored.Close()
 }

@@ -1,0 +1,28 @@
+package rangecache
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+)
+
+// missHistory remembers about as many recent misses as the cache holds runs.
+type missHistory struct {
+	seed   maphash.Seed
+	hashes []atomic.Uint64
+}
+
+func newMissHistory(cacheSize int64) missHistory {
+	const minSlotCount = 256
+	return missHistory{maphash.MakeSeed(), make([]atomic.Uint64, max(minSlotCount, cacheSize/maxRunSize))}
+}
+
+// admitsScan reports whether to cache a scan that has missed at key. A nearly
+// full cache admits only a repeated miss, so that a single pass over a large
+// bucket neither pays for copies nor evicts the ranges that are read again.
+func (c *Cache) admitsScan(key []byte) bool {
+	if c.size.Load() < c.maxSize-c.maxSize/16 {
+		return true
+	}
+	hash := maphash.Bytes(c.misses.seed, key)
+	return c.misses.hashes[hash%uint64(len(c.misses.hashes))].Swap(hash) == hash
+}
