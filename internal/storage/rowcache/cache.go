@@ -65,6 +65,8 @@ type Partition struct {
 	// lastWrites holds the stamp of the last Update of any key in each stripe.
 	lastWrites     [writeStripeCount]atomic.Uint64
 	rangeDeletions rangeStamps
+	// filledKeyspaces saves Update a search, which misses the CPU's caches, in any other keyspace.
+	filledKeyspaces [256]atomic.Bool
 }
 
 // NewPartition returns an empty partition. The rows of an abandoned one age out.
@@ -93,6 +95,9 @@ func (p *Partition) Fill(key []byte, version uint64, row Row) {
 	id, shard, lastWrite := p.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
+	if isFilled := &p.filledKeyspaces[kv.GetKeyspace(key)]; !isFilled.Load() {
+		isFilled.Store(true)
+	}
 	if unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key)); unchangedSince <= stampEnd(version) {
 		shard.appendRecord(shard.findRecord(id).slot, id, unchangedSince, row)
 	}
@@ -106,6 +111,9 @@ func (p *Partition) Update(key []byte, version uint64, row Row) {
 	defer shard.mutex.Unlock()
 	stamp := stampStart(version)
 	lastWrite.Store(stamp)
+	if !p.filledKeyspaces[kv.GetKeyspace(key)].Load() {
+		return
+	}
 	if cached := shard.findRecord(id); cached.record != nil && !cached.overwrite(stamp, row) {
 		shard.appendRecord(cached.slot, id, stamp, row)
 	}
