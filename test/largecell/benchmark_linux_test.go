@@ -1,0 +1,98 @@
+// Package largecell_test measures a cell that is much larger than its nodes' memory.
+package largecell_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/bench"
+	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/devcluster/devtest"
+)
+
+var (
+	objectCount   = flag.Int("objects", 100_000_000, "Objects in the cell")
+	dataDirectory = flag.String("data-dir", "", "Directory that keeps the loaded region for later runs (default: a temporary one)")
+	parentCgroup  = flag.String("cgroup", "", "Directory of a memory cgroup in which the benchmark may create one for each node")
+)
+
+const (
+	dataToMemoryRatio = 10
+	// uniformGets selects each object equally often, because buckets have the same skew in size.
+	uniformGets = "mix: {get: 1, put: 0, delete: 0, list: 0}\nkey_popularity_skew: 0\nbucket_popularity_skew: 0.8\n"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+// BenchmarkCappedMemory counts the reads of the whole disk, which should be
+// otherwise idle. To save space, one of the three replicas stays down. Use -benchtime 1x.
+func BenchmarkCappedMemory(b *testing.B) {
+	if *parentCgroup == "" {
+		b.Skip("-cgroup is not set")
+	}
+	region, dataSize := startLoadedRegion(b)
+	b.Logf("%.1f bytes of disk per object, %d MiB of memory per node", float64(dataSize)/float64(*objectCount), dataSize/dataToMemoryRatio>>20)
+	for _, node := range region.Nodes[:2] {
+		node.Stop()
+		evictFromPageCache(b, node.DataDirectory)
+		limitMemory(b, node, dataSize/dataToMemoryRatio)
+		// The node derives its default cache size from the limit.
+		node.Command = append(node.Command, "--cache-size=0")
+		require.NoError(b, node.Start())
+	}
+	region.WaitUntil(devcluster.IsServing)
+
+	for _, shape := range []struct{ name, workload string }{
+		{"get", uniformGets + "absent_get_fraction: 0"},
+		{"absent-get", uniformGets + "absent_get_fraction: 1"},
+		{"list", "mix: {get: 0, put: 0, delete: 0, list: 1}"},
+	} {
+		b.Run(shape.name, func(b *testing.B) { measureWorkload(b, region, shape.workload) })
+	}
+}
+
+func startLoadedRegion(b *testing.B) (region *devtest.Region, dataSize uint64) {
+	_, isLoaded, err := devcluster.LoadLayout(*dataDirectory)
+	require.NoError(b, err)
+	region = devtest.Start(b, devcluster.Config{Layout: devcluster.Layout{CellCount: 1}, DataDirectory: *dataDirectory})
+	region.Nodes[2].Stop()
+	if !isLoaded {
+		runGenerator(b, region, "preload")
+	}
+	status := region.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Cells[0].DiskBytes > uint64(*objectCount) })
+	return region, status.Cells[0].DiskBytes
+}
+
+func runGenerator(b *testing.B, region *devtest.Region, arguments ...string) []byte {
+	command := region.NewCommand(b.Context(), append([]string{"bench", fmt.Sprint("--objects=", *objectCount)}, arguments...)...)
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	require.NoError(b, err)
+	return output
+}
+
+func measureWorkload(b *testing.B, region *devtest.Region, workload string) {
+	path := filepath.Join(b.TempDir(), "workload.yaml")
+	require.NoError(b, os.WriteFile(path, []byte(workload), 0o600))
+	arguments := []string{"--skip-preload", "--workload", path, "--concurrency=64", "--warmup=0s", "--duration=15s", "--output=json"}
+	runGenerator(b, region, arguments...) // Fills the caches.
+
+	before := readDiskCounters(b, region.Nodes[0].DataDirectory)
+	var summary bench.Summary
+	require.NoError(b, json.Unmarshal(runGenerator(b, region, arguments...), &summary))
+	after := readDiskCounters(b, region.Nodes[0].DataDirectory)
+
+	callCount := float64(summary.Total.Region.CallCount)
+	b.ReportMetric(float64(after.readCount-before.readCount)/callCount, "disk-reads/call")
+	b.ReportMetric(float64(after.readBytes-before.readBytes)/callCount/1024, "disk-KiB/call")
+	b.ReportMetric(summary.AchievedRate, "calls/s")
+	b.ReportMetric(summary.CPUMicrosecondsPerCall, "cpu-µs/call")
+	b.ReportMetric(0, "ns/op")
+}
