@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// saturatingCallerCount is the number of calls in flight at saturation.
+	// saturatingCallerCount is the number of calls in flight at saturation. Slow
+	// calls get fewer, because a cell refuses those that wait much longer than maxQueueingDelay.
 	saturatingCallerCount = 256
+	maxQueueingDelay      = time.Second
 	// A round builds up to maxRoundSize requests and then sends them. Each of the
 	// two phases starts no further request after phaseDuration.
 	maxRoundSize  = 50_000
@@ -125,7 +127,8 @@ func (r *region) measureLatency(b *testing.B, measured shape, call caller) {
 }
 
 func (r *region) measureSaturation(b *testing.B, measured shape, call caller) {
-	callers := slices.Repeat([]caller{call}, saturatingCallerCount)
+	latency := min(r.timeLoneCall(b, measured, call), r.timeLoneCall(b, measured, call))
+	callers := slices.Repeat([]caller{call}, min(saturatingCallerCount, 1+int(maxQueueingDelay/latency)))
 	// HTTP/1.1 needs a connection for each call in flight. These calls open them.
 	sendRequests(b.Context(), callers, slices.Repeat([]request{newGet("absent", absentKey)}, 4*len(callers)))
 	r.measureRounds(b, measured, callers)
@@ -133,7 +136,6 @@ func (r *region) measureSaturation(b *testing.B, measured shape, call caller) {
 
 // measureRounds reports the rate, and the CPU time of the nodes and the router per call.
 func (r *region) measureRounds(b *testing.B, measured shape, callers []caller) {
-	r.timeLoneCall(b, measured, callers[0])
 	var latencies []time.Duration
 	var elapsed, cpuTime time.Duration
 	for b.Loop() {
