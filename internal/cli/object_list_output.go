@@ -7,9 +7,8 @@ import (
 	"io"
 	"strconv"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/apijson"
 )
 
 // listingPrinter prints a listing page by page, because a bucket can hold more
@@ -91,11 +90,11 @@ func (j *listingJSON) printHeader() {
 	fmt.Fprintf(j.output, "{\n  %q: [", field)
 }
 
-func (j *listingJSON) printPage(page listingPage) error {
+func (j *listingJSON) printPage(page listingPage) (err error) {
 	j.commonPrefixes = append(j.commonPrefixes, page.commonPrefixes...)
+	var encoded []byte
 	for _, object := range page.objects {
-		encoded, err := protojson.Marshal(object)
-		if err != nil {
+		if encoded, err = apijson.Append(encoded[:0], object); err != nil {
 			return err
 		}
 		fmt.Fprintf(j.output, "%s\n    %s", j.separator, encoded)

@@ -3,6 +3,8 @@ package router
 import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/vokara/cellindex/internal/apijson"
 )
 
 // jsonCodec is the connect.Codec for the content subtype that it names. Unlike
@@ -16,10 +18,7 @@ func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend
 
 // MarshalAppend lets Connect reuse its buffers.
 func (jsonCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
-	if encoded, isListing := appendListingJSON(buffer, message.(proto.Message)); isListing {
-		return encoded, nil
-	}
-	return protojson.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
+	return apijson.Append(buffer, message.(proto.Message))
 }
 
 func (jsonCodec) Unmarshal(encoded []byte, message any) error {
