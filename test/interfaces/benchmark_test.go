@@ -31,6 +31,7 @@ const (
 	// two phases starts no further request after phaseDuration.
 	maxRoundSize  = 50_000
 	phaseDuration = 400 * time.Millisecond
+	builderCount  = 8
 )
 
 var (
@@ -100,8 +101,7 @@ func (s shape) checkOutcome(called outcome) error {
 }
 
 func (r *region) buildNextRequest(measured shape) request {
-	r.callCount++
-	return measured.buildRequest(r.callCount)
+	return measured.buildRequest(int(r.callCount.Add(1)))
 }
 
 // timeLoneCall makes one call and checks its result.
@@ -158,32 +158,35 @@ func (r *region) measureRounds(b *testing.B, measured shape, callers []caller) {
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(len(latencies)), "cpu-µs/call")
 }
 
-func (r *region) buildRound(measured shape) (requests []request) {
-	for start := time.Now(); len(requests) < maxRoundSize && time.Since(start) < phaseDuration; {
-		requests = append(requests, r.buildNextRequest(measured))
-	}
-	return requests
+func (r *region) buildRound(measured shape) []request {
+	return runPhase(builderCount, maxRoundSize, func(int, int) request { return r.buildNextRequest(measured) })
 }
 
 // sendRequests sends a prefix of requests, with one call in flight per caller.
 func sendRequests(ctx context.Context, callers []caller, requests []request) []outcome {
-	outcomes := make([]outcome, len(requests))
+	return runPhase(len(callers), len(requests), func(worker, i int) outcome { return timeCall(ctx, callers[worker], requests[i]) })
+}
+
+// runPhase runs up to taskCount tasks on workerCount goroutines, and returns the
+// results of those that started within phaseDuration.
+func runPhase[T any](workerCount, taskCount int, runTask func(worker, i int) T) []T {
+	results := make([]T, taskCount)
 	var claimedCount atomic.Int64
-	var senders sync.WaitGroup
+	var workers sync.WaitGroup
 	start := time.Now()
-	for _, call := range callers {
-		senders.Go(func() {
+	for worker := range workerCount {
+		workers.Go(func() {
 			for time.Since(start) < phaseDuration {
 				i := int(claimedCount.Add(1)) - 1
-				if i >= len(requests) {
+				if i >= taskCount {
 					return
 				}
-				outcomes[i] = timeCall(ctx, call, requests[i])
+				results[i] = runTask(worker, i)
 			}
 		})
 	}
-	senders.Wait()
-	return outcomes[:min(int(claimedCount.Load()), len(requests))]
+	workers.Wait()
+	return results[:min(int(claimedCount.Load()), taskCount)]
 }
 
 func reportLatencies(b *testing.B, latencies []time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 type region struct {
 	*devtest.Region
 	client    *client.Client
-	callCount int
+	callCount atomic.Int64
 }
 
 func startRegion(t testing.TB) *region {
