@@ -24,6 +24,7 @@ import (
 	"github.com/vokara/cellindex/internal/datadir"
 	"github.com/vokara/cellindex/internal/gossip"
 	"github.com/vokara/cellindex/internal/host"
+	"github.com/vokara/cellindex/internal/indexservice"
 	"github.com/vokara/cellindex/internal/mapstore"
 	"github.com/vokara/cellindex/internal/move"
 	"github.com/vokara/cellindex/internal/peer"
@@ -160,7 +161,7 @@ func (n *Node) openNetwork() error {
 		Network:     n.config.Network,
 		Address:     n.config.ListenAddress,
 		TLS:         n.config.Credentials.ServerConfig("h2"),
-		GRPCOptions: security.ServerOptions(security.NewAuditLog(auditOutput)),
+		GRPCOptions: append(security.ServerOptions(security.NewAuditLog(auditOutput)), indexservice.GRPCOptions()...),
 	})
 	if err != nil {
 		return err

@@ -82,8 +82,10 @@ func ignoreError(err, ignored error) error {
 
 func newRouter(address net.Addr, config Config) *router {
 	service := indexservice.New(config.Execute)
+	options := append(security.ServerOptions(nil), grpc.MaxRecvMsgSize(maxRequestSize))
+	options = append(options, indexservice.GRPCOptions()...)
 	r := &router{
-		grpc:   transport.NewAdoptingServer(address, buildGRPCOptions()...),
+		grpc:   transport.NewAdoptingServer(address, options...),
 		health: health.NewServer(),
 		mux:    http.NewServeMux(),
 	}
