@@ -69,9 +69,23 @@ func balanceBuckets(ctx context.Context, l *leader) (err error) {
 
 // canMoveSpans reports whether automation may start a move into or out of cell.
 func (l *leader) canMoveSpans(cell *status.Cell) bool {
-	return cell != nil && cell.Status.Serving && !hasMoves(cell) && !slices.ContainsFunc(l.state.Moves, func(move *cellindexv1.Move) bool {
+	if cell == nil || !cell.Status.Serving || hasMoves(cell) || l.disputingCells[cell.ID] {
+		return false
+	}
+	return !slices.ContainsFunc(l.state.Moves, func(move *cellindexv1.Move) bool {
 		return isMoveRunning(move) && (move.Source == cell.Status.Id || move.Destination == cell.Status.Id)
 	})
+}
+
+// findDisputingCells returns both cells of each dispute. Removing either would leave it unresolved.
+func findDisputingCells(cells []*status.Cell) map[routing.CellID]bool {
+	disputing := map[routing.CellID]bool{}
+	for _, cell := range cells {
+		for _, dispute := range cell.Leader.GetCell().GetDisputes() {
+			disputing[cell.ID], disputing[routing.CellID(dispute.Peer)] = true, true
+		}
+	}
+	return disputing
 }
 
 func describeUsage(cell *status.Cell) balancer.Cell {

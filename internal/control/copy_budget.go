@@ -33,7 +33,7 @@ func (l *leader) countFreeMoveSlots() int {
 }
 
 func (l *leader) newCopyBudget() *copyBudget {
-	nodeCount := len(l.routingMap.Nodes())
+	nodeCount := l.routingMap.NodeCount()
 	budget := &copyBudget{limit: max(minCopyLimit, nodeCount/nodesPerCopy), sendCounts: map[string]int{}, receiveCounts: map[string]int{}}
 	if float64(len(l.failures.unreachableSince)) > massFailureFraction*float64(nodeCount) {
 		budget.limit = massFailureCopyLimit

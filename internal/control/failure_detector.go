@@ -45,12 +45,7 @@ func (d *failureDetector) update(cells []*status.Cell, reports status.Reports, r
 // isReplicating reports whether the cell's leader is satisfied with member. That
 // overrules the control cell, which may be the only one that cannot reach it.
 func isReplicating(cell *status.Cell, member *cellindexv1.CellReplicaStatus) bool {
-	for _, progress := range cell.Leader.GetStatus().GetMembers() {
-		if progress.ReplicaId == member.Id {
-			return progress.Healthy
-		}
-	}
-	return false
+	return cell.FindProgress(member.Id).GetHealthy()
 }
 
 // hasFailed reports whether member should be replaced. A replica of a cell that

@@ -57,9 +57,10 @@ type leader struct {
 	store
 	caller *peer.Caller
 
-	// reports and cells are the latest observation. cells is sorted by ID.
-	reports status.Reports
-	cells   []*status.Cell
+	// These are the latest observation. cells is sorted by ID.
+	reports        status.Reports
+	cells          []*status.Cell
+	disputingCells map[routing.CellID]bool
 
 	failures        failureDetector
 	leaderChangedAt map[routing.CellID]time.Time
@@ -116,7 +117,7 @@ func (l *leader) run(ctx context.Context) (err error) {
 			if err = l.runStep(ctx, runReconcilers); err != nil && ctx.Err() == nil {
 				l.Logger.Warn("control round failed", "error", err)
 			}
-			nextRound.Reset(max(minRoundInterval, time.Duration(len(l.routingMap.Nodes()))*roundIntervalPerNode))
+			nextRound.Reset(max(minRoundInterval, time.Duration(l.routingMap.NodeCount())*roundIntervalPerNode))
 		}
 	}
 	return err
@@ -155,6 +156,7 @@ func (l *leader) observe(ctx context.Context) error {
 	}
 	l.reports = status.CollectReports(ctx, l.Pool, l.routingMap)
 	l.cells = status.ObserveCells(l.routingMap, l.reports)
+	l.disputingCells = findDisputingCells(l.cells)
 	l.failures.update(l.cells, l.reports, newReservations(l.state.Operations...))
 	return l.confirm(ctx)
 }

@@ -90,3 +90,32 @@ func TestForgetOldMovesKeepsRunningAndRecentlyEndedOnes(t *testing.T) {
 	expected := append([]*cellindexv1.Move(nil), moves[:1+maxEndedMoveCount]...)
 	require.Equal(t, expected, forgetOldMoves(moves))
 }
+
+func (l *leader) reportOwnership(state *ownership.State) {
+	report := &peerpb.CellReport{IsLeader: true}
+	state.AddToReport(report)
+	l.findCell(state.Cell).Leader = &peerpb.ReplicaReport{Cell: report}
+}
+
+func TestMapAdoptsALaterOwnerUnlessItsMoveIsAnnounced(t *testing.T) {
+	l := newMoveLeader(t)
+	announced, unannounced := routing.SingleKeySpan(routing.Key{1}), routing.SingleKeySpan(routing.Key{2})
+	announcement := routing.Route{Span: announced, Cell: 1, Epoch: 1, MoveDestination: 2}
+	routingMap, err := l.routingMap.Apply(routing.Change{SetRoutes: []routing.Route{announcement}})
+	require.NoError(t, err)
+	l.reportOwnership(&ownership.State{Cell: 2, Records: []ownership.Record{{Span: announced, Cell: 2, Epoch: 2}, {Span: unannounced, Cell: 2, Epoch: 3}}})
+
+	actual, err := adoptNewerRoutes(routingMap, l.cells)
+	require.NoError(t, err)
+	require.Equal(t, announcement, actual.Lookup(announced.First))
+	require.Equal(t, routing.Route{Span: unannounced, Cell: 2, Epoch: 3}, actual.Lookup(unannounced.First))
+}
+
+func TestAutomationLeavesBothCellsOfADisputeAlone(t *testing.T) {
+	l := newMoveLeader(t)
+	l.reportOwnership(&ownership.State{Cell: 1, Disputes: []ownership.Dispute{{Peer: 2}}})
+	l.disputingCells = findDisputingCells(l.cells)
+	for id, expected := range map[routing.CellID]bool{1: false, 2: false, 3: true} {
+		require.Equal(t, expected, l.canMoveSpans(l.findCell(id)), id)
+	}
+}

@@ -94,7 +94,7 @@ func (c *Cell) evaluate() *cellindexv1.CellStatus {
 		if replica.Healthy {
 			cell.HealthyVoterCount++
 		}
-		if c.findProgress(member).GetActive() {
+		if c.FindProgress(member.ReplicaId).GetActive() {
 			activeVoterCount++
 		}
 	}
@@ -151,7 +151,7 @@ func (c *Cell) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaSta
 }
 
 func (c *Cell) describeRunningMember(member *peerpb.Member, report *peerpb.ReplicaReport) (state, detail string) {
-	switch progress := c.findProgress(member); {
+	switch progress := c.FindProgress(member.ReplicaId); {
 	case report.Status.Stalled:
 		return stateStalled, "its disk makes no progress"
 	case c.Leader == nil:
@@ -168,10 +168,10 @@ func (c *Cell) describeRunningMember(member *peerpb.Member, report *peerpb.Repli
 	return stateFollower, ""
 }
 
-// findProgress returns the leader's view of member, or nil.
-func (c *Cell) findProgress(member *peerpb.Member) *peerpb.MemberProgress {
+// FindProgress returns the leader's view of a member, or nil.
+func (c *Cell) FindProgress(replicaID uint64) *peerpb.MemberProgress {
 	members := c.Leader.GetStatus().GetMembers()
-	if index := slices.IndexFunc(members, func(progress *peerpb.MemberProgress) bool { return progress.ReplicaId == member.ReplicaId }); index >= 0 {
+	if index := slices.IndexFunc(members, func(progress *peerpb.MemberProgress) bool { return progress.ReplicaId == replicaID }); index >= 0 {
 		return members[index]
 	}
 	return nil
