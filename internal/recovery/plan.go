@@ -78,26 +78,26 @@ func (s survey) planRecovery(sourceNode string) (plan, error) {
 		return plan{}, fmt.Errorf("%s needs no recovery: the replicas on %s are a majority of its %d voters, and none is suspect",
 			s.cell, strings.Join(intact, ", "), len(current.ListVoters()))
 	}
-	descriptor := s.newIncarnation(current, source)
+	descriptor, members := s.newIncarnation(current, source), s.addMappedVoters(current.Members)
 	summary := &cellindexv1.CellRecoveryPlan{
 		Cell:        s.cell.String(),
 		Incarnation: descriptor.Incarnation,
 		Source:      source.describe(),
-		Replicas:    s.describeReplicas(current.Members),
+		Replicas:    s.describeReplicas(members),
 		Voters:      []string{source.node.Name},
 	}
-	for _, voter := range current.ListVoters() {
-		if voter.Node != source.node.Name {
-			summary.DiscardedNodes = append(summary.DiscardedNodes, voter.Node)
+	for _, member := range members {
+		if member.IsVoter() && member.Node != source.node.Name {
+			summary.DiscardedNodes = append(summary.DiscardedNodes, member.Node)
 		}
 	}
 	summary.DiscardedNodes = sortAndCompact(summary.DiscardedNodes)
 	return plan{summary, source, descriptor}, nil
 }
 
-// planRecreation gives up the replicas on mappedNodes. It refuses while any replica
+// planRecreation gives up the replicas on the mapped nodes. It refuses while any replica
 // is readable, or may be once it has started.
-func (s survey) planRecreation(mappedNodes []string) (*cellindexv1.CellRecoveryPlan, error) {
+func (s survey) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 	if source, found := s.findMostCompleteCopy(""); found {
 		return nil, fmt.Errorf("%s has a readable replica on %s, which 'cellindex cell recover' can keep", s.cell, source.node.Name)
 	}
@@ -106,11 +106,24 @@ func (s survey) planRecreation(mappedNodes []string) (*cellindexv1.CellRecoveryP
 			return nil, fmt.Errorf("the replica of %s on %s is not known to be damaged: %s", s.cell, c.node.Name, c.OpenError)
 		}
 	}
-	var members []*peerpb.Member
-	for _, node := range mappedNodes {
-		members = append(members, &peerpb.Member{Node: node})
+	return &cellindexv1.CellRecoveryPlan{
+		Cell: s.cell.String(), Replicas: s.describeReplicas(s.addMappedVoters(nil)), DiscardedNodes: sortAndCompact(s.mappedNodes),
+	}, nil
+}
+
+// addMappedVoters extends members by a voter on each other node that the map lists.
+// The cell can have replaced any of its members since a surviving replica last heard of it.
+func (s survey) addMappedVoters(members []*peerpb.Member) []*peerpb.Member {
+	for _, node := range s.mappedNodes {
+		if !hasMemberOn(members, node) {
+			members = append(slices.Clip(members), &peerpb.Member{Node: node, Role: peerpb.Member_VOTER})
+		}
 	}
-	return &cellindexv1.CellRecoveryPlan{Cell: s.cell.String(), Replicas: s.describeReplicas(members), DiscardedNodes: sortAndCompact(mappedNodes)}, nil
+	return members
+}
+
+func hasMemberOn(members []*peerpb.Member, node string) bool {
+	return slices.ContainsFunc(members, func(member *peerpb.Member) bool { return member.Node == node })
 }
 
 // findMostCompleteCopy chooses among the readable copies on node, or on all nodes if node is empty.
@@ -157,8 +170,7 @@ func (s survey) newIncarnation(current *peerpb.CellDescriptor, source replicaCop
 	voters := current.ListVoters()
 	for _, voter := range voters {
 		node, isReachable := s.reachableNodes[voter.Node]
-		isMember := slices.ContainsFunc(descriptor.Members, func(member *peerpb.Member) bool { return member.Node == voter.Node })
-		if isReachable && !isMember && voter.Role != peerpb.Member_OUTGOING_VOTER && len(descriptor.Members) < len(voters) {
+		if isReachable && !hasMemberOn(descriptor.Members, voter.Node) && voter.Role != peerpb.Member_OUTGOING_VOTER && len(descriptor.Members) < len(voters) {
 			descriptor.Members = append(descriptor.Members, newMember(descriptor.NextReplicaId, node, peerpb.Member_LEARNER))
 			descriptor.NextReplicaId++
 		}

@@ -86,18 +86,28 @@ func TestPlanIsRefusedWithoutAReadableCopy(t *testing.T) {
 func TestRecreationIsRefusedWhileAReplicaMayBeReadable(t *testing.T) {
 	s := newTestSurvey()
 	s.addCopy(1, 2, 90, outdated)
-	mappedNodes := []string{"node-2", "node-1"}
-	_, err := s.planRecreation(mappedNodes)
+	s.mappedNodes = []string{"node-2", "node-1"}
+	_, err := s.planRecreation()
 	require.ErrorContains(t, err, "cell-007 has a readable replica on node-1")
 
 	s.copies = nil
 	s.addCopy(1, 0, 0, nil)
 	s.copies[0].OpenError = "replaying its log"
-	_, err = s.planRecreation(mappedNodes)
+	_, err = s.planRecreation()
 	require.ErrorContains(t, err, "is not known to be damaged: replaying its log")
 
 	s.copies[0].Manifest.Suspicion = corrupt
-	actual, err := s.planRecreation(mappedNodes)
+	actual, err := s.planRecreation()
 	require.NoError(t, err)
 	require.Equal(t, []string{"node-1", "node-2"}, actual.DiscardedNodes)
+}
+
+func TestPlanDiscardsMappedNodesThatTheSurvivorDoesNotKnow(t *testing.T) {
+	s := newTestSurvey()
+	s.addCopy(1, 2, 90, outdated)
+	s.mappedNodes = []string{"node-2", "node-3", "node-4"}
+
+	actual, err := s.planRecovery("")
+	require.NoError(t, err)
+	require.Equal(t, s.mappedNodes, actual.summary.DiscardedNodes)
 }

@@ -65,8 +65,7 @@ func (r Region) RecoverCell(ctx context.Context, id routing.CellID, request *cel
 // PlanRecreation checks request. It returns the plan, which lacks the incarnation
 // and the voters, and the effects that give the result of cell.InitialEffects its spans.
 func (r Region) PlanRecreation(ctx context.Context, id routing.CellID, request *cellindexv1.RecreateCellRequest) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
-	mapped, _ := r.Map.Cell(id)
-	summary, err := r.surveyRegion(ctx, id).planRecreation(mapped.Nodes)
+	summary, err := r.surveyRegion(ctx, id).planRecreation()
 	if err != nil {
 		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, err.Error())
 	}

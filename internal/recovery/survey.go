@@ -16,7 +16,9 @@ const inspectionTimeout = 10 * time.Second
 
 // survey is what the reachable nodes hold of one cell.
 type survey struct {
-	cell           routing.CellID
+	cell routing.CellID
+	// mappedNodes host the cell according to the routing map.
+	mappedNodes    []string
 	reachableNodes map[string]routing.Node
 	// copies is sorted by node and sequence.
 	copies []replicaCopy
@@ -38,7 +40,8 @@ func (r Region) surveyNodes(ctx context.Context, cell routing.CellID, nodes []ro
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.InspectReplicasResponse, error) {
 			return peerpb.NewHostServiceClient(connection).InspectReplicas(ctx, r.newTarget(node, cell))
 		})
-	result := survey{cell: cell, reachableNodes: map[string]routing.Node{}}
+	mapped, _ := r.Map.Cell(cell)
+	result := survey{cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}}
 	for _, node := range nodes {
 		if response := inspections[node.Name]; response != nil {
 			result.reachableNodes[node.Name] = node
