@@ -10,7 +10,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/routing"
 )
 
 func (r *testRegion) recoverCell(discardedNodes ...string) (*cellindexv1.CellRecoveryPlan, error) {
@@ -86,5 +89,22 @@ func TestRecoverCellFromASuspectReplica(t *testing.T) {
 		require.Equal(t, "outdated", plan.Source.Condition)
 		r.waitForRebuild(r.a, testCell)
 		r.requireKeys(testCell, "before-copy-a", "before-copy-b", "before-copy-c")
+	})
+}
+
+func TestServingCellStopsWhenTheMapLeadsToALaterIncarnation(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		effects, err := cell.InitialEffects(testCell, time.Hour, routing.FullSpan)
+		require.NoError(t, err)
+		descriptor := replica.NewDescriptor(testCell, &peerpb.Member{Node: r.w.name, Address: r.w.address})
+		descriptor.Incarnation++
+		require.NoError(t, r.w.node.host.BootstrapReplica(t.Context(), descriptor, effects))
+		recreated, err := r.routingMap.Apply(routing.Change{SetCells: []routing.Cell{{ID: testCell, Nodes: []string{r.w.name}}}})
+		require.NoError(t, err)
+		require.NoError(t, r.w.node.maps.Set(recreated))
+
+		for _, machine := range []*testMachine{r.a, r.b, r.c} {
+			r.waitUntil("the old replica is archived", func() bool { return len(machine.listDirectory("/data/archive")) == 1 })
+		}
 	})
 }
