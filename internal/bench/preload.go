@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -31,7 +32,7 @@ type chunk struct {
 // Preload creates a share of the objects of dataset, and their buckets.
 // Running it again rewrites the same records.
 func Preload(ctx context.Context, target Target, dataset *workload.Dataset, share Share, progress ProgressFunc) error {
-	chunks := listChunks(dataset, share)
+	chunks := listChunks(dataset, share, chunkSize)
 	for _, newRequest := range []func(*workload.Bucket) *cellindexv1.Request{newCreateBucketRequest, newVersioningRequest} {
 		if err := runCalls(ctx, target, iterateBucketCalls(dataset, chunks, newRequest)); err != nil {
 			return err
@@ -42,17 +43,12 @@ func Preload(ctx context.Context, target Target, dataset *workload.Dataset, shar
 	})
 }
 
-// Audit reads a share of the preloaded objects and checks every field of each.
-func Audit(ctx context.Context, target Target, dataset *workload.Dataset, share Share, progress ProgressFunc) error {
-	return runObjectCalls(ctx, target, listChunks(dataset, share), progress, workload.NewGenerator(dataset, 0).NewAuditCall)
-}
-
-func listChunks(dataset *workload.Dataset, share Share) (chunks []chunk) {
+func listChunks(dataset *workload.Dataset, share Share, size uint64) (chunks []chunk) {
 	chunkIndex := 0
 	for bucketIndex, bucket := range dataset.Buckets {
-		for first := uint64(0); first < bucket.ObjectCount; first += chunkSize {
+		for first := uint64(0); first < bucket.ObjectCount; first += size {
 			if share.contains(chunkIndex) {
-				chunks = append(chunks, chunk{bucketIndex, first, min(first+chunkSize, bucket.ObjectCount)})
+				chunks = append(chunks, chunk{bucketIndex, first, min(first+size, bucket.ObjectCount)})
 			}
 			chunkIndex++
 		}
@@ -94,30 +90,50 @@ func iterateBucketCalls(dataset *workload.Dataset, chunks []chunk, newRequest fu
 	}
 }
 
-// runObjectCalls makes one call per object. It visits the chunks in random
-// order, so that a large bucket does not leave the other cells idle.
-func runObjectCalls(ctx context.Context, target Target, chunks []chunk, progress ProgressFunc, newCall func(int, uint64) workload.Call) error {
-	var doneCount, totalCount uint64
+func countObjects(chunks []chunk) (count uint64) {
 	for _, current := range chunks {
-		totalCount += current.end - current.first
+		count += current.end - current.first
 	}
-	reportedAt := time.Now()
-	err := runCalls(ctx, target, func(yield func(workload.Call) bool) {
+	return count
+}
+
+// iterateChunks yields the sorted chunks, and reports their progress. It picks
+// buckets at random, so that a large one does not leave the other cells idle. A
+// bucket's chunks stay in order, which spares its stores most compactions.
+func iterateChunks(chunks []chunk, progress ProgressFunc) iter.Seq[chunk] {
+	return func(yield func(chunk) bool) {
+		nextIndexes := map[int]int{}
+		for i, current := range slices.Backward(chunks) {
+			nextIndexes[current.bucketIndex] = i
+		}
+		doneCount, totalCount, reportedAt := uint64(0), countObjects(chunks), time.Now()
 		for _, i := range rand.Perm(len(chunks)) {
-			for objectIndex := chunks[i].first; objectIndex < chunks[i].end; objectIndex++ {
-				if !yield(newCall(chunks[i].bucketIndex, objectIndex)) {
-					return
-				}
-				doneCount++
+			current := chunks[nextIndexes[chunks[i].bucketIndex]]
+			nextIndexes[current.bucketIndex]++
+			if !yield(current) {
+				return
 			}
-			if time.Since(reportedAt) >= time.Second {
+			if doneCount += current.end - current.first; time.Since(reportedAt) >= time.Second {
 				reportedAt = time.Now()
 				progress(doneCount, totalCount)
 			}
 		}
+	}
+}
+
+// runObjectCalls makes one call per object.
+func runObjectCalls(ctx context.Context, target Target, chunks []chunk, progress ProgressFunc, newCall func(int, uint64) workload.Call) error {
+	err := runCalls(ctx, target, func(yield func(workload.Call) bool) {
+		for current := range iterateChunks(chunks, progress) {
+			for objectIndex := current.first; objectIndex < current.end; objectIndex++ {
+				if !yield(newCall(current.bucketIndex, objectIndex)) {
+					return
+				}
+			}
+		}
 	})
 	if err == nil {
-		progress(totalCount, totalCount)
+		progress(countObjects(chunks), countObjects(chunks))
 	}
 	return err
 }

@@ -97,7 +97,32 @@ func TestRunFollowsRateAndMix(t *testing.T) {
 			getFraction := float64(summary.Operations[workload.Get].Region.CallCount) / float64(summary.Total.Region.CallCount)
 			require.InDelta(t, mix.Get/(mix.Get+mix.Put+mix.Delete+mix.List), getFraction, 0.05)
 			require.NoError(t, Audit(t.Context(), target, config.Dataset, Share{}, ignoreProgress))
+			require.NoError(t, AuditByListing(t.Context(), target, config.Dataset, Share{}, ignoreProgress))
 		})
+	}
+}
+
+func TestAuditByListingDetectsEachMissingOrChangedObject(t *testing.T) {
+	target, config := preloadTarget(t, workload.StandardName)
+	requireAuditError := func(change *cellindexv1.Request, expected string) {
+		_, err := target.execute(change)
+		require.NoError(t, err)
+		require.ErrorContains(t, AuditByListing(t.Context(), target, config.Dataset, Share{}, ignoreProgress), expected)
+	}
+	target.handle = func(request *cellindexv1.Request) (*cellindexv1.Response, error) {
+		if list := request.GetListObjects(); list != nil {
+			list.MaxKeys = new(int32(7))
+		}
+		return target.execute(request)
+	}
+	for objectIndex := range config.Dataset.Buckets[1].ObjectCount {
+		original := config.Dataset.NewPreloadRequest(1, objectIndex)
+		changed := original.GetPutObject().CloneVT()
+		changed.Size++
+		requireAuditError(changed.Envelope(), "has size")
+		requireAuditError((&cellindexv1.DeleteObjectRequest{Account: changed.Account, Bucket: changed.Bucket, Key: changed.Key}).Envelope(), "is missing")
+		_, err := target.execute(original)
+		require.NoError(t, err)
 	}
 }
 

@@ -76,7 +76,16 @@ func newBenchPreloadCommand(env *environment) *cobra.Command {
 }
 
 func newBenchAuditCommand(env *environment) *cobra.Command {
-	return newDatasetCommand(env, "audit", "Read every object of a data set and check its record", "checked", bench.Audit)
+	var usesListing bool
+	audit := func(ctx context.Context, target bench.Target, dataset *workload.Dataset, share bench.Share, progress bench.ProgressFunc) error {
+		if usesListing {
+			return bench.AuditByListing(ctx, target, dataset, share, progress)
+		}
+		return bench.Audit(ctx, target, dataset, share, progress)
+	}
+	command := newDatasetCommand(env, "audit", "Read every object of a data set and check its record", "checked", audit)
+	command.Flags().BoolVar(&usesListing, "list", false, "Check each key, ETag and size by LIST, and other fields for a sample; faster for large buckets")
+	return command
 }
 
 // datasetJob visits every object in a share of a data set.

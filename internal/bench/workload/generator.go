@@ -119,7 +119,7 @@ func (g *Generator) newGet(id objectID) Call {
 	oldestValid := g.tracker.getOldestValid(id)
 	return g.newGetCall(id, func(key string, actual *cellindexv1.Object) error {
 		if actual == nil {
-			return fmt.Errorf("preloaded key %q is missing", key)
+			return newMissingKeyError(key)
 		}
 		write, err := g.dataset.checkObject(id, key, actual)
 		if err == nil && isStale(write, oldestValid) {
@@ -128,6 +128,8 @@ func (g *Generator) newGet(id objectID) Call {
 		return err
 	})
 }
+
+func newMissingKeyError(key string) error { return fmt.Errorf("preloaded key %q is missing", key) }
 
 // NewAuditCall returns the GET of one preloaded object.
 func (g *Generator) NewAuditCall(bucketIndex int, objectIndex uint64) Call {

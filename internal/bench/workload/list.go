@@ -23,8 +23,7 @@ func (g *Generator) newList(bucketIndex int) Call {
 	}
 	request.Prefix = string(dataset.appendKeyPrefix(g.keyBuffer[:0], anchor, prefixTokenCount))
 	if !template.hasDirectories() {
-		key := g.renderKey(anchor)
-		request.StartAfter = strings.ToValidUTF8(key[:len(key)-1], "")
+		request.StartAfter = getKeyBefore(g.renderKey(anchor))
 	}
 	return Call{List, bucketIndex, request.Envelope(), func(response *cellindexv1.Response, err error) error {
 		if err != nil {
@@ -34,6 +33,9 @@ func (g *Generator) newList(bucketIndex int) Call {
 		return bucket.markWrongAnswer(check.run())
 	}}
 }
+
+// getKeyBefore returns a start_after for a page that begins at or shortly before key.
+func getKeyBefore(key string) string { return strings.ToValidUTF8(key[:len(key)-1], "") }
 
 // pageCheck verifies that a page is ordered, holds only written records, and
 // omits no preloaded object of the anchor's directory and, with a delimiter,
