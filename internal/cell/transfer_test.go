@@ -3,6 +3,7 @@ package cell_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,13 +46,9 @@ func (m *transfer) commit(proposal *cell.Proposal) {
 func (m *transfer) sendRound() error {
 	view := m.source.leader.Load().OpenView(testMove)
 	defer view.Close()
-	return view.Export(m.progress, cell.ExportLimits{JournalSize: 1, CopySize: 1}, func(batch cell.Batch) error {
-		proposal, err := m.destination.leader.Load().Import(testMove, batch)
-		if err != nil {
-			return err
-		}
-		m.progress = batch.To
-		return proposal.Wait(m.t.Context())
+	importer := m.newImporter()
+	return view.Export(m.progress, cell.ExportLimits{BatchSize: 1, TableSize: 1}, cell.NewDigest(), func(batch cell.Batch) error {
+		return m.importBatches(importer, batch)
 	})
 }
 
@@ -219,8 +216,84 @@ func TestImportRefusesKeysOutsideTheSpan(t *testing.T) {
 		foreignKey.Set(index.SpanRanges(testMove.Span)[0].End, nil)
 		wideDeletion.DeleteRange(kv.Range{Start: index.SpanRanges(testMove.Span)[0].Start, End: kv.AllKeys().End})
 		for _, changes := range []kv.Batch{foreignKey, wideDeletion} {
-			_, err := m.destination.leader.Load().Import(testMove, cell.Batch{Changes: changes})
+			_, err := m.destination.leader.Load().NewImporter(testMove).Import(cell.Batch{Changes: changes})
 			require.ErrorContains(t, err, "outside its span")
 		}
+	})
+}
+
+// exportObjects adds objects to the source, and returns the batches of their table without importing them.
+func (m *transfer) exportObjects() (batches []cell.Batch) {
+	for i := range 60 {
+		m.source.requireSuccess(m.source.newPut(bucketKey, fmt.Sprint(i, strings.Repeat("x", 1000))))
+	}
+	for m.progress.CopiedKeyCount == 0 {
+		require.NoError(m.t, m.sendRound())
+	}
+	view := m.source.leader.Load().OpenView(testMove)
+	defer view.Close()
+	require.NoError(m.t, view.Export(m.progress, cell.ExportLimits{BatchSize: 1, TableSize: 1 << 20}, cell.NewDigest(), func(batch cell.Batch) error {
+		batches = append(batches, batch)
+		return nil
+	}))
+	require.Greater(m.t, len(batches), 2)
+	return batches
+}
+
+func (m *transfer) newImporter() *cell.Importer {
+	return m.destination.leader.Load().NewImporter(testMove)
+}
+
+func (m *transfer) importBatches(importer *cell.Importer, batches ...cell.Batch) error {
+	for _, batch := range batches {
+		proposal, err := importer.Import(batch)
+		if err == nil {
+			err = proposal.Wait(m.t.Context())
+		}
+		if err != nil {
+			return err
+		}
+		m.progress = batch.To
+	}
+	return nil
+}
+
+func TestSecondSenderReplacesAnIncompleteTable(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		batches, first, second := m.exportObjects(), m.newImporter(), m.newImporter()
+		require.NoError(t, m.importBatches(first, batches[0]))
+		require.NoError(t, m.importBatches(second, batches[0]))
+		require.ErrorIs(t, m.importBatches(first, batches[1]), ownership.ErrRefused)
+		require.NoError(t, m.importBatches(second, batches[1:]...))
+		m.copyAll()
+		require.Equal(t, m.source.readSpan(testMove.Span), m.destination.readSpan(routing.FullSpan))
+	})
+}
+
+func TestReplayKeepsATableThatFollowsADiscardedCopy(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		follower := m.destination.ListOthers(m.destination.WaitForLeader())[0]
+		follower.Crash()
+		m.copyAll()
+		m.commit(m.destination.leader.Load().Discard(testMove))
+		m.commit(m.destination.leader.Load().Accept(testMove))
+		m.progress = ownership.Progress{}
+		m.copyAll()
+		follower.Restart()
+
+		report, err := m.destination.WaitForLeader().Replica().CompareDigests(t.Context())
+		require.NoError(t, err)
+		for _, actual := range report.Digests {
+			require.Equal(t, report.Digests[0].Digest, actual.Digest)
+		}
+	})
+}
+
+func TestImportRefusesATableOutsideItsCursors(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		batches := m.exportObjects()
+		last := &batches[len(batches)-1]
+		last.To.Cursor = last.From.Cursor + "\x00"
+		require.ErrorContains(t, m.importBatches(m.newImporter(), batches...), "outside its span or its cursors")
 	})
 }

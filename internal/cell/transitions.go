@@ -86,6 +86,7 @@ func (e *entry) setState(writer kv.Writer, next *ownership.State) error {
 		}
 		writer.DeleteRange(kv.PrefixRange(encodeMoveKey(journalKeyspace, move)))
 		writer.Delete(encodeMoveKey(receiptKeyspace, move))
+		abandonTables(writer, move)
 		if next.FindOwned(move.Span.First) == nil {
 			deleteSpans(writer, move.Span)
 		}

@@ -18,6 +18,7 @@ const (
 	OperationSet         OperationKind = 1
 	OperationDelete      OperationKind = 2
 	OperationDeleteRange OperationKind = 3
+	OperationTableChunk  OperationKind = 4
 )
 
 // Operation is one write of a Batch. Its slices alias the Batch.
@@ -25,13 +26,14 @@ type Operation struct {
 	Kind OperationKind
 	// Key is the written key, or the start of the deleted range.
 	Key []byte
-	// Value is set for OperationSet.
+	// Value is set for OperationSet and OperationTableChunk.
 	Value []byte
 	// End is the exclusive end of the range of an OperationDeleteRange.
 	End []byte
 }
 
-// ApplyTo performs the operation on writer.
+// ApplyTo performs the operation on writer. It ignores an OperationTableChunk,
+// which only a store can apply.
 func (o Operation) ApplyTo(writer Writer) {
 	switch o.Kind {
 	case OperationSet:
@@ -106,7 +108,7 @@ func decodeOperation(data []byte) (operation Operation, remaining []byte, ok boo
 		return Operation{}, nil, false
 	}
 	switch operation.Kind {
-	case OperationSet:
+	case OperationSet, OperationTableChunk:
 		operation.Value, remaining, ok = cutString(remaining)
 	case OperationDelete:
 	case OperationDeleteRange:

@@ -67,7 +67,7 @@ func (s *Service) Transfer(stream peerpb.TransferService_TransferServer) error {
 		return err
 	}
 	_, err = handle(stream.Context(), s, first.Move.GetDestination(), first.Move, func(ctx context.Context, t *term, move ownership.Move) (*struct{}, error) {
-		return nil, (&receiver{term: t, move: move, stream: stream}).run(ctx, first)
+		return nil, (&receiver{term: t, move: move, stream: stream, importer: t.leader.NewImporter(move)}).run(ctx, first)
 	})
 	return err
 }
@@ -75,12 +75,15 @@ func (s *Service) Transfer(stream peerpb.TransferService_TransferServer) error {
 // receiver serves one Transfer stream.
 type receiver struct {
 	*term
-	move   ownership.Move
-	stream peerpb.TransferService_TransferServer
+	move     ownership.Move
+	stream   peerpb.TransferService_TransferServer
+	importer *cell.Importer
 	// imports holds the unacknowledged batches, oldest first. The sender limits their number.
 	imports []pendingImport
-	// digest is nil unless one is being computed.
-	digest <-chan digestResult
+	// waitingDigest, unless nil, waits for imports. Later requests wait for it.
+	waitingDigest *peerpb.TransferDigestRequest
+	// digests holds those that are being computed, oldest first.
+	digests []<-chan digestResult
 }
 
 type pendingImport struct {
@@ -98,12 +101,20 @@ func (r *receiver) run(ctx context.Context, first *peerpb.TransferRequest) error
 		if len(r.imports) > 0 {
 			imported = r.imports[0].proposal.Result()
 		}
+		var digested <-chan digestResult
+		if len(r.digests) > 0 {
+			digested = r.digests[0]
+		}
+		accepted := requests
+		if r.waitingDigest != nil {
+			accepted = nil
+		}
 		select {
-		case request := <-requests:
+		case request := <-accepted:
 			err = r.startRequest(request)
 		case result := <-imported:
 			err = r.acknowledgeImport(result)
-		case result := <-r.digest:
+		case result := <-digested:
 			err = r.answerDigest(result)
 		case <-ctx.Done():
 			err = context.Cause(ctx)
@@ -113,21 +124,27 @@ func (r *receiver) run(ctx context.Context, first *peerpb.TransferRequest) error
 }
 
 func (r *receiver) startRequest(request *peerpb.TransferRequest) error {
-	if digest := request.GetDigest(); digest != nil {
-		return r.startDigestAt(string(digest.StartCursor), ownership.ParseProgress(digest.Progress))
+	if r.waitingDigest = request.GetDigest(); r.waitingDigest != nil {
+		return r.startWaitingDigest()
 	}
 	batch := request.GetBatch()
-	proposal, err := r.leader.Import(r.move, cell.Batch{
+	proposal, err := r.importer.Import(cell.Batch{
 		From:       ownership.ParseProgress(batch.GetFrom()),
 		To:         ownership.ParseProgress(batch.GetTo()),
 		SourceTime: time.Duration(batch.GetSourceTime()),
 		Changes:    batch.GetChanges(),
+		TableChunk: batch.GetTableChunk(),
 	})
 	r.imports = append(r.imports, pendingImport{proposal, batch.GetTo()})
 	return err
 }
 
-func (r *receiver) startDigestAt(startCursor string, expected ownership.Progress) error {
+func (r *receiver) startWaitingDigest() error {
+	if r.waitingDigest == nil || len(r.imports) > 0 {
+		return nil
+	}
+	startCursor, expected := string(r.waitingDigest.StartCursor), ownership.ParseProgress(r.waitingDigest.Progress)
+	r.waitingDigest = nil
 	view := r.leader.OpenView(r.move)
 	actual, err := view.ReadProgress()
 	if err == nil && actual != expected {
@@ -137,7 +154,7 @@ func (r *receiver) startDigestAt(startCursor string, expected ownership.Progress
 		view.Close()
 		return err
 	}
-	r.digest = r.startDigest(view, startCursor, expected.Cursor)
+	r.digests = append(r.digests, r.startDigest(view, startCursor, expected.Cursor))
 	return nil
 }
 
@@ -147,6 +164,9 @@ func (r *receiver) acknowledgeImport(err error) error {
 	}
 	progress := r.imports[0].progress
 	r.imports = r.imports[1:]
+	if err := r.startWaitingDigest(); err != nil {
+		return err
+	}
 	return r.stream.Send(&peerpb.TransferResponse{Body: &peerpb.TransferResponse_Committed{Committed: progress}})
 }
 
@@ -154,6 +174,6 @@ func (r *receiver) answerDigest(result digestResult) error {
 	if result.err != nil {
 		return result.err
 	}
-	r.digest = nil
+	r.digests = r.digests[1:]
 	return r.stream.Send(&peerpb.TransferResponse{Body: &peerpb.TransferResponse_Digest{Digest: result.digest}})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/ownership"
@@ -130,6 +131,22 @@ func TestSourceIsNotNeededAfterTheMove(t *testing.T) {
 	})
 }
 
+// replaceInValues returns a valid table that differs from a complete one.
+func (r *region) replaceInValues(table []byte, original, replacement string) []byte {
+	reader, err := sstable.NewMemReader(table, sstable.ReaderOptions{})
+	require.NoError(r.t, err)
+	defer reader.Close()
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	require.NoError(r.t, err)
+	defer iterator.Close()
+	encoder := r.cells[1].WaitForLeader().Store().NewTableEncoder()
+	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
+		require.NoError(r.t, encoder.Set(pair.K.UserKey, bytes.ReplaceAll(pair.InPlaceValue(), []byte(original), []byte(replacement))))
+	}
+	require.NoError(r.t, encoder.Close())
+	return encoder.TakeOutput()
+}
+
 func TestCanceledMoveLeavesTheSourceServingAndCanBeRepeated(t *testing.T) {
 	for expectedReason, cause := range map[string]func(*region){
 		"by operator": func(r *region) {
@@ -140,7 +157,9 @@ func TestCanceledMoveLeavesTheSourceServingAndCanBeRepeated(t *testing.T) {
 		"disk of cell-002 is full": func(r *region) { r.cells[2].IsDiskFull.Store(true) },
 		errDigestMismatch.Error(): func(r *region) {
 			r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
-				batch.Changes = bytes.ReplaceAll(batch.Changes, []byte("etag"), []byte("ETAG"))
+				if len(batch.TableChunk) > 0 {
+					batch.TableChunk = r.replaceInValues(batch.TableChunk, "etag", "ETAG")
+				}
 			}))
 		},
 	} {

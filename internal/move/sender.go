@@ -14,7 +14,10 @@ import (
 )
 
 const (
+	// The sizes count keys and values before compression. Each table costs the
+	// destination's replicas three syncs, during which they apply nothing.
 	maxBatchSize = 256 << 10
+	maxTableSize = 32 << 20
 	// checkpointInterval is how often the source deletes the acknowledged journal.
 	checkpointInterval = 5 * time.Second
 	// idleInterval separates the rounds that only wait for the last digest.
@@ -60,7 +63,7 @@ func (s *source) transfer(ctx context.Context) error {
 	s.logger.InfoContext(ctx, "move is copying", "span", s.move.Span, "destination", s.move.Destination, "copied_key_count", stream.committed.CopiedKeyCount)
 
 	attempt := &sender{source: s, stream: stream, limiter: newLimiter(s.move.BytesPerSecond), checkpointTime: time.Now()}
-	attempt.verifier.verified = checkpoint
+	attempt.verifier = verifier{verified: checkpoint, requestedCursor: checkpoint.Cursor}
 	if err := attempt.copyAndVerify(); err != nil {
 		return err
 	}
@@ -70,27 +73,27 @@ func (s *source) transfer(ctx context.Context) error {
 	return attempt.cutOver(ctx)
 }
 
-// newLimiter returns a limiter whose burst is the number of bytes to copy per round.
+// newLimiter returns a limiter of copied bytes that starts without tokens.
 func newLimiter(bytesPerSecond int64) *rate.Limiter {
 	if bytesPerSecond <= 0 {
-		return rate.NewLimiter(rate.Inf, maxBatchSize)
+		return rate.NewLimiter(rate.Inf, 0)
 	}
-	const minRoundsPerSecond = 50
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), int(min(bytesPerSecond/minRoundsPerSecond+1, maxBatchSize)))
+	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), int(min(bytesPerSecond, 4*maxBatchSize)))
+	limiter.ReserveN(time.Now(), limiter.Burst())
+	return limiter
 }
 
 func (s *sender) copyAndVerify() error {
 	for s.verifier.verified.Cursor != ownership.EndCursor {
-		if s.stream.sent.Cursor == ownership.EndCursor || s.verifier.isFarBehind(s.stream.sent) {
+		if s.stream.sent.Cursor == ownership.EndCursor {
 			wait.Sleep(s.stream.ctx, idleInterval)
-		}
-		if s.stream.sent.Cursor != ownership.EndCursor {
-			wait.Sleep(s.stream.ctx, s.limiter.ReserveN(time.Now(), s.limiter.Burst()).Delay())
+		} else if err := s.verifier.waitForRoom(s.stream); err != nil {
+			return err
 		}
 		if err := s.sendRound(); err != nil {
 			return err
 		}
-		if err := s.verifier.compareIfReady(s.stream); err != nil {
+		if err := s.verifier.compareArrived(s.stream); err != nil {
 			return err
 		}
 		s.checkpointIfDue()
@@ -145,19 +148,7 @@ func (s *sender) synchronize() error {
 
 func (s *sender) sendRound() error {
 	previous := s.stream.committed
-	view := s.leader.OpenView(s.move)
-	batchCount := 0
-	limits := cell.ExportLimits{JournalSize: maxBatchSize, CopySize: s.limiter.Burst()}
-	err := view.Export(s.stream.sent, limits, func(batch cell.Batch) error {
-		batchCount++
-		return s.stream.sendBatch(batch)
-	})
-	if err == nil && s.verifier.isDue(s.stream.sent) {
-		err = s.verifier.start(s.term, view, s.stream)
-	} else {
-		view.Close()
-	}
-	err = errors.Join(err, s.convergence.recordRound(batchCount))
+	err := s.exportView()
 	if err == nil {
 		err = s.stream.receiveArrived()
 	}
@@ -166,6 +157,29 @@ func (s *sender) sendRound() error {
 		s.copiedKeyCount.Store(s.stream.committed.CopiedKeyCount)
 	}
 	return err
+}
+
+func (s *sender) exportView() error {
+	view := s.leader.OpenView(s.move)
+	defer view.Close()
+	digest, err := s.verifier.beginDigest(view, s.stream.sent.Cursor)
+	if err != nil {
+		return err
+	}
+	// Under a rate limit, a round holds its view for at most a second.
+	limits := cell.ExportLimits{BatchSize: maxBatchSize, TableSize: int(min(s.limiter.Limit(), maxTableSize))}
+	changeBatchCount := 0
+	err = view.Export(s.stream.sent, limits, digest, func(batch cell.Batch) error {
+		if len(batch.Changes) > 0 {
+			changeBatchCount++
+		}
+		wait.Sleep(s.stream.ctx, s.limiter.ReserveN(time.Now(), min(batch.CopiedSize, s.limiter.Burst())).Delay())
+		return s.stream.sendBatch(batch)
+	})
+	if err := errors.Join(err, s.convergence.recordRound(changeBatchCount)); err != nil {
+		return err
+	}
+	return s.verifier.requestDigest(s.stream, digest)
 }
 
 // checkpointIfDue does not wait for its proposal: the next one makes up for a failure.

@@ -16,7 +16,7 @@ const (
 	// maxBatchesInFlight keeps the source's scan, the network and the
 	// destination's log busy at the same time. With maxBatchSize it bounds the
 	// memory of a move, and how long other writes queue behind it.
-	maxBatchesInFlight = 4
+	maxBatchesInFlight = 16
 	// responseTimeout is how long a sender waits before it looks for another leader.
 	responseTimeout = 5 * time.Second
 )
@@ -36,7 +36,7 @@ type stream struct {
 	// lead from there to sent.
 	committed, sent ownership.Progress
 	inFlightCount   int
-	// digests holds the destination's answer to requestDigest until it is taken.
+	// digests holds the destination's answers to requestDigest until they are taken.
 	digests []uint64
 }
 
@@ -65,16 +65,13 @@ func openStream(ctx context.Context, config Config, move ownership.Move) (*strea
 
 // sendBatch waits for room in the window, but not for the acknowledgement of batch.
 func (s *stream) sendBatch(batch cell.Batch) error {
-	if batch.From == batch.To {
-		return nil
-	}
 	if err := s.receiveUntil(func() bool { return s.inFlightCount < maxBatchesInFlight }); err != nil {
 		return err
 	}
 	s.sent = batch.To
 	s.inFlightCount++
 	return s.send(&peerpb.TransferRequest{Body: &peerpb.TransferRequest_Batch{Batch: &peerpb.TransferBatch{
-		From: batch.From.Proto(), To: batch.To.Proto(), SourceTime: int64(batch.SourceTime), Changes: batch.Changes,
+		From: batch.From.Proto(), To: batch.To.Proto(), SourceTime: int64(batch.SourceTime), Changes: batch.Changes, TableChunk: batch.TableChunk,
 	}}})
 }
 
@@ -85,9 +82,6 @@ func (s *stream) drain() error {
 
 // requestDigest asks for the digest of the copy at s.sent, from startCursor onwards.
 func (s *stream) requestDigest(startCursor string) error {
-	if err := s.drain(); err != nil {
-		return err
-	}
 	return s.send(&peerpb.TransferRequest{Body: &peerpb.TransferRequest_Digest{Digest: &peerpb.TransferDigestRequest{
 		StartCursor: []byte(startCursor), Progress: s.sent.Proto(),
 	}}})

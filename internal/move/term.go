@@ -88,8 +88,9 @@ func (t *term) startDigest(view cell.MoveView, startCursor, endCursor string) <-
 	result := make(chan digestResult, 1)
 	t.leader.Go(&t.tasks, func() {
 		defer view.Close()
-		digest, err := view.Digest(startCursor, endCursor)
-		result <- digestResult{digest, err}
+		digest := cell.NewDigest()
+		err := view.AddToDigest(digest, startCursor, endCursor)
+		result <- digestResult{digest.Sum(), err}
 	})
 	return result
 }

@@ -8,60 +8,60 @@ import (
 	"github.com/vokara/cellindex/internal/ownership"
 )
 
-const (
-	// digestKeyCount is how many keys are copied before they are verified.
-	digestKeyCount = 1 << 18
-	// maxUnverifiedKeyCount slows a copy that outruns the digests, which bounds
-	// the time for which a digest holds its view.
-	maxUnverifiedKeyCount = 16 * digestKeyCount
-)
+// maxPendingDigestCount slows a copy that outruns the destination's digests, each
+// of which holds a view.
+const maxPendingDigestCount = 3
 
 var errDigestMismatch = errors.New("the destination's copy differs from the source")
 
-// verifier compares what the two stores hold at the same sequence, one range at
-// a time. It follows the cursor, so it overlaps the copy, reads cached data, and
-// leaves almost nothing to verify before the fence.
+// verifier compares what the two stores hold at the same sequence, one round's
+// keys at a time. The source hashes the keys as it exports them, and the
+// destination reads them back while the copy continues.
 type verifier struct {
-	// The digests below verified.Cursor have matched.
-	verified ownership.Progress
-	// local is nil, or delivers the source's digest of the copy at requested, from
-	// verified.Cursor onwards.
-	local     <-chan digestResult
-	requested ownership.Progress
+	// The digests below verified.Cursor have matched, and those below
+	// requestedCursor are matched or pending.
+	verified        ownership.Progress
+	requestedCursor string
+	pending         []pendingDigest
 }
 
-func (v *verifier) isDue(sent ownership.Progress) bool {
-	if v.local != nil || sent.Cursor == v.verified.Cursor {
-		return false
-	}
-	return sent.Cursor == ownership.EndCursor || sent.CopiedKeyCount-v.verified.CopiedKeyCount >= digestKeyCount
+// pendingDigest is the source's digest of the copy at progress, from the previous digest's cursor onwards.
+type pendingDigest struct {
+	progress ownership.Progress
+	expected uint64
 }
 
-func (v *verifier) isFarBehind(sent ownership.Progress) bool {
-	return sent.CopiedKeyCount-v.verified.CopiedKeyCount >= maxUnverifiedKeyCount
+// beginDigest returns the digest to which an export from cursor adds. It covers
+// the keys that an earlier attempt has copied and not verified.
+func (v *verifier) beginDigest(view cell.MoveView, cursor string) (*cell.Digest, error) {
+	digest := cell.NewDigest()
+	return digest, view.AddToDigest(digest, v.requestedCursor, cursor)
 }
 
-// start begins both digests. view is the one from which stream.sent was
-// exported, and the verifier closes it.
-func (v *verifier) start(t *term, view cell.MoveView, stream *stream) error {
-	v.requested = stream.sent
-	v.local = t.startDigest(view, v.verified.Cursor, v.requested.Cursor)
-	return stream.requestDigest(v.verified.Cursor)
-}
-
-// compareIfReady does not wait for either digest.
-func (v *verifier) compareIfReady(stream *stream) error {
-	if len(v.local) == 0 || len(stream.digests) == 0 {
+// requestDigest asks the destination for its counterpart of digest, if the cursor has advanced.
+func (v *verifier) requestDigest(stream *stream, digest *cell.Digest) error {
+	startCursor := v.requestedCursor
+	if stream.sent.Cursor == startCursor {
 		return nil
 	}
-	expected, actual := <-v.local, stream.digests[0]
-	if expected.err != nil {
-		return expected.err
+	v.requestedCursor, v.pending = stream.sent.Cursor, append(v.pending, pendingDigest{stream.sent, digest.Sum()})
+	return stream.requestDigest(startCursor)
+}
+
+// compareArrived does not wait for the destination.
+func (v *verifier) compareArrived(stream *stream) error {
+	for ; len(v.pending) > 0 && len(stream.digests) > 0; v.pending, stream.digests = v.pending[1:], stream.digests[1:] {
+		oldest, actual := v.pending[0], stream.digests[0]
+		if actual != oldest.expected {
+			return fmt.Errorf("%w: the digest of keys [%x, %x) is %016x, expected %016x",
+				errDigestMismatch, v.verified.Cursor, oldest.progress.Cursor, actual, oldest.expected)
+		}
+		v.verified = oldest.progress
 	}
-	if actual != expected.digest {
-		return fmt.Errorf("%w: the digest of keys [%x, %x) is %016x, expected %016x",
-			errDigestMismatch, v.verified.Cursor, v.requested.Cursor, actual, expected.digest)
-	}
-	v.verified, v.local, stream.digests = v.requested, nil, nil
 	return nil
+}
+
+// waitForRoom returns once another digest may be requested.
+func (v *verifier) waitForRoom(stream *stream) error {
+	return stream.receiveUntil(func() bool { return len(v.pending)-len(stream.digests) < maxPendingDigestCount })
 }

@@ -354,6 +354,7 @@ type TransferBatch struct {
 	To            *MoveProgress          `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	SourceTime    int64                  `protobuf:"varint,3,opt,name=source_time,json=sourceTime,proto3" json:"source_time,omitempty"`
 	Changes       []byte                 `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	TableChunk    []byte                 `protobuf:"bytes,5,opt,name=table_chunk,json=tableChunk,proto3" json:"table_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,8 +417,15 @@ func (x *TransferBatch) GetChanges() []byte {
 	return nil
 }
 
+func (x *TransferBatch) GetTableChunk() []byte {
+	if x != nil {
+		return x.TableChunk
+	}
+	return nil
+}
+
 // TransferDigestRequest asks for the digest of the copy at progress, from
-// start_cursor onwards. Every earlier batch must have been acknowledged.
+// start_cursor onwards. The previous batch must lead to progress.
 type TransferDigestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartCursor   []byte                 `protobuf:"bytes,1,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
@@ -852,13 +860,15 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x128\n" +
 	"\x05batch\x18\x02 \x01(\v2 .cellindex.peer.v1.TransferBatchH\x00R\x05batch\x12B\n" +
 	"\x06digest\x18\x03 \x01(\v2(.cellindex.peer.v1.TransferDigestRequestH\x00R\x06digestB\x06\n" +
-	"\x04body\"\xb0\x01\n" +
+	"\x04body\"\xd1\x01\n" +
 	"\rTransferBatch\x123\n" +
 	"\x04from\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x04from\x12/\n" +
 	"\x02to\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x02to\x12\x1f\n" +
 	"\vsource_time\x18\x03 \x01(\x03R\n" +
 	"sourceTime\x12\x18\n" +
-	"\achanges\x18\x04 \x01(\fR\achanges\"w\n" +
+	"\achanges\x18\x04 \x01(\fR\achanges\x12\x1f\n" +
+	"\vtable_chunk\x18\x05 \x01(\fR\n" +
+	"tableChunk\"w\n" +
 	"\x15TransferDigestRequest\x12!\n" +
 	"\fstart_cursor\x18\x01 \x01(\fR\vstartCursor\x12;\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\"u\n" +

@@ -42,8 +42,8 @@ type TransferServiceClient interface {
 	ReconcileMove(ctx context.Context, in *ReconcileMoveRequest, opts ...grpc.CallOption) (*TransferStatus, error)
 	// Source to destination: reserves the span, and returns where the copy resumes.
 	AcceptMove(ctx context.Context, in *Move, opts ...grpc.CallOption) (*MoveProgress, error)
-	// Source to destination. Batches are acknowledged in order; a digest is
-	// answered when it is ready.
+	// Source to destination. Batches are acknowledged in order, and so are
+	// digests, which later batches may overtake.
 	Transfer(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransferRequest, TransferResponse], error)
 	// Source to destination: returns once the activation is committed.
 	ActivateMove(ctx context.Context, in *ActivateMoveRequest, opts ...grpc.CallOption) (*ActivateMoveResponse, error)
@@ -160,8 +160,8 @@ type TransferServiceServer interface {
 	ReconcileMove(context.Context, *ReconcileMoveRequest) (*TransferStatus, error)
 	// Source to destination: reserves the span, and returns where the copy resumes.
 	AcceptMove(context.Context, *Move) (*MoveProgress, error)
-	// Source to destination. Batches are acknowledged in order; a digest is
-	// answered when it is ready.
+	// Source to destination. Batches are acknowledged in order, and so are
+	// digests, which later batches may overtake.
 	Transfer(grpc.BidiStreamingServer[TransferRequest, TransferResponse]) error
 	// Source to destination: returns once the activation is committed.
 	ActivateMove(context.Context, *ActivateMoveRequest) (*ActivateMoveResponse, error)

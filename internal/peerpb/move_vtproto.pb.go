@@ -128,6 +128,11 @@ func (m *TransferBatch) CloneVT() *TransferBatch {
 		copy(tmpBytes, rhs)
 		r.Changes = tmpBytes
 	}
+	if rhs := m.TableChunk; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TableChunk = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -483,6 +488,9 @@ func (this *TransferBatch) EqualVT(that *TransferBatch) bool {
 		return false
 	}
 	if string(this.Changes) != string(that.Changes) {
+		return false
+	}
+	if string(this.TableChunk) != string(that.TableChunk) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -976,6 +984,13 @@ func (m *TransferBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TableChunk) > 0 {
+		i -= len(m.TableChunk)
+		copy(dAtA[i:], m.TableChunk)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TableChunk)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.Changes) > 0 {
 		i -= len(m.Changes)
@@ -1507,6 +1522,10 @@ func (m *TransferBatch) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceTime))
 	}
 	l = len(m.Changes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.TableChunk)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2339,6 +2358,40 @@ func (m *TransferBatch) UnmarshalVT(dAtA []byte) error {
 			m.Changes = append(m.Changes[:0], dAtA[iNdEx:postIndex]...)
 			if m.Changes == nil {
 				m.Changes = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableChunk", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TableChunk = append(m.TableChunk[:0], dAtA[iNdEx:postIndex]...)
+			if m.TableChunk == nil {
+				m.TableChunk = []byte{}
 			}
 			iNdEx = postIndex
 		default:

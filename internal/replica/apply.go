@@ -126,18 +126,18 @@ type applyObserver interface {
 	observeSystemEntry(index uint64, entry *peerpb.SystemEntry)
 }
 
-// applyEntries writes each run of ordinary entries to store in one batch.
+// applyEntries writes each run of ordinary entries to store in one batch. An entry
+// that completes a table begins a new run, as Store.Apply requires.
 func applyEntries(store *storage.Store, entries []*raftpb.Entry, observer applyObserver) error {
 	for len(entries) > 0 {
 		var err error
-		count := slices.IndexFunc(entries, isSystemEntry)
-		switch {
-		case count == 0:
-			count, err = 1, applySystemEntry(store, entries[0], observer)
-		case count < 0:
-			count = len(entries)
-			fallthrough
-		default:
+		count := 1
+		if isSystemEntry(entries[0]) {
+			err = applySystemEntry(store, entries[0], observer)
+		} else {
+			for count < len(entries) && !isSystemEntry(entries[count]) && !kv.Batch(entries[count].Data).CompletesTable() {
+				count++
+			}
 			err = applyEffects(store, entries[:count], observer)
 		}
 		if err != nil {

@@ -93,6 +93,7 @@ func (r *Replica) answerDigestRequestLocked(request *peerpb.RaftMessage) {
 
 // startDigest scans the store in the background. The entry at index must be the last applied.
 func (r *Replica) startDigest(index uint64) {
+	r.config.Store.SetIngestionBarrier() // A restart may compute this digest again.
 	snapshot := r.config.Store.NewSnapshot()
 	running := r.update(func() {
 		r.cancelDigestLocked()

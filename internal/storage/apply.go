@@ -34,7 +34,9 @@ func decodePosition(encoded []byte) (position, error) {
 }
 
 // Apply atomically writes the effects of the entries up to index. It reads
-// nothing from disk. An error fails the store.
+// no key from disk. An error fails the store.
+//
+// Only the first of effects may complete a table, whose keys become visible first.
 func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 	if err := s.health.getFailure(); err != nil {
 		return err
@@ -64,6 +66,9 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 		if err := s.health.waitForFlush(s.lastFlush); err != nil {
 			return err
 		}
+	}
+	if err := s.rotateStagedFiles(); err != nil {
+		return err
 	}
 	threshold, state := s.engine.drawFlushThreshold(), *s.state.Load()
 	s.sizeUntilFlush, state.filter = threshold-addedSize, state.filter.rotate(threshold)
@@ -114,11 +119,14 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 	case kv.OperationDelete:
 		state.caches.recordDeletion(operation.Key, state.applied.index)
 		return batch.Delete(operation.Key, nil)
+	case kv.OperationTableChunk:
+		return s.applyTableChunk(state, operation)
 	default:
 		s.sizeUntilFlush -= rangeDeletionCost
 		bounds := kv.Range{Start: operation.Key, End: operation.End}
 		s.reclaimer.recordRangeDeletion(bounds)
 		state.caches.recordRangeDeletion(bounds, state.applied.index)
+		s.staging.recordRangeDeletion(bounds, state.applied.index)
 		return batch.DeleteRange(operation.Key, operation.End, nil)
 	}
 }

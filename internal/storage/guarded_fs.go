@@ -22,6 +22,7 @@ type guardedFS struct {
 	health    *health
 	scheduler *storeScheduler
 	warmup    *warmup
+	store     *Store
 }
 
 // guardChange runs change unless the store has failed, and never returns an error.
@@ -38,6 +39,9 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	isTable := strings.HasSuffix(path, ".sst")
 	if isTable {
 		fs.health.waitForRetry()
+		if err := fs.store.syncStagedFiles(); err != nil {
+			return nil, err
+		}
 	}
 	if strings.HasPrefix(fs.PathBase(path), "marker.manifest") {
 		// Pebble syncs the directory only after it has created both a manifest

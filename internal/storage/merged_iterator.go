@@ -25,7 +25,7 @@ func (m *mergedIterator) addWrite(write kv.Operation, bounds kv.Range) {
 		m.writes = slices.DeleteFunc(m.writes, func(earlier kv.Operation) bool { return coversKey(write, earlier.Key) })
 		return
 	}
-	if !bounds.Contains(write.Key) {
+	if write.Kind == kv.OperationTableChunk || !bounds.Contains(write.Key) {
 		return
 	}
 	if position, found := m.searchWrites(write.Key); found {

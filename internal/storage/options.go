@@ -27,7 +27,7 @@ const (
 // measurements behind them.
 func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 guardedFS{s.engine.config.FS, s.health, scheduler, s.engine.warmup},
+		FS:                 guardedFS{s.engine.config.FS, s.health, scheduler, s.engine.warmup, s},
 		Cache:              s.engine.blocks,
 		FileCache:          s.engine.files,
 		Logger:             pebbleLogger{s.logger, s.health},
@@ -59,6 +59,8 @@ func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 	options.Experimental.SpanPolicyFunc = splitTablesAtBulkData
 	// Without a write-ahead log, a crash would undo an ingestion that waits among the memtables.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// An ingested table reaches the last level, and so needs no compaction, even if a table there spans its range.
+	options.Experimental.IngestSplit = func() bool { return true }
 	options.Experimental.L0CompactionConcurrency = backlogSublevelCount
 	options.Experimental.CompactionScheduler = scheduler
 	options.EnsureDefaults()

@@ -31,3 +31,9 @@ func (c *readCaches) recordRangeDeletion(bounds kv.Range, appliedIndex uint64) {
 	c.rows.DeleteRange(bounds, appliedIndex)
 	c.ranges.Invalidate(bounds, appliedIndex)
 }
+
+// recordIngestion records new keys in bounds, which held none.
+func (c *readCaches) recordIngestion(bounds kv.Range, appliedIndex uint64) {
+	c.rows.InvalidateAbsentRows(appliedIndex)
+	c.ranges.Invalidate(bounds, appliedIndex)
+}

@@ -18,7 +18,7 @@ import (
 )
 
 // An exported snapshot is a sequence of chunks: a 4-byte size, a 4-byte CRC and a
-// kv.Batch of sorted keys. An empty chunk ends it.
+// kv.Batch of one incomplete table or of sorted keys. An empty chunk ends it.
 const (
 	chunkHeaderSize = 8
 	targetChunkSize = 128 << 10
@@ -48,6 +48,9 @@ func (s *Snapshot) Applied() (index, term uint64) { return s.applied.index, s.ap
 
 // Export writes every key to output, for ReceiveSnapshot.
 func (s *Snapshot) Export(output io.Writer) error {
+	if err := s.exportPartialTables(output); err != nil {
+		return err
+	}
 	var chunk kv.Batch
 	err := kv.Scan(s, kv.AllKeys(), func(key, value []byte) (err error) {
 		if len(chunk) >= targetChunkSize {
@@ -98,8 +101,9 @@ func readChunk(input io.Reader) (kv.Batch, error) {
 
 // ReceivedSnapshot is a snapshot in synced tables that are not yet part of the store.
 type ReceivedSnapshot struct {
-	store *Store
-	paths []string
+	store         *Store
+	paths         []string
+	partialTables []kv.TableChunk
 }
 
 func (s *Store) getIncomingDirectory() string {
@@ -129,7 +133,7 @@ func (r *ReceivedSnapshot) writeTable(input io.Reader) (isLast bool, err error) 
 	}
 	r.paths = append(r.paths, path)
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: options.BytesPerSync})
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(len(options.Levels)-1, r.store.db.TableFormat()))
+	table := r.store.newTableWriter(objstorageprovider.NewFileWritable(file))
 	defer func() { err = errors.Join(err, table.Close()) }()
 	for size := 0; size < targetTableSize; {
 		chunk, err := readChunk(input)
@@ -138,7 +142,7 @@ func (r *ReceivedSnapshot) writeTable(input io.Reader) (isLast bool, err error) 
 		}
 		for operation, err := range chunk.All() {
 			if err == nil {
-				err = table.Set(operation.Key, operation.Value)
+				err = r.addOperation(table, operation)
 			}
 			if err != nil {
 				return false, err
@@ -149,9 +153,27 @@ func (r *ReceivedSnapshot) writeTable(input io.Reader) (isLast bool, err error) 
 	return false, nil
 }
 
+func (r *ReceivedSnapshot) addOperation(table *sstable.Writer, operation kv.Operation) error {
+	if operation.Kind != kv.OperationTableChunk {
+		return table.Set(operation.Key, operation.Value)
+	}
+	partial, err := operation.DecodeTableChunk()
+	r.partialTables = append(r.partialTables, partial)
+	return err
+}
+
+func (r *ReceivedSnapshot) stagePartialTables() error {
+	for _, partial := range r.partialTables {
+		if err := r.store.writeStagedFile(partial); err != nil {
+			return err
+		}
+	}
+	return r.store.syncStagedFiles()
+}
+
 // Ingest durably replaces the contents of the store.
 func (r *ReceivedSnapshot) Ingest() error {
-	if err := r.store.Flush(); err != nil {
+	if err := errors.Join(r.store.Flush(), r.stagePartialTables()); err != nil {
 		return err
 	}
 	r.store.state.Store(&storeState{applied: r.store.state.Load().applied})

@@ -29,6 +29,7 @@ type Store struct {
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	sizeUntilFlush int
 	lastFlush      <-chan struct{}
+	staging        staging
 }
 
 // storeState describes the contents of the database. It is immutable, and is
@@ -63,7 +64,7 @@ func (s *Store) open() (err error) {
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadState(), s.engine.config.FS.RemoveAll(s.getIncomingDirectory())); err != nil {
+	if err := errors.Join(s.loadState(), s.removeObsoleteStagedFiles(), s.engine.config.FS.RemoveAll(s.getIncomingDirectory())); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
 	s.sweeper, s.reclaimer = newSweeper(s), &reclaimer{store: s}
@@ -94,6 +95,7 @@ func (s *Store) Close() error {
 	s.health.beginClose()
 	s.sweeper.wait()
 	s.reclaimer.wait()
+	s.staging.writebacks.Wait()
 	return s.db.Close()
 }
 

@@ -67,6 +67,8 @@ type Partition struct {
 	rangeDeletions rangeStamps
 	// filledKeyspaces saves Update a search, which misses the CPU's caches, in any other keyspace.
 	filledKeyspaces [256]atomic.Bool
+	// lastIngestion is the stamp below which absent rows are invalid.
+	lastIngestion atomic.Uint64
 }
 
 // NewPartition returns an empty partition. The rows of an abandoned one age out.
@@ -83,7 +85,9 @@ func (p *Partition) Get(key []byte, version uint64) (row Row, isCached bool) {
 	if cached.record == nil || cached.stamp() > stampEnd(version) || cached.stamp() < p.rangeDeletions.findLastStamp(key) {
 		return Row{}, false
 	}
-	row = cached.copyRow()
+	if row = cached.copyRow(); cached.stamp() < p.findMinStamp(row) {
+		return Row{}, false
+	}
 	if shard.isNearEviction(cached) {
 		shard.appendRecord(cached.slot, id, cached.stamp(), row)
 	}
@@ -98,7 +102,7 @@ func (p *Partition) Fill(key []byte, version uint64, row Row) {
 	if isFilled := &p.filledKeyspaces[kv.GetKeyspace(key)]; !isFilled.Load() {
 		isFilled.Store(true)
 	}
-	if unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key)); unchangedSince <= stampEnd(version) {
+	if unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key), p.findMinStamp(row)); unchangedSince <= stampEnd(version) {
 		shard.appendRecord(shard.findRecord(id).slot, id, unchangedSince, row)
 	}
 }
@@ -124,6 +128,17 @@ func (p *Partition) DeleteRange(bounds kv.Range, version uint64) {
 	for keyspace := kv.GetKeyspace(bounds.Start); keyspace <= kv.GetKeyspace(bounds.End); keyspace++ {
 		p.rangeDeletions[keyspace].Store(stampEnd(version))
 	}
+}
+
+// InvalidateAbsentRows records that version creates keys without a call of Update,
+// under the same rule as Update.
+func (p *Partition) InvalidateAbsentRows(version uint64) { p.lastIngestion.Store(stampEnd(version)) }
+
+func (p *Partition) findMinStamp(row Row) uint64 {
+	if row.Exists {
+		return 0
+	}
+	return p.lastIngestion.Load()
 }
 
 // A stamp orders events within a version: its updates have the start stamp, and

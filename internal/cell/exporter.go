@@ -1,0 +1,146 @@
+package cell
+
+import (
+	"errors"
+
+	"github.com/vokara/cellindex/internal/dedup"
+	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// exporter is one call of MoveView.Export.
+type exporter struct {
+	MoveView
+	limits ExportLimits
+	digest *Digest
+	send   func(Batch) error
+	// batch is the next one to send.
+	batch Batch
+}
+
+// flushBatch sends the batch unless it is empty, and begins the next.
+func (e *exporter) flushBatch() error {
+	batch := e.batch
+	if batch.From == batch.To && len(batch.TableChunk) == 0 {
+		return nil
+	}
+	e.batch = Batch{From: batch.To, To: batch.To, SourceTime: batch.SourceTime}
+	return e.send(batch)
+}
+
+// exportJournal sends the writes below the cursor, through the entry at latest.
+func (e *exporter) exportJournal(latest ownership.Sequence) error {
+	copied := kv.Range{End: []byte(e.batch.From.Cursor)}
+	journaled := kv.Range{Start: encodeJournalKey(e.move, e.batch.From.Sequence+1), End: encodeJournalKey(e.move, latest+1)}
+	if copied.IsEmpty() || journaled.IsEmpty() {
+		e.batch.To.Sequence = latest
+		return nil
+	}
+	err := kv.Scan(e.view, journaled, func(key, changes []byte) error {
+		if len(e.batch.Changes) >= e.limits.BatchSize {
+			if err := e.flushBatch(); err != nil {
+				return err
+			}
+		}
+		e.batch.To.Sequence = decodeJournalKey(key)
+		return appendChangesIn(&e.batch.Changes, changes, copied)
+	})
+	if err != nil {
+		return err
+	}
+	e.batch.To.Sequence = latest
+	return e.flushBatch()
+}
+
+func appendChangesIn(output *kv.Batch, changes kv.Batch, bounds kv.Range) error {
+	for operation, err := range changes.All() {
+		switch {
+		case err != nil:
+			return err
+		case operation.Kind == kv.OperationDeleteRange:
+			output.DeleteRange(bounds.Intersect(kv.Range{Start: operation.Key, End: operation.End}))
+		case bounds.Contains(operation.Key):
+			operation.ApplyTo(output)
+		}
+	}
+	return nil
+}
+
+// advanceCursor sends keys of the first range that has any from the cursor onwards.
+// A table stays within one range, because other buckets' keys lie between two.
+func (e *exporter) advanceCursor() error {
+	uncopied := getCursorRange(e.batch.To.Cursor, ownership.EndCursor)
+	for _, moved := range getMovedRanges(e.move) {
+		bounds := moved.Intersect(uncopied)
+		first, err := e.copyKeys(bounds, 0, nil)
+		switch {
+		case err != nil:
+			return err
+		case first == string(bounds.End):
+		case bounds.Start[0] == dedup.Keyspace:
+			return e.exportResults(bounds)
+		default:
+			return e.exportTable(bounds)
+		}
+	}
+	e.batch.To.Cursor = ownership.EndCursor
+	return e.flushBatch()
+}
+
+// copyKeys visits about size bytes from the start of bounds. It returns the first
+// key that it has not visited, or else bounds.End.
+func (e *exporter) copyKeys(bounds kv.Range, size int, visit func(key, value []byte) error) (cursor string, err error) {
+	cursor = string(bounds.End)
+	if bounds.IsEmpty() {
+		return cursor, nil
+	}
+	err = kv.Scan(e.view, bounds, func(key, value []byte) error {
+		if size <= 0 {
+			cursor = string(key)
+			return kv.ErrStopScan
+		}
+		size -= len(key) + len(value)
+		e.batch.CopiedSize += len(key) + len(value)
+		return visit(key, value)
+	})
+	return cursor, err
+}
+
+// exportResults sends retry results as changes, because the destination rewrites them.
+func (e *exporter) exportResults(bounds kv.Range) (err error) {
+	e.batch.To.Cursor, err = e.copyKeys(bounds, min(e.limits.BatchSize, e.limits.TableSize), func(key, page []byte) error {
+		share, err := dedup.FilterPage(nil, page, e.move.Span)
+		if len(share) > 0 {
+			e.batch.Changes.Set(key, share)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return e.flushBatch()
+}
+
+func (e *exporter) exportTable(bounds kv.Range) error {
+	table, keyCount := e.store.NewTableEncoder(), int64(0)
+	cursor, err := e.copyKeys(bounds, e.limits.TableSize, func(key, value []byte) error {
+		keyCount++
+		return e.addToTable(table, key, value)
+	})
+	if err := errors.Join(err, table.Close()); err != nil {
+		return err
+	}
+	e.batch.TableChunk, e.batch.To.Cursor = table.TakeOutput(), cursor
+	e.batch.To.CopiedKeyCount += keyCount
+	return e.flushBatch()
+}
+
+func (e *exporter) addToTable(table *storage.TableEncoder, key, value []byte) error {
+	e.digest.add(key, value)
+	if err := table.Set(key, value); err != nil || e.batch.CopiedSize < e.limits.BatchSize {
+		return err
+	}
+	e.batch.TableChunk = table.TakeOutput()
+	return e.flushBatch()
+}

@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/vokara/cellindex/internal/kv"
+)
+
+// PartialTableKeyspace is the first byte of the Key of every kv.TableChunk.
+const PartialTableKeyspace = 0x0f
+
+// ErrChunkOutOfOrder reports a chunk that does not continue its table, as after
+// the table was abandoned.
+var ErrChunkOutOfOrder = errors.New("table chunk is out of order")
+
+// partialTable describes the chunks of an incomplete table. It is the value of
+// the table's key.
+type partialTable struct {
+	Size     int64
+	Checksum uint32
+}
+
+// readPartialTable returns the zero partialTable if tableKey is absent.
+func readPartialTable(reader kv.Reader, tableKey []byte) (table partialTable, err error) {
+	value, found, err := reader.Get(tableKey)
+	if found {
+		_, err = binary.Decode(value, binary.BigEndian, &table)
+	}
+	return table, err
+}
+
+// WriteTableChunk adds chunk to its table, or writes nothing and returns an error.
+// Deleting chunk.Key abandons the table.
+//
+// The table must pass CheckTable and lie in one keyspace, and nothing may have
+// written to its range since that range was last deleted. Transactions see its
+// keys only once the store has applied the last chunk.
+func (t *Transaction) WriteTableChunk(chunk kv.TableChunk) error {
+	table, err := readPartialTable(t, chunk.Key)
+	if err != nil {
+		return err
+	}
+	if chunk.Offset != table.Size {
+		return fmt.Errorf("%w: it starts at offset %d, expected %d", ErrChunkOutOfOrder, chunk.Offset, table.Size)
+	}
+	table = partialTable{table.Size + int64(len(chunk.Data)), crc32.Update(table.Checksum, crc32.IEEETable, chunk.Data)}
+	value, err := binary.Append(nil, binary.BigEndian, table)
+	if err != nil {
+		return err
+	}
+	t.effects.WriteTableChunk(chunk)
+	if chunk.IsLast {
+		t.Delete(chunk.Key)
+	} else {
+		t.Set(chunk.Key, value)
+	}
+	return nil
+}
+
+// exportPartialTables writes each incomplete table of the snapshot as one chunk,
+// so that the receiver can apply the table's later chunks.
+func (s *Snapshot) exportPartialTables(output io.Writer) error {
+	return kv.Scan(s, kv.PrefixRange([]byte{PartialTableKeyspace}), func(key, _ []byte) error {
+		data, err := s.readStagedFile(key)
+		if err != nil {
+			return fmt.Errorf("read staged table %x: %w", key, err)
+		}
+		var chunk kv.Batch
+		chunk.WriteTableChunk(kv.TableChunk{Key: key, Data: data})
+		return writeChunk(output, chunk)
+	})
+}
+
+// readStagedFile does not take an absent or empty file for corruption, because
+// the store may have completed the table since the snapshot.
+func (s *Snapshot) readStagedFile(tableKey []byte) ([]byte, error) {
+	expected, err := readPartialTable(s, tableKey)
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.store.engine.config.FS.Open(s.store.getStagedPath(tableKey))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, expected.Size))
+	switch actual := crc32.ChecksumIEEE(data); {
+	case err != nil:
+	case len(data) == 0:
+		err = errors.New("the file was removed")
+	case actual != expected.Checksum:
+		err = fmt.Errorf("%w: checksum is %#x, expected %#x", kv.ErrCorruption, actual, expected.Checksum)
+	}
+	return data, errors.Join(err, file.Close())
+}

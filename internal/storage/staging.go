@@ -1,0 +1,219 @@
+package storage
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/atomicfile"
+	"github.com/vokara/cellindex/internal/kv"
+)
+
+const (
+	// chunkCostDivisor discounts table chunks in the flush threshold. They take no
+	// space in a memtable, and replaying one is a single file write.
+	chunkCostDivisor = 8
+	// writebackSize is how much of a staged file goes to the disk at once, so that
+	// neither the file's last sync nor a log's sync waits for much.
+	writebackSize = 512 << 10
+)
+
+// staging is the state of the files in which a store assembles kv.TableChunk
+// values. Only Apply and Close use it.
+//
+// A file is named after its table's key, which exists in the store from the first
+// chunk until the table is complete or abandoned.
+//
+// Invariant: if a flushed state has the key, the file durably holds the chunks up
+// to that state. syncStagedFiles and rotateStagedFiles maintain it. A restart
+// therefore replays the remaining chunks into the same file. An ingestion can
+// survive a crash that loses earlier writes; replay then repeats both in order.
+type staging struct {
+	// obsoletePaths are the files that had no key when Apply began its last flush.
+	obsoletePaths []string
+	// barrierIndex is an entry that must be flushed before the next ingestion.
+	barrierIndex uint64
+	// deletionIndexes holds the last entry that deleted a range in each keyspace.
+	deletionIndexes [256]uint64
+
+	// writingBack is locked while a goroutine of writebacks runs.
+	writingBack sync.Mutex
+	writebacks  sync.WaitGroup
+}
+
+func (s *staging) recordRangeDeletion(bounds kv.Range, index uint64) {
+	for keyspace := kv.GetKeyspace(bounds.Start); keyspace <= kv.GetKeyspace(bounds.End); keyspace++ {
+		s.deletionIndexes[keyspace] = index
+	}
+}
+
+// SetIngestionBarrier ensures that a replay through the last applied entry finds
+// no table of a later entry in the store. It must not overlap Apply.
+func (s *Store) SetIngestionBarrier() { s.staging.barrierIndex, _ = s.Applied() }
+
+func (s *Store) getStagingDirectory() string {
+	return s.engine.config.FS.PathJoin(s.directory, "staged")
+}
+
+func (s *Store) getStagedPath(tableKey []byte) string {
+	return s.engine.config.FS.PathJoin(s.getStagingDirectory(), hex.EncodeToString(tableKey))
+}
+
+// applyTableChunk applies an operation of the entries that lead to state.
+func (s *Store) applyTableChunk(state *storeState, operation kv.Operation) error {
+	chunk, err := operation.DecodeTableChunk()
+	if err != nil {
+		return err
+	}
+	s.sizeUntilFlush += len(chunk.Data) - len(chunk.Data)/chunkCostDivisor
+	if err := s.writeStagedFile(chunk); err != nil {
+		return fmt.Errorf("stage table %x: %w", chunk.Key, err)
+	}
+	if chunk.IsLast {
+		if err := s.ingestStagedFile(state, s.getStagedPath(chunk.Key)); err != nil {
+			return fmt.Errorf("ingest table %x: %w", chunk.Key, classifyError(err))
+		}
+	} else if end := chunk.Offset + int64(len(chunk.Data)); end/writebackSize > chunk.Offset/writebackSize {
+		s.startWriteback(s.getStagedPath(chunk.Key), end-end%writebackSize)
+	}
+	return nil
+}
+
+func (s *Store) writeStagedFile(chunk kv.TableChunk) error {
+	if err := s.engine.config.FS.MkdirAll(s.getStagingDirectory(), 0o700); err != nil {
+		return err
+	}
+	return s.updateFile(s.getStagedPath(chunk.Key), func(file vfs.File) error {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		if info.Size() < chunk.Offset {
+			return fmt.Errorf("%w: the file has %d bytes, expected at least %d", kv.ErrCorruption, info.Size(), chunk.Offset)
+		}
+		_, err = file.WriteAt(chunk.Data, chunk.Offset)
+		return err
+	})
+}
+
+// updateFile creates the file if it is absent. A sync that races with a removal
+// thus leaves an empty file, which is obsolete like the removed one.
+func (s *Store) updateFile(path string, update func(vfs.File) error) error {
+	file, err := s.engine.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(update(file), file.Close())
+}
+
+func (s *Store) startWriteback(path string, size int64) {
+	if !s.staging.writingBack.TryLock() {
+		return
+	}
+	s.staging.writebacks.Go(func() {
+		defer s.staging.writingBack.Unlock()
+		err := s.updateFile(path, func(file vfs.File) error {
+			_, err := file.SyncTo(size)
+			return err
+		})
+		if err != nil {
+			s.health.fail(err) // The next sync would not report the error again.
+		}
+	})
+}
+
+// ingestStagedFile ingests a second link to the file, because Pebble removes its
+// input and a replay needs the file.
+func (s *Store) ingestStagedFile(state *storeState, path string) error {
+	fs := s.engine.config.FS
+	s.staging.writebacks.Wait()
+	if err := errors.Join(s.updateFile(path, vfs.File.Sync), s.health.getFailure(), fs.MkdirAll(s.getIncomingDirectory(), 0o700)); err != nil {
+		return err
+	}
+	bounds, err := s.readFileBounds(path)
+	if err != nil {
+		return err
+	}
+	// The table's range is empty, so only a range deletion can put a memtable in its
+	// way. Pebble would flush that itself, but its wait cannot fail.
+	if s.FlushedIndex() < max(s.staging.barrierIndex, s.staging.deletionIndexes[kv.GetKeyspace(bounds.Start)]) {
+		if err := s.Flush(); err != nil {
+			return err
+		}
+	}
+	linkPath := fs.PathJoin(s.getIncomingDirectory(), fs.PathBase(path))
+	if err := vfs.LinkOrCopy(fs, path, linkPath); err != nil {
+		return err
+	}
+	state.caches.recordIngestion(bounds, state.applied.index)
+	return s.db.Ingest(context.Background(), []string{linkPath})
+}
+
+// listStagedKeys returns the table key of each staged file.
+func (s *Store) listStagedKeys() (keys [][]byte, err error) {
+	names, err := s.engine.config.FS.List(s.getStagingDirectory())
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if key, err := hex.DecodeString(name); err == nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys, err
+}
+
+// syncStagedFiles runs before Pebble creates a table, and so during every flush.
+// A failed sync fails the store, because repeating it would prove nothing.
+func (s *Store) syncStagedFiles() error {
+	keys, err := s.listStagedKeys()
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	for _, key := range keys {
+		err = errors.Join(err, s.updateFile(s.getStagedPath(key), vfs.File.SyncData))
+	}
+	if err = errors.Join(err, atomicfile.SyncDirectory(s.engine.config.FS, s.getStagingDirectory())); err != nil {
+		s.health.fail(err)
+	}
+	return err
+}
+
+// rotateStagedFiles removes the files that were obsolete at its previous call.
+// The state at that call must have been flushed.
+func (s *Store) rotateStagedFiles() error {
+	for _, path := range s.staging.obsoletePaths {
+		_ = s.engine.config.FS.Remove(path) // A file that remains is listed again below.
+	}
+	s.staging.obsoletePaths = nil
+	keys, err := s.listStagedKeys()
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	view := s.newUncachedView(&pebble.IterOptions{})
+	defer view.Close()
+	for _, key := range keys {
+		_, isIncomplete, err := view.Get(key)
+		if err != nil {
+			return err
+		}
+		if !isIncomplete {
+			s.staging.obsoletePaths = append(s.staging.obsoletePaths, s.getStagedPath(key))
+		}
+	}
+	return nil
+}
+
+// removeObsoleteStagedFiles requires that every applied entry is flushed.
+func (s *Store) removeObsoleteStagedFiles() error {
+	if err := s.rotateStagedFiles(); err != nil || len(s.staging.obsoletePaths) == 0 {
+		return err
+	}
+	return s.rotateStagedFiles()
+}
