@@ -67,6 +67,9 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if fs.health.getFailure() != nil {
+		fs.health.waitForRetry() // Pebble reopens a damaged table without a pause, until the store is closed.
+	}
 	file, err := fs.FS.Open(path, options...)
 	if err != nil {
 		return nil, err

@@ -44,6 +44,10 @@ func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
 			FlushEnd:       func(info pebble.FlushInfo) { s.health.recordFlush(info.Err) },
 			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) {
+					// Pebble reports damage only here if it finds it while loading a table's statistics.
+					s.health.fail(classifyError(err))
+				}
 				s.health.delayRetry()
 				s.logger.Error("background operation failed", "error", err)
 			},
