@@ -142,8 +142,8 @@ type call struct {
 
 	session  atomic.Pointer[session]
 	canceled atomic.Bool
-	// nextReleased links session.released.
-	nextReleased *call
+	// next links session.submissions and session.released.
+	next *call
 }
 
 // attempt is the state of a call that is in flight, and zero otherwise.

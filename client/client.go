@@ -139,19 +139,35 @@ type replyReceiver struct {
 	client *Client
 }
 
+// maxReplyBatchSize bounds the replies that share one acquisition of a session's mutex.
+const maxReplyBatchSize = 32
+
 func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) error {
-	for _, message := range messages {
-		var reply callpb.Reply
-		if err := reply.UnmarshalVT(message); err != nil {
-			return fmt.Errorf("decode reply: %w", err)
+	for batch := range slices.Chunk(messages, maxReplyBatchSize) {
+		var replies [maxReplyBatchSize]callpb.Reply
+		for i, message := range batch {
+			if err := replies[i].UnmarshalVT(message); err != nil {
+				return fmt.Errorf("decode reply: %w", err)
+			}
 		}
-		if cell := CellID(reply.Cell); cell == pingCell {
-			r.client.pings.complete(reply.Id)
-		} else {
-			r.client.getSession(cell).handleReply(stream, &reply)
-		}
+		r.dispatchReplies(stream, replies[:len(batch)])
 	}
 	return nil
+}
+
+func (r replyReceiver) dispatchReplies(stream *transport.Stream, replies []callpb.Reply) {
+	for len(replies) > 0 {
+		count := 1
+		if cell := CellID(replies[0].Cell); cell == pingCell {
+			r.client.pings.complete(replies[0].Id)
+		} else {
+			for count < len(replies) && CellID(replies[count].Cell) == cell {
+				count++
+			}
+			r.client.getSession(cell).handleReplies(stream, replies[:count])
+		}
+		replies = replies[count:]
+	}
 }
 
 func (r replyReceiver) Closed(stream *transport.Stream, err error) {

@@ -18,9 +18,15 @@ const (
 	maxBackoff        = 100 * time.Millisecond
 )
 
-func (s *session) handleReply(stream *transport.Stream, reply *callpb.Reply) {
+func (s *session) handleReplies(stream *transport.Stream, replies []callpb.Reply) {
 	s.lock()
 	defer s.unlock()
+	for i := range replies {
+		s.handleReplyLocked(stream, &replies[i])
+	}
+}
+
+func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Reply) {
 	if reply.Replica != nil {
 		s.handleProbeReplyLocked(stream, reply)
 		return

@@ -19,8 +19,9 @@ type accountFlow = fairqueue.Flow[*call]
 // session holds all that the client knows about one cell, and all calls to it.
 // Sessions share no queue, limit or budget.
 type session struct {
-	client *Client
-	cell   CellID
+	client      *Client
+	cell        CellID
+	submissions submissionStack
 
 	// mutex guards the fields below. Release it with unlock.
 	mutex sync.Mutex
@@ -73,53 +74,26 @@ func (s *session) lock() {
 // unlock sends the calls that have become ready and releases the mutex. It then
 // completes or forwards the released calls, either of which may lock a session.
 func (s *session) unlock() {
-	s.dispatchLocked()
-	released, now := s.released, s.now
-	s.released = nil
-	s.mutex.Unlock()
-	for released != nil {
-		c := released
-		released, c.nextReleased = c.nextReleased, nil
-		if c.finished {
-			c.callback(c.getResult())
-		} else {
-			s.client.getSession(c.cell).submit(c, now)
-		}
+	for locked := true; locked; locked = s.submissions.top.Load() != nil && s.mutex.TryLock() {
+		s.acceptSubmissionsLocked()
+		s.dispatchLocked()
+		s.updateSubmissionModeLocked()
+		released, now := s.released, s.now
+		s.released = nil
+		s.mutex.Unlock()
+		s.client.deliverReleased(released, now)
 	}
 }
 
-// submit takes over a new or forwarded call.
-func (s *session) submit(c *call, now time.Duration) {
-	s.mutex.Lock()
-	s.now = max(s.now, now)
-	defer s.unlock()
-
-	c.session.Store(s)
-	c.arrivalTime = s.now
-	s.callCount++
-	if s.client.closed.Load() {
-		s.failLocked(c, newClosedError())
-		return
-	}
-	if c.canceled.Load() {
-		s.expireLocked(c)
-		return
-	}
-	if refusal := s.checkLimitsLocked(c); refusal != nil {
-		s.client.counters.refusedCalls.Add(1)
-		s.failLocked(c, refusal)
-		return
-	}
-	s.earliestExpiry = min(s.earliestExpiry, c.expiryTime)
-	s.expectProgressLocked()
-	if c.retryTime > s.now {
-		s.backingOff = append(s.backingOff, c)
-	} else {
-		s.enqueueLocked(c)
-	}
-	if !s.monitored {
-		s.monitored = true
-		s.client.monitor.add(s)
+func (c *Client) deliverReleased(next *call, now time.Duration) {
+	for next != nil {
+		released := next
+		next, released.next = released.next, nil
+		if released.finished {
+			released.callback(released.getResult())
+		} else {
+			c.getSession(released.cell).submit(released, now)
+		}
 	}
 }
 
@@ -232,7 +206,7 @@ func (s *session) abandonAttemptLocked(c *call) {
 func (s *session) releaseLocked(c *call) {
 	c.session.Store(nil)
 	s.callCount--
-	c.nextReleased, s.released = s.released, c
+	c.next, s.released = s.released, c
 }
 
 func (s *session) succeedLocked(c *call, response *cellindexv1.Response) {

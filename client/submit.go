@@ -1,0 +1,95 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// submissionStack passes calls to the goroutine that holds a session's mutex.
+// Waiting for the mutex costs several times the work under it, and limited a
+// client to about 150,000 calls per second and cell.
+//
+// Invariant: a goroutine that pushes a call or releases the mutex tries to lock it
+// afterwards if the stack is not empty, so no call stays there.
+type submissionStack struct {
+	// enabled is false while the session is near a limit, because Start must
+	// deliver a refusal before it returns.
+	enabled atomic.Bool
+	top     atomic.Pointer[call]
+}
+
+// submissionHeadroom is how far a session must be from Config.MaxCallsPerCell to use its stack.
+const submissionHeadroom = 16384
+
+func (s *submissionStack) push(c *call) {
+	for c.next = s.top.Load(); !s.top.CompareAndSwap(c.next, c); {
+		c.next = s.top.Load()
+	}
+}
+
+// takeAll returns the calls as a list in the order of their submission.
+func (s *submissionStack) takeAll() (first *call) {
+	for c := s.top.Swap(nil); c != nil; {
+		c.next, first, c = first, c, c.next
+	}
+	return first
+}
+
+// submit takes over a new or forwarded call.
+func (s *session) submit(c *call, now time.Duration) {
+	c.arrivalTime = now
+	if !s.submissions.enabled.Load() {
+		s.mutex.Lock()
+		s.submissions.push(c)
+	} else if s.submissions.push(c); !s.mutex.TryLock() {
+		return
+	}
+	s.unlock()
+}
+
+func (s *session) acceptSubmissionsLocked() {
+	for next := s.submissions.takeAll(); next != nil; {
+		c := next
+		next, c.next = c.next, nil
+		s.acceptLocked(c)
+		// An undispatched call would count as a backlog against the next.
+		s.dispatchLocked()
+	}
+}
+
+func (s *session) updateSubmissionModeLocked() {
+	enabled := s.queued.Len() == 0 && s.callCount+submissionHeadroom < s.client.config.MaxCallsPerCell && !s.client.closed.Load()
+	if s.submissions.enabled.Load() != enabled {
+		s.submissions.enabled.Store(enabled)
+	}
+}
+
+func (s *session) acceptLocked(c *call) {
+	s.now = max(s.now, c.arrivalTime)
+	c.session.Store(s)
+	s.callCount++
+	if s.client.closed.Load() {
+		s.failLocked(c, newClosedError())
+		return
+	}
+	if c.canceled.Load() {
+		s.expireLocked(c)
+		return
+	}
+	if refusal := s.checkLimitsLocked(c); refusal != nil {
+		s.client.counters.refusedCalls.Add(1)
+		s.failLocked(c, refusal)
+		return
+	}
+	s.earliestExpiry = min(s.earliestExpiry, c.expiryTime)
+	s.expectProgressLocked()
+	if c.retryTime > s.now {
+		s.backingOff = append(s.backingOff, c)
+	} else {
+		s.enqueueLocked(c)
+	}
+	if !s.monitored {
+		s.monitored = true
+		s.client.monitor.add(s)
+	}
+}
