@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/vokara/cellindex/internal/scheduling"
 )
 
 // stallTimeout is the interval of the watchdog, which reports the inline
@@ -18,7 +20,7 @@ type watched interface {
 
 // Controller holds what the queues of one node share.
 type Controller struct {
-	idle        idleWaiter
+	idle        scheduling.IdleWaiter
 	workers     sync.WaitGroup
 	workerCount atomic.Int32
 
@@ -43,7 +45,7 @@ func NewController() *Controller {
 func (c *Controller) Close() {
 	c.workers.Wait()
 	c.watchdog.Stop()
-	c.idle.close()
+	c.idle.Close()
 }
 
 func (c *Controller) watch(queue watched) {

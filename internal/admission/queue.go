@@ -7,6 +7,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/dutycycle"
 	"github.com/vokara/cellindex/internal/fairqueue"
+	"github.com/vokara/cellindex/internal/scheduling"
 )
 
 const (
@@ -97,8 +98,10 @@ type Queue[C any] struct {
 	unitDuration time.Duration
 	// batchStartTime is when a worker was last started or last took a batch.
 	batchStartTime time.Time
+	// lastQueueDelay is how long the most recently started call was queued.
+	lastQueueDelay time.Duration
 	inline         inlineState[C]
-	processors     processorGauge
+	processors     scheduling.ProcessorGauge
 }
 
 type refusal[C any] struct {
@@ -215,6 +218,7 @@ func (q *Queue[C]) takeBatchLocked(batch []C, costLimit int, now time.Time) (_ [
 			q.refuseLocked(ticket, errExpired)
 			continue
 		}
+		q.lastQueueDelay = now.Sub(ticket.ArrivalTime)
 		flow.SkipTurns(ticket.Cost - 1)
 		q.activeCost += ticket.Cost
 		q.activeSize += ticket.Size

@@ -18,14 +18,18 @@ const (
 	// A short yield shows that cores are unused or that workers wait for the disk,
 	// and in both cases another worker helps. A long one shows that other work
 	// needs the processors, and the cell falls back to workers for half of them.
+	// In between, it may have one worker per processor.
 	idleYieldDuration = batchDuration / 16
 	busyYieldDuration = batchDuration
 
 	// A worker runs for one slice between yields. A long yield earns a longer slice,
-	// or else a compaction or a busy machine would starve the cell.
-	sliceToYieldRatio = 4
-	minSliceDuration  = batchDuration / 2
-	maxSliceDuration  = 20 * time.Millisecond
+	// or else the readers of an overloaded node would starve the cell. A slice also
+	// delays every reply and Raft message, and lengthens the other workers' yields,
+	// so it stays small against the time that calls already spend in the queue.
+	sliceToYieldRatio      = 4
+	queueDelayToSliceRatio = 8
+	minSliceDuration       = batchDuration / 2
+	maxSliceDuration       = 20 * time.Millisecond
 
 	// Workers that have taken no batch for blockedTimeout are assumed to be blocked.
 	blockedTimeout = 4 * batchDuration
@@ -81,8 +85,8 @@ func (q *Queue[C]) runWorker() {
 // idle. It returns the duration of the calling worker's next slice, or 0 to end it.
 func (q *Queue[C]) endSliceLocked() time.Duration {
 	var yieldDuration time.Duration
-	runningCount, processorCount := q.processors.read()
-	if runningCount >= processorCount {
+	activeCount, processorCount := q.processors.Read()
+	if activeCount >= processorCount {
 		yieldDuration = q.yieldLocked()
 	}
 	guaranteedWorkers := (processorCount + 1) / 2
@@ -90,11 +94,13 @@ func (q *Queue[C]) endSliceLocked() time.Duration {
 	if isOverLimit || yieldDuration > busyYieldDuration && q.stats.Workers > guaranteedWorkers {
 		return 0
 	}
-	mayGrow := yieldDuration < idleYieldDuration || q.stats.Workers < guaranteedWorkers
+	mayGrow := yieldDuration < idleYieldDuration || q.stats.Workers < guaranteedWorkers ||
+		yieldDuration <= busyYieldDuration && q.stats.Workers < processorCount
 	if mayGrow && q.waiting.Len() > q.getBatchCostLocked() {
 		q.addWorkerLocked()
 	}
-	return min(max(sliceToYieldRatio*yieldDuration, minSliceDuration), maxSliceDuration)
+	sliceDuration := min(sliceToYieldRatio*yieldDuration, q.lastQueueDelay/queueDelayToSliceRatio, maxSliceDuration)
+	return max(sliceDuration, minSliceDuration)
 }
 
 // yieldLocked releases the mutex until a processor is idle, and returns how long that took.
@@ -102,6 +108,6 @@ func (q *Queue[C]) yieldLocked() time.Duration {
 	q.unlock()
 	defer q.mutex.Lock()
 	startTime := time.Now()
-	q.controller.idle.wait()
+	q.controller.idle.Wait()
 	return time.Since(startTime)
 }

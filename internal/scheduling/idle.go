@@ -1,32 +1,23 @@
-package admission
+package scheduling
 
 import (
 	"errors"
 	"os"
 	"runtime"
-	"runtime/metrics"
 	"sync"
 	"syscall"
 )
 
-// processorGauge reads the state of the Go scheduler without allocating.
-type processorGauge [2]metrics.Sample
-
-// read returns the number of running goroutines, and GOMAXPROCS.
-func (g *processorGauge) read() (runningCount, processorCount int) {
-	g[0].Name, g[1].Name = "/sched/goroutines/running:goroutines", "/sched/gomaxprocs:threads"
-	metrics.Read(g[:])
-	return int(g[0].Value.Uint64()), int(g[1].Value.Uint64())
-}
-
-// idleWaiter blocks goroutines until a processor has nothing else to run.
+// IdleWaiter blocks goroutines until a processor has nothing else to run.
 //
 // The Go runtime polls the network only when a processor is idle, or else every
-// 10 ms, and runtime.Gosched does not make one idle. Workers that never block
-// would therefore add up to 10 ms to every message of every other cell. So they
+// 10 ms, and runtime.Gosched does not make one idle. Goroutines that never block
+// would therefore add up to 10 ms to every message of every cell. So they
 // wait for a pipe that is already readable: the poll that resumes them also
 // resumes the reader of every connection with pending data.
-type idleWaiter struct {
+//
+// The zero IdleWaiter is ready for use. It is safe for concurrent use.
+type IdleWaiter struct {
 	// The pipe is created at its first use.
 	readEnd, writeEnd *os.File
 
@@ -35,7 +26,8 @@ type idleWaiter struct {
 	roundDone chan struct{}
 }
 
-func (w *idleWaiter) wait() {
+// Wait returns after the runtime has next polled the network.
+func (w *IdleWaiter) Wait() {
 	w.mutex.Lock()
 	if roundDone := w.roundDone; roundDone != nil {
 		w.mutex.Unlock()
@@ -56,7 +48,7 @@ func (w *idleWaiter) wait() {
 	w.roundDone = nil
 }
 
-func (w *idleWaiter) waitForPoll() (err error) {
+func (w *IdleWaiter) waitForPoll() (err error) {
 	if w.readEnd == nil {
 		if w.readEnd, w.writeEnd, err = os.Pipe(); err != nil {
 			return err
@@ -82,7 +74,8 @@ func (w *idleWaiter) waitForPoll() (err error) {
 	return errors.Join(pollErr, err)
 }
 
-func (w *idleWaiter) close() {
+// Close releases the pipe. No Wait may be in progress.
+func (w *IdleWaiter) Close() {
 	if w.readEnd != nil {
 		w.readEnd.Close()
 		w.writeEnd.Close()

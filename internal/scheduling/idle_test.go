@@ -1,0 +1,41 @@
+package scheduling
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestIdleWaiter_ResumesReadersOnOneProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var waiter IdleWaiter
+	defer waiter.Close()
+	readEnd, writeEnd, err := os.Pipe()
+	require.NoError(t, err)
+	defer readEnd.Close()
+
+	var readCount atomic.Int64
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer writeEnd.Close()
+	reader.Go(func() {
+		for buffer := make([]byte, 1); ; readCount.Add(1) {
+			if _, err := readEnd.Read(buffer); err != nil {
+				return
+			}
+		}
+	})
+	for writeCount := range int64(100) {
+		_, err := writeEnd.Write([]byte{0})
+		require.NoError(t, err)
+		// One poll resumes both goroutines, in either order.
+		for range 10 {
+			waiter.Wait()
+		}
+		require.Equal(t, writeCount+1, readCount.Load())
+	}
+}
