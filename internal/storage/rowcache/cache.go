@@ -33,8 +33,14 @@ func New(size int64) *Cache {
 	shardSize := int(min(max(size/shardCount, minShardSize), maxShardSize)) &^ (setSize - 1)
 	memory, freeMemory := allocateMemory(shardSize * shardCount)
 	c := &Cache{seed: maphash.MakeSeed(), freeMemory: freeMemory}
+	indexSize := shardSize / indexDivisor &^ (setSize - 1)
+	ringSize := shardSize - indexSize
+	indexes, rings := memory[:indexSize*shardCount], memory[indexSize*shardCount:]
+	// The rings get no huge pages: in a virtual machine the first touch of one takes
+	// up to 10 ms, and all rings reach their next one at about the same time.
+	adviseHugePages(indexes)
 	for i := range c.shards {
-		c.shards[i].setMemory(memory[i*shardSize:][:shardSize])
+		c.shards[i].setMemory(indexes[i*indexSize:][:indexSize], rings[i*ringSize:][:ringSize])
 	}
 	return c
 }
@@ -42,7 +48,7 @@ func New(size int64) *Cache {
 // Close frees the memory. No partition may be used afterwards.
 func (c *Cache) Close() {
 	for i := range c.shards {
-		c.shards[i].setMemory(nil)
+		c.shards[i].setMemory(nil, nil)
 	}
 	c.freeMemory()
 }

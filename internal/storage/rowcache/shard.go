@@ -49,11 +49,10 @@ type match struct {
 	age  uint64
 }
 
-func (s *shard) setMemory(memory []byte) {
+func (s *shard) setMemory(index, ring []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	indexSize := len(memory) / indexDivisor &^ (setSize - 1)
-	s.index, s.ring = memory[:indexSize], memory[indexSize:]
+	s.index, s.ring = index, ring
 	s.resetHead()
 }
 
