@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vokara/cellindex/internal/scheduling"
 	"github.com/vokara/cellindex/internal/storage/rangecache"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
@@ -59,6 +60,7 @@ type Engine struct {
 	blocks      *pebble.Cache
 	files       *pebble.FileCache
 	compactions *compactionPool
+	idle        scheduling.IdleWaiter
 	warmup      *warmup
 
 	mutex            sync.Mutex
@@ -95,6 +97,7 @@ func (e *Engine) WarmPageCache(ctx context.Context) { e.warmup.fetchTables(ctx) 
 
 // Close releases the caches. Close every store first.
 func (e *Engine) Close() {
+	e.idle.Close()
 	e.files.Unref()
 	e.blocks.Unref()
 	e.rows.Close()

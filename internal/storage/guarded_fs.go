@@ -2,7 +2,6 @@ package storage
 
 import (
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,7 +56,7 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	case isTable && err != nil:
 		return nil, err
 	case isTable:
-		return &pacedFile{file, fs.scheduler, time.Now()}, nil
+		return fs.newPacedFile(file), nil
 	case err != nil:
 		fs.health.fail(err)
 		return vfs.NewMem().Create("discarded", category)

@@ -1,33 +1,43 @@
 package storage
 
 import (
-	"time"
+	"bufio"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/scheduling"
 )
 
-const (
-	// backgroundTimeSlice is how long a flush or compaction runs between pauses.
-	backgroundTimeSlice = time.Millisecond
-	// backgroundPause only has to be long enough to park the goroutine.
-	backgroundPause = 50 * time.Microsecond
-)
+// tableBufferSize replaces Pebble's one system call per block.
+const tableBufferSize = 128 << 10
 
-// pacedFile is a table that a flush or compaction writes. The Go scheduler polls
-// the network only when a processor is idle, or else every 10 ms, so on a node
-// with few cores uninterrupted background work delays every call. Yielding
-// would not help, because the goroutine would stay runnable. A store with a
-// backlog does not pause, because its reads already suffer from the backlog.
+// pacedFile is a table that a flush or compaction writes. Pebble builds the next
+// block only after the previous one is written, so pacing the writes paces the work.
 type pacedFile struct {
 	vfs.File
-	scheduler  *storeScheduler
-	sliceStart time.Time
+	buffer *bufio.Writer
+	pacer  *scheduling.Pacer
+}
+
+func (fs guardedFS) newPacedFile(file vfs.File) *pacedFile {
+	isUrgent := func() bool { return fs.scheduler.hasBacklog() || fs.store.unflushed.isFlushOverdue() }
+	pacer := scheduling.NewPacer(&fs.store.engine.idle, isUrgent)
+	return &pacedFile{file, bufio.NewWriterSize(file, tableBufferSize), pacer}
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if time.Since(f.sliceStart) >= backgroundTimeSlice && !f.scheduler.hasBacklog() {
-		time.Sleep(backgroundPause)
-		f.sliceStart = time.Now()
+	f.pacer.YieldIfDue()
+	return f.buffer.Write(data)
+}
+
+func (f *pacedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *pacedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *pacedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
 	}
-	return f.File.Write(data)
+	return f.File.SyncTo(length)
 }

@@ -29,6 +29,13 @@ func (c *unflushedCounter) getFlushedSize() uint64 {
 	}
 }
 
+// isFlushOverdue reports whether the next flush is half due while the last still runs.
+func (c *unflushedCounter) isFlushOverdue() bool {
+	mark := c.lastFlush.Load()
+	return mark != nil && c.getFlushedSize() < mark.sizeAfter &&
+		c.appliedSize.Load()-mark.sizeAfter > (mark.sizeAfter-mark.sizeBefore)/2
+}
+
 // startFlush returns a channel that is closed once every applied entry is durable.
 func (s *Store) startFlush() (<-chan struct{}, error) {
 	flushedSize, appliedSize := s.unflushed.getFlushedSize(), s.unflushed.appliedSize.Load()
