@@ -40,8 +40,9 @@ type Cell struct {
 	// storeUsers is read-locked while Submit reads the store. Serve locks it for good.
 	storeUsers sync.RWMutex
 
-	reader   index.Reader
-	counters counters
+	reader     index.Reader
+	prefetcher index.Prefetcher
+	counters   counters
 }
 
 // New returns the state machine for one run of a replica.

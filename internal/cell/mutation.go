@@ -37,7 +37,7 @@ type mutation Call
 
 func (m *mutation) Prefetch(reader kv.Reader) {
 	m.identity = dedup.Identify(m.Key, m.Request)
-	index.Prefetch(reader, m.Key, m.Request)
+	m.cell.prefetcher.Prefetch(reader, m.Key, m.Request)
 }
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {

@@ -47,7 +47,7 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 		case err != nil:
 			return err
 		case request.IsMutation():
-			Prefetch(view, f.scope.Key, request)
+			f.prefetcher.Prefetch(view, f.scope.Key, request)
 		default:
 			_, err = f.reader.Read(view, f.scope, request)
 		}

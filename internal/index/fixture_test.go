@@ -28,12 +28,13 @@ var testHasher, _ = routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
 // fixture runs requests against an in-memory store. Consecutive mutations share
 // a batch, which the next read ends.
 type fixture struct {
-	t         require.TestingT
-	store     kv.Transaction
-	reader    Reader
-	evaluator Evaluator
-	scope     Scope
-	bucketID  string
+	prefetcher Prefetcher
+	t          require.TestingT
+	store      kv.Transaction
+	reader     Reader
+	evaluator  Evaluator
+	scope      Scope
+	bucketID   string
 }
 
 func newEmptyFixture(t require.TestingT) *fixture {
@@ -76,7 +77,7 @@ func (f *fixture) tryInScope(scope Scope, request *pb.Request) (*pb.Response, er
 		return nil, err
 	}
 	if request.IsMutation() {
-		Prefetch(f.store, scope.Key, request)
+		f.prefetcher.Prefetch(f.store, scope.Key, request)
 		return f.evaluator.Evaluate(f.store, scope, request)
 	}
 	f.evaluator.Flush(f.store)
