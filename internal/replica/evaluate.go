@@ -7,9 +7,15 @@ import (
 	"github.com/vokara/cellindex/internal/kv"
 )
 
-// minPipelinedCommandCount is the smallest batch that is worth the messages and
-// syncs of a second entry in flight.
-const minPipelinedCommandCount = 16
+const (
+	// minPipelinedCommandCount is the smallest batch that is worth the messages and
+	// syncs of a second entry in flight.
+	minPipelinedCommandCount = 16
+	// A batch of minDeepPipelineCommandCount gains little by growing. Proposing it
+	// lets evaluation overlap replication, instead of waiting for it.
+	minDeepPipelineCommandCount = 128
+	maxPipelinedEntryCount      = 8
+)
 
 // evaluation is the task of turning commands into one log entry.
 type evaluation struct {
@@ -25,14 +31,14 @@ func (r *Replica) canEvaluateLocked() bool {
 	if lead == nil || !lead.serving || lead.transferring || len(lead.queued) == 0 {
 		return false
 	}
-	switch len(lead.evaluated) + len(lead.proposed) {
+	switch entryCount := len(lead.evaluated) + len(lead.proposed); entryCount {
 	case 0:
 		return true
 	case 1:
 		// A function shares its entry with no other command, so waiting gains nothing.
 		return len(lead.queued) >= minPipelinedCommandCount || isFunctionCommand(lead.queued[0])
 	default:
-		return false
+		return len(lead.queued) >= minDeepPipelineCommandCount && entryCount < maxPipelinedEntryCount
 	}
 }
 

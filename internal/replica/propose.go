@@ -15,7 +15,7 @@ const (
 	// maxQueuedCommandCount is a backstop behind the node's admission control.
 	maxQueuedCommandCount = 1 << 16
 	// An entry takes no further command once it has reached either limit.
-	maxBatchCommandCount = 1024
+	maxBatchCommandCount = 192
 	maxBatchSize         = 1 << 20
 	// maxFunctionEffectsSize keeps an entry that no message could carry out of the log.
 	maxFunctionEffectsSize = 16 << 20
