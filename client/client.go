@@ -156,6 +156,7 @@ func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) erro
 }
 
 func (r replyReceiver) dispatchReplies(stream *transport.Stream, replies []callpb.Reply) {
+	stream.SetFrameInterval(time.Duration(replies[0].FrameIntervalMicroseconds) * time.Microsecond)
 	for len(replies) > 0 {
 		count := 1
 		if cell := CellID(replies[0].Cell); cell == pingCell {

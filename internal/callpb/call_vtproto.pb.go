@@ -69,6 +69,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.SpanTime = m.SpanTime
 	r.Unconfirmed = m.Unconfirmed.CloneVT()
 	r.Busy = m.Busy
+	r.FrameIntervalMicroseconds = m.FrameIntervalMicroseconds
 	r.Replica = m.Replica.CloneVT()
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Response }); ok {
@@ -249,6 +250,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Busy != that.Busy {
+		return false
+	}
+	if this.FrameIntervalMicroseconds != that.FrameIntervalMicroseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -491,6 +495,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FrameIntervalMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameIntervalMicroseconds))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Busy {
 		i--
@@ -853,6 +862,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Busy {
 		n += 2
+	}
+	if m.FrameIntervalMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FrameIntervalMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1587,6 +1599,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Busy = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameIntervalMicroseconds", wireType)
+			}
+			m.FrameIntervalMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameIntervalMicroseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -99,7 +99,7 @@ func (c *call) fail(failure *cellindexv1.Error) {
 
 func (c *call) sendReply() {
 	c.reply.Id, c.reply.Cell = c.message.Id, c.message.Cell
-	c.sender.sendReply(&c.reply, c.ticket.ArrivalTime)
+	c.sender.sendReply(&c.reply)
 	*c = call{}
 	callPool.Put(c)
 }

@@ -16,7 +16,8 @@ import (
 type connection struct {
 	server *Server
 	replySender
-	caller caller
+	caller        caller
+	lastFrameTime time.Time
 	// frame is reused by each Receive, and replaced when one stalls.
 	frame *frame
 	// followerReads holds the calls of the current Receive that bypass frame.
@@ -28,6 +29,8 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		c.frame = &frame{connection: c}
 	}
 	now := time.Now()
+	c.congestion.recordFrame(c.lastFrameTime, now)
+	c.lastFrameTime = now
 	for _, message := range messages {
 		if len(message) > callpb.MaxCallSize {
 			return fmt.Errorf("call has %d bytes, expected at most %d", len(message), callpb.MaxCallSize)

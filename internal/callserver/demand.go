@@ -10,10 +10,13 @@ import (
 const (
 	demandInterval = 250 * time.Millisecond
 	// A cell becomes busy when its calls need busyShare of the node's processors.
-	// Packets, replication and compactions take about twice as much again. It stays
-	// busy down to idleShare, because larger batches make calls cheaper.
+	// Packets, replication and compactions take about twice as much again.
 	busyShare = 0.2
-	idleShare = busyShare / 2
+	// It must also have busyCostRate lookups per second and processor. With fewer, the
+	// node is slow for another reason, and the followers' batches would be too small to pay.
+	busyCostRate = 4000
+	// It stays busy down to this fraction of either threshold.
+	hysteresisFactor = 2.0 / 3
 )
 
 // demandMeter decides whether clients should send a cell's reads to its followers.
@@ -31,8 +34,9 @@ type demandMeter struct {
 type demandSample struct {
 	startTime time.Time
 	// executionDuration includes waiting for the disk and for a processor.
-	executionDuration            time.Duration
-	callCount, followerReadCount int
+	executionDuration time.Duration
+	// cost is in the units of estimateCost.
+	cost, callCount, followerReadCount int
 }
 
 // record adds a batch that has at least one call.
@@ -41,6 +45,7 @@ func (m *demandMeter) record(batch demandSample) {
 	defer m.mutex.Unlock()
 	sum := &m.interval
 	sum.executionDuration += batch.executionDuration
+	sum.cost += batch.cost
 	sum.callCount += batch.callCount
 	sum.followerReadCount += batch.followerReadCount
 	endTime := batch.startTime.Add(batch.executionDuration)
@@ -48,8 +53,8 @@ func (m *demandMeter) record(batch demandSample) {
 	if elapsed < demandInterval {
 		return
 	}
-	demand := sum.executionDuration.Seconds() * float64(sum.callCount+sum.followerReadCount) / float64(sum.callCount)
-	share := demand / elapsed.Seconds() / float64(runtime.GOMAXPROCS(0))
-	m.busy.Store(share > busyShare || share > idleShare && m.busy.Load())
+	scale := float64(sum.callCount+sum.followerReadCount) / float64(sum.callCount) / elapsed.Seconds() / float64(runtime.GOMAXPROCS(0))
+	relativeDemand := scale * min(sum.executionDuration.Seconds()/busyShare, float64(sum.cost)/busyCostRate)
+	m.busy.Store(relativeDemand > 1 || relativeDemand > hysteresisFactor && m.busy.Load())
 	*sum = demandSample{startTime: endTime}
 }

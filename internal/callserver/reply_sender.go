@@ -2,37 +2,25 @@ package callserver
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/vokara/cellindex/internal/callpb"
 	"github.com/vokara/cellindex/internal/transport"
 )
 
-const (
-	minReplyDelay = time.Millisecond
-	maxReplyDelay = 20 * time.Millisecond
-)
-
-// replySender sends the replies of one connection.
-//
-// With many clients, a node spends more on packets than on calls, and its
-// backlog alone does not batch replies, because consecutive calls belong to
-// different connections. So a reply may wait, for half the time that its call
-// took, for another reply of its connection. A fast node delays nothing, and a
-// slowing node sends ever fewer packets per call.
+// replySender sends the replies of one connection. While the node is congested, a
+// reply waits up to half of the frame interval for those of the connection's other calls.
 type replySender struct {
 	stream           *transport.Stream
+	congestion       *congestionControl
 	pendingCallCount atomic.Int64
 }
 
-func (s *replySender) sendReply(reply *callpb.Reply, arrivalTime time.Time) {
-	var delay time.Duration
-	if s.pendingCallCount.Add(-1) > 0 && !arrivalTime.IsZero() {
-		delay = min(time.Since(arrivalTime)/2, maxReplyDelay)
-	}
+func (s *replySender) sendReply(reply *callpb.Reply) {
+	frameInterval := s.congestion.getFrameInterval()
+	reply.FrameIntervalMicroseconds = uint32(frameInterval.Microseconds())
 	var err error
-	if delay >= minReplyDelay {
-		err = s.stream.SendWithin(reply, delay)
+	if s.pendingCallCount.Add(-1) > 0 && frameInterval > 0 {
+		err = s.stream.SendWithin(reply, frameInterval/2)
 	} else {
 		err = s.stream.Send(reply)
 	}

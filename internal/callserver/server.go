@@ -48,6 +48,7 @@ type Config struct {
 type Server struct {
 	config     Config
 	controller *admission.Controller
+	congestion congestionControl
 
 	executors atomicmap.Map[routing.CellID, *executor]
 	// creationMutex serializes additions to executors.
@@ -69,7 +70,7 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 	if err := identity.Authorize(security.Discover); err != nil {
 		return nil, err
 	}
-	return &connection{server: s, replySender: replySender{stream: stream}, caller: newCaller(identity)}, nil
+	return &connection{server: s, replySender: replySender{stream: stream, congestion: &s.congestion}, caller: newCaller(identity)}, nil
 }
 
 // Do serves a unary gRPC call for a bucket of any cell. It authorizes the

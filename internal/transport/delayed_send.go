@@ -3,7 +3,7 @@ package transport
 import "time"
 
 // maxDelayedMessageCount is the batch size beyond which a delay saves little.
-const maxDelayedMessageCount = 16
+const maxDelayedMessageCount = 64
 
 // delayedFlush is the deadline of the messages that SendWithin has queued.
 type delayedFlush struct {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"os"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -57,8 +56,6 @@ func (l *grpcLink) Close() error {
 	l.cancel()
 	return nil
 }
-
-func (l *grpcLink) getQueueingDelay() time.Duration { return 0 }
 
 func (l *grpcLink) tryWrite(frame []byte) (bool, error) {
 	if raftTransport == "grpc-direct" {

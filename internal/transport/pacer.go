@@ -2,48 +2,29 @@ package transport
 
 import "time"
 
-const (
-	// A frame of maxPacedFrameSize already spreads the cost of a packet over many messages.
-	maxPacedFrameSize = 2 << 10
-
-	// The pause after a frame is pauseRatio times the queueing delay beyond
-	// toleratedQueueingDelay, and at most maxPause.
-	toleratedQueueingDelay = 2 * time.Millisecond
-	pauseRatio             = 4
-	maxPause               = 32 * time.Millisecond
-
-	queueingSampleInterval = 50 * time.Millisecond
-)
-
-// framePacer spaces the small frames of a busy stream while its path is congested.
-//
-// One frame per round trip is still one packet per call when a node has dozens
-// of clients, and a node whose cores are busy with packets answers late. Its
-// clients see that as queueing delay and send fewer, larger frames, which frees
-// the cores. Without queueing delay there is no pause.
+// framePacer spaces the frames of a busy stream.
 type framePacer struct {
-	timer      *time.Timer
-	pause      time.Duration
-	sampleTime time.Time
+	timer    *time.Timer
+	interval time.Duration
+}
+
+// SetFrameInterval makes a busy stream with a frame window send one frame per
+// interval instead of one per round trip. An interval of 0 ends that.
+func (s *Stream) SetFrameInterval(interval time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pacer.interval = interval
 }
 
 // startPauseLocked reports whether the next frame must wait for endPause.
 func (s *Stream) startPauseLocked() bool {
-	pacer := &s.pacer
-	if !s.window.isBusy() || len(s.queue) >= maxPacedFrameSize {
-		return false
-	}
-	if now := time.Now(); now.Sub(pacer.sampleTime) >= queueingSampleInterval {
-		pacer.sampleTime = now
-		pacer.pause = min(pauseRatio*(s.link.getQueueingDelay()-toleratedQueueingDelay), maxPause)
-	}
-	switch {
-	case pacer.pause <= 0:
+	switch pacer := &s.pacer; {
+	case pacer.interval == 0 || !s.window.isBusy():
 		return false
 	case pacer.timer == nil:
-		pacer.timer = time.AfterFunc(pacer.pause, s.endPause)
+		pacer.timer = time.AfterFunc(pacer.interval, s.endPause)
 	default:
-		pacer.timer.Reset(pacer.pause)
+		pacer.timer.Reset(pacer.interval)
 	}
 	return true
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"time"
 )
 
 // link is an established connection under a Stream. One goroutine at a time
@@ -17,8 +16,6 @@ type link interface {
 	tryWrite(frame []byte) (sent bool, err error)
 	// write blocks until frame, which may be empty, has been sent.
 	write(frame []byte) error
-	// getQueueingDelay returns how far the recent round trips exceed the shortest one.
-	getQueueingDelay() time.Duration
 }
 
 // socket is a link over a network connection, with or without TLS.
@@ -50,14 +47,6 @@ func (s *socket) Read(buffer []byte) (int, error) { return s.plaintext.Read(buff
 
 // Close sends no TLS alert: it could block, and records delimit themselves.
 func (s *socket) Close() error { return s.output.Close() }
-
-func (s *socket) getQueueingDelay() (delay time.Duration) {
-	if conn, ok := s.output.Conn.(*rawConn); ok {
-		// Control fails only for a closed socket, which has no delay.
-		_ = conn.raw.Control(func(descriptor uintptr) { delay = readQueueingDelay(descriptor) })
-	}
-	return delay
-}
 
 func (s *socket) tryWrite(frame []byte) (bool, error) {
 	if err := s.encode(frame); err != nil {

@@ -4,10 +4,7 @@ package transport
 
 import (
 	"syscall"
-	"time"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // These calls cannot block, so they bypass the scheduler. A regular system call
@@ -28,12 +25,4 @@ func callRaw(number, descriptor uintptr, buffer []byte) (int, error) {
 		return 0, errno
 	}
 	return int(count), nil
-}
-
-func readQueueingDelay(descriptor uintptr) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
 }

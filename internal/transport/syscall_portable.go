@@ -4,7 +4,6 @@ package transport
 
 import (
 	"syscall"
-	"time"
 )
 
 // The race detector needs these forms too: they tell it that a read follows its write.
@@ -16,6 +15,3 @@ func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 func writeNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Write(int(descriptor), buffer)
 }
-
-// readQueueingDelay disables pacing, since only Linux reports the shortest round trip.
-func readQueueingDelay(uintptr) time.Duration { return 0 }

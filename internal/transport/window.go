@@ -31,7 +31,7 @@ func (s *Stream) EnableFrameWindow() {
 }
 
 func (w *frameWindow) holds(frame []byte) bool {
-	return w.closed && len(frame) < maxHeldFrameSize || w.paused && len(frame) < maxPacedFrameSize
+	return (w.closed || w.paused) && len(frame) < maxHeldFrameSize
 }
 
 func (w *frameWindow) isBusy() bool { return w.unanswered || w.delayed }
@@ -40,17 +40,14 @@ func (w *frameWindow) recordMessage() { w.delayed = w.delayed || w.closed || w.p
 
 func (w *frameWindow) recordAnswer() { w.unanswered, w.closed = false, false }
 
-// recordFrame returns frame, with a ping if the stream is busy. A paced frame needs
-// it too: TCP would otherwise delay its acknowledgement until the first reply, and
-// the pacer would take the duration of a write for queueing delay.
+// recordFrame returns frame, with a ping if it closes the window.
 func (w *frameWindow) recordFrame(frame []byte) []byte {
 	if hasPayload := len(frame) > recordHeaderSize; !w.enabled || !hasPayload {
 		return frame
 	}
-	busy := w.isBusy()
-	w.closed = busy && !w.paused
+	w.closed = w.isBusy() && !w.paused
 	w.unanswered, w.delayed = true, false
-	if busy {
+	if w.closed {
 		return appendRecordHeader(frame, recordPing, 0)
 	}
 	return frame
