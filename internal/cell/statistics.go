@@ -47,10 +47,12 @@ func (l *Leader) countCalls() callCounts {
 
 func (l *Leader) measureLoad(calls callCounts, interval time.Duration) error {
 	toRate := func(count uint64) float64 { return float64(count) / interval.Seconds() }
+	followerReadCount := l.load.followerReadCount.Swap(0)
 	load := &peerpb.CellLoad{
-		ReadsPerSecond:      toRate(calls.reads + l.load.followerReadCount.Swap(0)),
-		WritesPerSecond:     toRate(calls.writes),
-		RetainedResultCount: uint64(l.load.resultCount.Load()),
+		ReadsPerSecond:         toRate(calls.reads + followerReadCount),
+		FollowerReadsPerSecond: toRate(followerReadCount),
+		WritesPerSecond:        toRate(calls.writes),
+		RetainedResultCount:    uint64(l.load.resultCount.Load()),
 	}
 	state := l.applied.Load()
 	buckets := slices.DeleteFunc(l.load.takeBuckets(), func(bucket trackedBucket) bool { return state.FindOwned(bucket.key) == nil })

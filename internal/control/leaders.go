@@ -52,7 +52,7 @@ func spreadLeaders(ctx context.Context, l *leader) error {
 		if !cell.Status.Serving || reserved[cell.Status.Leader] != nil {
 			continue
 		}
-		leadership := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Weight: idleCellWeight + l.averageLoad(cell)}
+		leadership := describeLeadership(cell, l.averageLoad(cell))
 		if time.Since(l.leaderChangedAt[cell.ID]) >= transferCooldown && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
 			leadership.HealthyVoters = l.listLeaderCandidates(cell, reserved, minLeaderUptime)
 		}
@@ -68,20 +68,35 @@ func spreadLeaders(ctx context.Context, l *leader) error {
 	return l.sendOrders(ctx, orders)
 }
 
-// loadAverage is an exponential moving average of a cell's calls per second.
+func describeLeadership(cell *status.Cell, load loadAverage) placement.CellLeadership {
+	leadership := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader}
+	for _, member := range cell.Status.Replicas {
+		if member.Voter {
+			leadership.Voters = append(leadership.Voters, member.Node)
+		}
+	}
+	leadership.VoterWeight = load.followerReadsPerSecond / float64(max(len(leadership.Voters)-1, 1))
+	leadership.Weight = idleCellWeight + max(load.callsPerSecond-load.followerReadsPerSecond-leadership.VoterWeight, 0)
+	return leadership
+}
+
+// loadAverage is an exponential moving average of a cell's load.
 type loadAverage struct {
-	callsPerSecond float64
-	updatedAt      time.Time
+	// callsPerSecond includes followerReadsPerSecond.
+	callsPerSecond, followerReadsPerSecond float64
+	updatedAt                              time.Time
 }
 
 // averageLoad adds the latest report of cell to its average, and returns that.
-func (l *leader) averageLoad(cell *status.Cell) float64 {
+func (l *leader) averageLoad(cell *status.Cell) loadAverage {
 	// The first report has weight 1, so a new control leader does not take every cell for idle.
 	average := l.loadAverages[cell.ID]
 	weight := min(1, float64(time.Since(average.updatedAt))/float64(loadTimeConstant))
 	average.callsPerSecond += weight * (cell.Status.CallsPerSecond - average.callsPerSecond)
-	l.loadAverages[cell.ID] = loadAverage{average.callsPerSecond, time.Now()}
-	return average.callsPerSecond
+	average.followerReadsPerSecond += weight * (cell.Leader.GetCell().GetLoad().GetFollowerReadsPerSecond() - average.followerReadsPerSecond)
+	average.updatedAt = time.Now()
+	l.loadAverages[cell.ID] = average
+	return average
 }
 
 func (l *leader) listLeaderCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) (nodes []string) {

@@ -955,8 +955,10 @@ type CellLoad struct {
 	BusiestBuckets []*BucketLoad `protobuf:"bytes,3,rep,name=busiest_buckets,json=busiestBuckets,proto3" json:"busiest_buckets,omitempty"`
 	// The number of results that are retained for retries.
 	RetainedResultCount uint64 `protobuf:"varint,4,opt,name=retained_result_count,json=retainedResultCount,proto3" json:"retained_result_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The part of reads_per_second that followers answer.
+	FollowerReadsPerSecond float64 `protobuf:"fixed64,5,opt,name=follower_reads_per_second,json=followerReadsPerSecond,proto3" json:"follower_reads_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CellLoad) Reset() {
@@ -1013,6 +1015,13 @@ func (x *CellLoad) GetBusiestBuckets() []*BucketLoad {
 func (x *CellLoad) GetRetainedResultCount() uint64 {
 	if x != nil {
 		return x.RetainedResultCount
+	}
+	return 0
+}
+
+func (x *CellLoad) GetFollowerReadsPerSecond() float64 {
+	if x != nil {
+		return x.FollowerReadsPerSecond
 	}
 	return 0
 }
@@ -1331,12 +1340,13 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"duplicates\x18\x03 \x01(\x04R\n" +
 	"duplicates\x12\x1c\n" +
 	"\tredirects\x18\x04 \x01(\x04R\tredirects\x12,\n" +
-	"\x12disk_full_refusals\x18\x05 \x01(\x04R\x10diskFullRefusals\"\xdc\x01\n" +
+	"\x12disk_full_refusals\x18\x05 \x01(\x04R\x10diskFullRefusals\"\x97\x02\n" +
 	"\bCellLoad\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12F\n" +
 	"\x0fbusiest_buckets\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.BucketLoadR\x0ebusiestBuckets\x122\n" +
-	"\x15retained_result_count\x18\x04 \x01(\x04R\x13retainedResultCount\"\x99\x01\n" +
+	"\x15retained_result_count\x18\x04 \x01(\x04R\x13retainedResultCount\x129\n" +
+	"\x19follower_reads_per_second\x18\x05 \x01(\x01R\x16followerReadsPerSecond\"\x99\x01\n" +
 	"\n" +
 	"BucketLoad\x125\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.BucketSizeR\x06bucket\x12(\n" +

@@ -379,6 +379,7 @@ func (m *CellLoad) CloneVT() *CellLoad {
 	r.ReadsPerSecond = m.ReadsPerSecond
 	r.WritesPerSecond = m.WritesPerSecond
 	r.RetainedResultCount = m.RetainedResultCount
+	r.FollowerReadsPerSecond = m.FollowerReadsPerSecond
 	if rhs := m.BusiestBuckets; rhs != nil {
 		tmpContainer := make([]*BucketLoad, len(rhs))
 		for k, v := range rhs {
@@ -1035,6 +1036,9 @@ func (this *CellLoad) EqualVT(that *CellLoad) bool {
 		}
 	}
 	if this.RetainedResultCount != that.RetainedResultCount {
+		return false
+	}
+	if this.FollowerReadsPerSecond != that.FollowerReadsPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2044,6 +2048,12 @@ func (m *CellLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowerReadsPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.FollowerReadsPerSecond))))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.RetainedResultCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedResultCount))
 		i--
@@ -2643,6 +2653,9 @@ func (m *CellLoad) SizeVT() (n int) {
 	}
 	if m.RetainedResultCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedResultCount))
+	}
+	if m.FollowerReadsPerSecond != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4892,6 +4905,17 @@ func (m *CellLoad) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerReadsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.FollowerReadsPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,8 +19,11 @@ type CellLeadership struct {
 	Leader string
 	// HealthyVoters are the nodes that may become the leader.
 	HealthyVoters []string
-	// Weight is the load that the cell puts on its leader, in any unit.
+	// Weight is the load that the cell puts on its leader alone, in any unit.
 	Weight float64
+	// VoterWeight is the further load on each of Voters, whichever of them leads.
+	VoterWeight float64
+	Voters      []string
 }
 
 // LeaderTransfer moves the leadership of a cell between two nodes.
@@ -44,6 +47,9 @@ func planTransfers(cells []CellLeadership, tolerance float64) (transfers []Leade
 	}
 	for i := range planner.cells {
 		planner.assign(&planner.cells[i], cells[i].Leader)
+		for _, voter := range cells[i].Voters {
+			planner.loads[voter] += cells[i].VoterWeight
+		}
 	}
 	for pass, improved := 0, true; improved && pass < maxLeaderPasses; pass++ {
 		improved = false
