@@ -64,7 +64,21 @@ func scanRun(view kv.Reader, revision Revision, account string, span routing.Spa
 		}
 		return nil
 	})
-	return &bucketRun{account, span, revision, sortBuckets(buckets)}, recordCount, err
+	run := &bucketRun{account, span, revision, sortBuckets(slices.Clone(buckets))} // The clone has no spare capacity.
+	run.buckets.packNames()
+	return run, recordCount, err
+}
+
+// packNames moves the names into one allocation, so that a page reads adjacent memory.
+func (s sortedBuckets) packNames() {
+	var joined []byte
+	for _, bucket := range s {
+		joined = append(joined, bucket.name...)
+	}
+	packed := string(joined)
+	for i, bucket := range s {
+		s[i].name, packed = packed[:len(bucket.name)], packed[len(bucket.name):]
+	}
 }
 
 // reloadKeys returns r at the revision of view. changedKeys must list, in order,
