@@ -72,7 +72,7 @@ func newBatchDeletion(bucket string, batchNumber int) request {
 }
 
 func (r *region) listShapes() []shape {
-	return slices.Concat(r.listObjectShapes(), r.listLargeShapes(), r.listBucketShapes(), r.listMultipartShapes(), r.listGarbageShapes())
+	return slices.Concat(r.listObjectShapes(), r.listLargeShapes(), r.listPurgeShapes(), r.listBucketShapes(), r.listMultipartShapes(), r.listGarbageShapes())
 }
 
 func newSequentialPut(bucket string, i int) request { return newPut(bucket, formatKey(i)) }
@@ -141,8 +141,7 @@ func (r *region) listLargeShapes() []shape {
 	})
 	var oldestVersionID string
 	versioned := sync.OnceValue(func() string {
-		bucket := r.declareBucket("versioned", 0, nil)()
-		r.execute(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: bucket, Enabled: true})
+		bucket := r.declareVersionedBucket("versioned")()
 		oldestVersionID = r.execute(newPut(bucket, "k")).GetPutObject().VersionId
 		r.load(*largeCount, func(int) request { return newPut(bucket, "k") })
 		return bucket
@@ -161,14 +160,59 @@ func (r *region) listLargeShapes() []shape {
 			return get
 		}, hasObject},
 		{"PutObject/many-versions", func(int) request { return newPut(versioned(), "k") }, nil},
-		{"DeleteObject/many-versions-newest", func(int) request {
-			versionID := r.execute(newPut(versioned(), "k")).GetPutObject().VersionId
-			return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: versioned(), Key: "k", VersionId: versionID}
-		}, nil},
+		{"DeleteObject/many-versions-newest", func(int) request { return r.putAndBuildDeletion(versioned(), "k") }, nil},
 		newListShape("ListObjects/many-versions", versioned, "", 1000, 1),
 		newVersionListShape("ListObjectVersions/many-versions", versioned),
 		newVersionListShape("ListObjectVersions/large", large),
 	}
+}
+
+func (r *region) declareVersionedBucket(name string) func() string {
+	return sync.OnceValue(func() string {
+		r.execute(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: r.declareBucket(name, 0, nil)(), Enabled: true})
+		return name
+	})
+}
+
+// newPurge returns the deletion of the versions that listing returns, and advances listing.
+func (r *region) newPurge(listing *cellindexv1.ListObjectVersionsRequest) *cellindexv1.DeleteObjectsRequest {
+	page := r.execute(listing).GetListObjectVersions()
+	listing.KeyMarker, listing.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
+	deletion := &cellindexv1.DeleteObjectsRequest{Account: account, Bucket: listing.Bucket}
+	for _, listed := range page.Versions {
+		deletion.Objects = append(deletion.Objects, &cellindexv1.ObjectIdentifier{Key: listed.Key, VersionId: listed.VersionId})
+	}
+	return deletion
+}
+
+// listPurgeShapes deletes versions by ID, as a tool that empties a versioned bucket does.
+func (r *region) listPurgeShapes() []shape {
+	bucket := r.declareVersionedBucket("purged")
+	newPurgeShape := func(name string, keyCount int) shape {
+		return shape{name, func(batch int) request {
+			r.load(1000, func(i int) request { return newPut(bucket(), fmt.Sprint(batch, "/", i%keyCount)) })
+			return r.newPurge(&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket(), Prefix: fmt.Sprint(batch, "/")})
+		}, func(actual response, _ error) bool { return len(actual.GetDeleteObjects().GetResults()) == 1000 }}
+	}
+	purgedKey := sync.OnceValue(func() string {
+		r.load(*largeCount, func(int) request { return newPut(bucket(), "k") })
+		listing := &cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket(), Prefix: "k"}
+		for isFirstPage := true; isFirstPage || listing.KeyMarker != ""; isFirstPage = false {
+			r.execute(r.newPurge(listing))
+		}
+		return "k"
+	})
+	return []shape{
+		newPurgeShape("DeleteObjects/versions-of-1000-keys", 1000),
+		newPurgeShape("DeleteObjects/1000-versions-of-one-key", 1),
+		{"DeleteObject/after-purge-of-many-versions", func(int) request { return r.putAndBuildDeletion(bucket(), purgedKey()) }, nil},
+	}
+}
+
+// putAndBuildDeletion returns the deletion by ID of a new version.
+func (r *region) putAndBuildDeletion(bucket, key string) request {
+	versionID := r.execute(newPut(bucket, key)).GetPutObject().VersionId
+	return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: key, VersionId: versionID}
 }
 
 func (r *region) listBucketShapes() []shape {
