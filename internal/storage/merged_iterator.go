@@ -7,81 +7,81 @@ import (
 	"github.com/vokara/cellindex/internal/kv"
 )
 
-// mergedIterator is a kv.Iterator over the store with unapplied writes on top.
+// mergedIterator is a kv.Iterator with the writes of one transaction on top of base,
+// which iterates over the store and the older transactions.
 type mergedIterator struct {
-	stored kv.Iterator
-	// writes holds the last set or deletion of each key, sorted. It overrides deletedRanges.
-	writes        []kv.Operation
-	deletedRanges []kv.Range
+	base kv.Iterator
+	// writes overrides rangeDeletions, which holds offsets in the same transaction.
+	writes         sortedWrites
+	rangeDeletions []int
 
-	isStoredValid, isAtWrite bool
-	writeIndex               int
+	isBaseValid, isAtWrite bool
+	// write is the element of writes at writeIndex, if there is one.
+	writeIndex int
+	write      kv.Operation
 }
 
-// addWrite records the part of write that is in bounds. Writes arrive oldest first.
-func (m *mergedIterator) addWrite(write kv.Operation, bounds kv.Range) {
-	if write.Kind == kv.OperationDeleteRange {
-		m.deletedRanges = append(m.deletedRanges, kv.Range{Start: write.Key, End: write.End})
-		m.writes = slices.DeleteFunc(m.writes, func(earlier kv.Operation) bool { return coversKey(write, earlier.Key) })
-		return
+// mergeWrites returns base with the current writes of t in bounds on top.
+func (t *Transaction) mergeWrites(base kv.Iterator, bounds kv.Range) kv.Iterator {
+	writes := t.listWritesIn(bounds)
+	if len(writes.offsets) == 0 && len(t.rangeDeletions) == 0 {
+		return base
 	}
-	if write.Kind == kv.OperationTableChunk || !bounds.Contains(write.Key) {
-		return
-	}
-	if position, found := m.searchWrites(write.Key); found {
-		m.writes[position] = write
-	} else {
-		m.writes = slices.Insert(m.writes, position, write)
-	}
-}
-
-func (m *mergedIterator) searchWrites(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(m.writes, key, func(write kv.Operation, key []byte) int { return bytes.Compare(write.Key, key) })
+	return &mergedIterator{base: base, writes: writes, rangeDeletions: t.rangeDeletions}
 }
 
 func (m *mergedIterator) SeekGE(key []byte) bool {
-	m.writeIndex, _ = m.searchWrites(key)
-	m.isStoredValid = m.stored.SeekGE(key)
+	m.writeIndex, _ = m.writes.search(key)
+	m.isBaseValid = m.base.SeekGE(key)
 	return m.skipHiddenKeys()
 }
 
 func (m *mergedIterator) Next() bool {
 	if m.isAtWrite {
 		m.writeIndex++
-	} else if m.isStoredValid {
-		m.isStoredValid = m.stored.Next()
+	} else if m.isBaseValid {
+		m.isBaseValid = m.base.Next()
 	}
 	return m.skipHiddenKeys()
 }
 
 func (m *mergedIterator) skipHiddenKeys() bool {
-	for m.isStoredValid && m.isOverridden(m.stored.Key()) {
-		m.isStoredValid = m.stored.Next()
+	for m.isBaseValid && m.isOverridden(m.base.Key()) {
+		m.isBaseValid = m.base.Next()
 	}
-	for m.writeIndex < len(m.writes) && m.writes[m.writeIndex].Kind != kv.OperationSet {
-		m.writeIndex++
+	m.isAtWrite = m.skipDeletions() && (!m.isBaseValid || bytes.Compare(m.write.Key, m.base.Key()) < 0)
+	return m.isAtWrite || m.isBaseValid
+}
+
+// skipDeletions moves writeIndex to the next set, and reports whether there is one.
+func (m *mergedIterator) skipDeletions() bool {
+	for ; m.writeIndex < len(m.writes.offsets); m.writeIndex++ {
+		if m.write = m.writes.transaction.decodeWrite(m.writes.offsets[m.writeIndex]); m.write.Kind == kv.OperationSet {
+			return true
+		}
 	}
-	m.isAtWrite = m.writeIndex < len(m.writes) && (!m.isStoredValid || bytes.Compare(m.writes[m.writeIndex].Key, m.stored.Key()) < 0)
-	return m.isAtWrite || m.isStoredValid
+	return false
 }
 
 func (m *mergedIterator) isOverridden(key []byte) bool {
-	_, isWritten := m.searchWrites(key)
-	return isWritten || slices.ContainsFunc(m.deletedRanges, func(deleted kv.Range) bool { return deleted.Contains(key) })
+	_, isWritten := m.writes.search(key)
+	return isWritten || slices.ContainsFunc(m.rangeDeletions, func(offset int) bool {
+		return coversKey(m.writes.transaction.decodeWrite(offset), key)
+	})
 }
 
 func (m *mergedIterator) Key() []byte {
 	if m.isAtWrite {
-		return m.writes[m.writeIndex].Key
+		return m.write.Key
 	}
-	return m.stored.Key()
+	return m.base.Key()
 }
 
 func (m *mergedIterator) Value() []byte {
 	if m.isAtWrite {
-		return m.writes[m.writeIndex].Value
+		return m.write.Value
 	}
-	return m.stored.Value()
+	return m.base.Value()
 }
 
-func (m *mergedIterator) Close() error { return m.stored.Close() }
+func (m *mergedIterator) Close() error { return m.base.Close() }

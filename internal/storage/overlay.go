@@ -29,6 +29,7 @@ func (o *Overlay) Begin() *Transaction {
 		t, o.free = o.free[last], o.free[:last]
 	} else {
 		t = &Transaction{overlay: o, latest: map[uint64]int{}}
+		t.sorted.transaction = t
 	}
 	t.isOpen = true
 	o.layers = append(o.layers, t)
@@ -42,6 +43,7 @@ func (o *Overlay) release(layerIndex int) {
 	t := o.layers[layerIndex]
 	o.layers, o.free = slices.Delete(o.layers, layerIndex, layerIndex+1), append(o.free, t)
 	t.effects, t.rangeDeletions = t.effects[:0], t.rangeDeletions[:0]
+	t.sorted.offsets, t.unsorted = t.sorted.offsets[:0], t.unsorted[:0]
 	clear(t.latest)
 }
 
@@ -56,24 +58,33 @@ type Transaction struct {
 	// hash. rangeDeletions holds offsets too.
 	latest         map[uint64]int
 	rangeDeletions []int
+	// unsorted holds the offsets of the writes that sorted does not reflect yet.
+	sorted   sortedWrites
+	unsorted []int
 }
 
 // Set implements kv.Writer.
 func (t *Transaction) Set(key, value []byte) {
-	t.latest[maphash.Bytes(t.overlay.seed, key)] = len(t.effects)
+	t.indexNextWrite(key)
 	t.effects.Set(key, value)
 }
 
 // Delete implements kv.Writer.
 func (t *Transaction) Delete(key []byte) {
-	t.latest[maphash.Bytes(t.overlay.seed, key)] = len(t.effects)
+	t.indexNextWrite(key)
 	t.effects.Delete(key)
+}
+
+func (t *Transaction) indexNextWrite(key []byte) {
+	t.latest[maphash.Bytes(t.overlay.seed, key)] = len(t.effects)
+	t.unsorted = append(t.unsorted, len(t.effects))
 }
 
 // DeleteRange implements kv.Writer.
 func (t *Transaction) DeleteRange(bounds kv.Range) {
 	if !bounds.IsEmpty() {
 		t.rangeDeletions = append(t.rangeDeletions, len(t.effects))
+		t.unsorted = append(t.unsorted, len(t.effects))
 		t.effects.DeleteRange(bounds)
 	}
 }
@@ -91,15 +102,12 @@ func (t *Transaction) Get(key []byte) ([]byte, bool, error) {
 
 // NewIterator implements kv.Reader. The iterator does not see later writes.
 func (t *Transaction) NewIterator(bounds kv.Range) (kv.Iterator, error) {
-	stored, err := t.getView().NewIterator(bounds)
+	merged, err := t.getView().NewIterator(bounds)
 	if err != nil {
 		return nil, err
 	}
-	merged := &mergedIterator{stored: stored}
 	for _, layer := range t.overlay.layers {
-		for write := range layer.iterateWrites(0) {
-			merged.addWrite(write, bounds)
-		}
+		merged = layer.mergeWrites(merged, bounds)
 	}
 	return merged, nil
 }
