@@ -36,7 +36,7 @@ unreachable node, make sure that it is stopped and not merely cut off.`,
 			return options.printPlan(env, plan)
 		},
 	}
-	options.addFlags(command.Flags())
+	options.addFlags(command)
 	command.Flags().StringVar(&request.SourceNode, "from", "", "Use the replica on `NODE` (default: the most complete one)")
 	return command
 }

@@ -32,6 +32,6 @@ unreachable node, make sure that it is stopped and not merely cut off.`,
 			})
 		},
 	}
-	options.addFlags(command.Flags())
+	options.addFlags(command)
 	return command
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/display"
@@ -21,9 +20,11 @@ type recoveryOptions struct {
 	discardedNodes []string
 }
 
-func (o *recoveryOptions) addFlags(flags *pflag.FlagSet) {
+func (o *recoveryOptions) addFlags(command *cobra.Command) {
+	flags := command.Flags()
 	flags.BoolVar(&o.dryRun, "dry-run", false, "Print the plan without applying it")
 	flags.StringSliceVar(&o.discardedNodes, "discard", nil, "The voters to give up, as `NODE,...`; must match the plan")
+	restrictToCommandLine(command, "discard")
 }
 
 func (o *recoveryOptions) isPlanOnly(command *cobra.Command) bool {

@@ -21,8 +21,8 @@ const (
 	commandLineOnly = "command-line-only"
 )
 
-// restrictToCommandLine keeps a setting of another command from changing these
-// flags: a node's own "rack" must not add that rack to a drain.
+// restrictToCommandLine keeps variables and files from setting these flags. A node's
+// own "rack" must not add that rack to a drain, nor a stale variable confirm a loss of data.
 func restrictToCommandLine(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		command.Flag(name).Annotations = map[string][]string{commandLineOnly: {}}

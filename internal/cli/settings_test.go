@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 )
 
@@ -44,5 +45,13 @@ func TestSettingsErrorsNameTheirCause(t *testing.T) {
 		code := Run(t.Context(), []string{"version", "--config", writeSettingsFile(t, content)}, io.Discard, &stderr)
 		require.Equal(t, int(exitUsage), code)
 		require.Contains(t, stderr.String(), expected)
+	}
+}
+
+func TestOnlyTheCommandLineConfirmsARecovery(t *testing.T) {
+	t.Setenv("CELLINDEX_DISCARD", "node-1,node-2")
+	for _, command := range []*cobra.Command{newCellRecoverCommand(&environment{}), newCellRecreateCommand(&environment{})} {
+		require.NoError(t, applySettings(command))
+		require.False(t, command.Flags().Changed("discard"), command.Name())
 	}
 }
