@@ -25,13 +25,8 @@ func (l *leader) listNeeds(reserved reservations) (needs []need) {
 			needs = append(needs, next)
 		}
 	}
-	slices.SortStableFunc(needs, func(a, b need) int { return cmp.Compare(countSpareVoters(a.cell), countSpareVoters(b.cell)) })
+	slices.SortStableFunc(needs, func(a, b need) int { return cmp.Compare(a.cell.CountSpareVoters(), b.cell.CountSpareVoters()) })
 	return needs
-}
-
-// countSpareVoters returns how many more voters cell can lose.
-func countSpareVoters(cell *status.Cell) int {
-	return int(cell.Status.HealthyVoterCount) - len(cell.Status.Voters)/2 - 1
 }
 
 func (l *leader) findNeed(cell *status.Cell, reserved reservations) (next need, found bool) {

@@ -1,7 +1,6 @@
 package status
 
 import (
-	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -20,8 +19,7 @@ type accountShares struct {
 func newAccountShares(routingMap *routing.Map) accountShares {
 	shares := accountShares{map[routing.CellID]float64{}, routingMap.Hasher().ShardsPerAccount()}
 	for route := range routingMap.Routes() {
-		width := binary.BigEndian.Uint64(route.Span.Last[:]) - binary.BigEndian.Uint64(route.Span.First[:])
-		shares.keyFractions[route.Cell] += float64(width) / math.MaxUint64
+		shares.keyFractions[route.Cell] += route.Span.Fraction()
 	}
 	return shares
 }
@@ -69,7 +67,7 @@ func findWorstFailure(cells []*Cell, shares accountShares, getDomain func(node s
 			}
 		}
 		for domain, lostCount := range healthyCounts {
-			if int(cell.Status.HealthyVoterCount)-lostCount <= len(cell.Status.Voters)/2 {
+			if lostCount > cell.CountSpareVoters() {
 				stoppedByDomain[domain] = append(stoppedByDomain[domain], cell.ID)
 			}
 		}

@@ -1,5 +1,7 @@
 package status
 
+import "github.com/vokara/cellindex/internal/placement"
+
 // FindVoterWithoutData returns the node of a voter that is known to have no valid files, or "".
 func (c *Cell) FindVoterWithoutData() string {
 	for _, replica := range c.Status.Replicas {
@@ -8,4 +10,9 @@ func (c *Cell) FindVoterWithoutData() string {
 		}
 	}
 	return ""
+}
+
+// CountSpareVoters returns how many more voters the cell can lose.
+func (c *Cell) CountSpareVoters() int {
+	return int(c.Status.HealthyVoterCount) - placement.CountMajority(len(c.Status.Voters))
 }
