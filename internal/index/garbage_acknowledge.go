@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -8,29 +9,59 @@ import (
 	"github.com/vokara/cellindex/internal/routing"
 )
 
-// acknowledgeGarbage processes the leading record IDs that lie in span.
+// maxRewrittenChunkSize bounds the effects of one acknowledgement. Each of its IDs
+// can leave a different chunk of 256 KiB to be written again.
+const maxRewrittenChunkSize = 8 << 20
+
+// acknowledgeGarbage processes the leading record IDs that lie in span. It
+// rewrites each chunk once, whatever the order of the IDs.
 func (e *Evaluator) acknowledgeGarbage(transaction kv.Transaction, span routing.Span, request *cellindexv1.AcknowledgeGarbageRequest) (*cellindexv1.Response, error) {
 	ids, err := parseRecordIDs(request.RecordIds)
 	if err != nil {
 		return nil, err
 	}
-	processedCount := 0
-	for len(ids) > 0 && span.Contains(ids[0].routingKey) {
-		runLength := 1
-		for runLength < len(ids) && ids[runLength].routingKey == ids[0].routingKey && ids[runLength].chunk == ids[0].chunk {
-			runLength++
+	if outside := slices.IndexFunc(ids, func(id recordID) bool { return !span.Contains(id.routingKey) }); outside >= 0 {
+		ids = ids[:outside]
+	}
+	processedCount, rewrittenSize := len(ids), 0
+	for _, group := range groupByChunk(ids) {
+		if rewrittenSize >= maxRewrittenChunkSize {
+			// The caller may send some removed IDs again, which has no effect.
+			processedCount = group.firstIndex
+			break
 		}
-		bucket, err := e.loadBucket(transaction, ids[0].routingKey)
+		bucket, err := e.loadBucket(transaction, group.ids[0].routingKey)
 		if err != nil {
 			return nil, err
 		}
-		if err := bucket.removeRecords(ids[:runLength]); err != nil {
+		writtenSize, err := bucket.removeRecords(group.ids)
+		if err != nil {
 			return nil, err
 		}
-		ids = ids[runLength:]
-		processedCount += runLength
+		rewrittenSize += writtenSize
 	}
 	return (&cellindexv1.AcknowledgeGarbageResponse{ProcessedCount: int32(processedCount)}).Envelope(), nil
+}
+
+// chunkGroup holds a request's IDs of one chunk, and the index of the first in the request.
+type chunkGroup struct {
+	firstIndex int
+	ids        []recordID
+}
+
+// groupByChunk returns groups in ascending order of firstIndex.
+func groupByChunk(ids []recordID) (groups []*chunkGroup) {
+	groupsByChunk := map[recordID]*chunkGroup{}
+	for i, id := range ids {
+		chunk := recordID{routingKey: id.routingKey, chunk: id.chunk}
+		group := groupsByChunk[chunk]
+		if group == nil {
+			group = &chunkGroup{firstIndex: i}
+			groupsByChunk[chunk], groups = group, append(groups, group)
+		}
+		group.ids = append(group.ids, id)
+	}
+	return groups
 }
 
 func parseRecordIDs(encoded [][]byte) (ids []recordID, err error) {
@@ -44,15 +75,16 @@ func parseRecordIDs(encoded [][]byte) (ids []recordID, err error) {
 }
 
 // removeRecords removes records of one chunk, and the chunk with its last record.
-func (b *bucketWriter) removeRecords(ids []recordID) error {
+// It returns the size of the value that it wrote, if any.
+func (b *bucketWriter) removeRecords(ids []recordID) (writtenSize int, _ error) {
 	storageKey := encodeSequenceKey(garbageKeyspace, b.routingKey, ids[0].chunk)
 	encoded, found, err := b.reader.Get(storageKey)
 	if err != nil || !found {
-		return err
+		return 0, err
 	}
 	var chunk garbageChunk
 	if err := chunk.decode(encoded); err != nil {
-		return err
+		return 0, err
 	}
 	for _, id := range ids {
 		itemIndex, found := slices.BinarySearchFunc(chunk.items, id.ordinal, func(item garbageItem, ordinal byte) int {
@@ -62,16 +94,20 @@ func (b *bucketWriter) removeRecords(ids []recordID) error {
 			continue
 		}
 		if err := b.removeRecord(&chunk.items[itemIndex], id.partNumber); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	chunk.items = slices.DeleteFunc(chunk.items, func(item garbageItem) bool { return item.records.count == 0 })
 	if len(chunk.items) == 0 {
 		b.writer.Delete(storageKey)
-	} else {
-		b.set(storageKey, chunk.encode(b.valueBuffer))
+		return 0, nil
 	}
-	return nil
+	remaining := chunk.encode(b.valueBuffer)
+	if bytes.Equal(remaining, encoded) {
+		return 0, nil
+	}
+	b.set(storageKey, remaining)
+	return len(remaining), nil
 }
 
 func (b *bucketWriter) removeRecord(item *garbageItem, partNumber int32) error {

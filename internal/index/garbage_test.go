@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
@@ -148,4 +149,51 @@ func TestResolveLocationRequiresARecordOfTheBucketID(t *testing.T) {
 	newEmptyFixture(t).requireRejection(pb.Error_NO_SUCH_BUCKET, request)
 	request.BucketId += "0"
 	f.requireRejection(pb.Error_NO_SUCH_BUCKET, request)
+}
+
+// sizeCountingStore sums the sizes of the values that are set.
+type sizeCountingStore struct {
+	kv.Transaction
+	writtenSize int
+}
+
+func (s *sizeCountingStore) Set(key, value []byte) {
+	s.writtenSize += len(value)
+	s.Transaction.Set(key, value)
+}
+
+// createFullChunks returns the IDs of new records with maximal locations.
+// Consecutive IDs belong to different chunks.
+func (f *fixture) createFullChunks(chunkCount int) (ids [][]byte) {
+	for i := range chunkCount*maxChunkItemCount + 1 {
+		f.putObject("k", fmt.Sprintf("%0*d", maxLocationSize, i))
+	}
+	records := f.fetchGarbage(0)
+	for i := range records {
+		ids = append(ids, records[i%chunkCount*maxChunkItemCount+i/chunkCount].RecordId)
+	}
+	return ids
+}
+
+func TestAcknowledgementInAnyOrderRewritesEachChunkOnce(t *testing.T) {
+	f := newFixture(t)
+	ids := f.createFullChunks(3)
+	store := &sizeCountingStore{Transaction: f.store}
+	f.store = store
+	actual := f.execute(&pb.AcknowledgeGarbageRequest{RecordIds: ids[1:]}).GetAcknowledgeGarbage()
+	require.EqualValues(t, len(ids)-1, actual.ProcessedCount)
+	require.Less(t, store.writtenSize, 2*maxLocationSize)
+	require.Len(t, f.fetchGarbage(0), 1)
+}
+
+func TestAcknowledgementLeavesIDsBeyondItsSizeLimitToTheNextCall(t *testing.T) {
+	const chunkCount = maxRewrittenChunkSize/(maxChunkItemCount*maxLocationSize) + 2
+	f := newFixture(t)
+	ids := f.createFullChunks(chunkCount)[:2*chunkCount]
+	callCount := 0
+	for ; len(ids) > 0; callCount++ {
+		ids = ids[f.execute(&pb.AcknowledgeGarbageRequest{RecordIds: ids}).GetAcknowledgeGarbage().ProcessedCount:]
+	}
+	require.Equal(t, 2, callCount)
+	require.Len(t, f.fetchGarbage(0), chunkCount*(maxChunkItemCount-2))
 }

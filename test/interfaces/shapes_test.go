@@ -3,6 +3,8 @@ package interfaces
 import (
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -249,6 +251,9 @@ func (r *region) listBucketShapes() []shape {
 		{"CreateBucket/many-buckets", func(i int) request {
 			return &cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)}
 		}, nil},
+		{"CreateBucket/many-accounts", func(i int) request {
+			return &cellindexv1.CreateBucketRequest{Account: fmt.Sprint("account-", i), Bucket: formatBucket(0)}
+		}, nil},
 		{"DeleteBucket/many-buckets", func(i int) request {
 			r.execute(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
 			return &cellindexv1.DeleteBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)}
@@ -351,6 +356,8 @@ func (r *region) listGarbageShapes() (shapes []shape) {
 			for _, record := range createGarbage(r.declareBucket(fmt.Sprint("acknowledged-", i), 0, nil)(), count) {
 				acknowledgement.RecordIds = append(acknowledgement.RecordIds, record.RecordId)
 			}
+			// A collector that frees locations concurrently acknowledges them in any order.
+			mathrand.Shuffle(count, reflect.Swapper(acknowledgement.RecordIds))
 			return acknowledgement
 		}, func(actual response, _ error) bool {
 			return int(actual.GetAcknowledgeGarbage().GetProcessedCount()) == count

@@ -340,7 +340,8 @@ func (x *AcknowledgeGarbageRequest) GetCommitDeadline() int64 {
 type AcknowledgeGarbageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of leading record_ids that the cell processed, at least 1. The
-	// next ID belongs to another span: send the remainder in a new call.
+	// next ID belongs to another span, or the call has reached its work limit: send
+	// the remainder in a new call.
 	ProcessedCount int32 `protobuf:"varint,1,opt,name=processed_count,json=processedCount,proto3" json:"processed_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
