@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// DefaultSnapshotBytesPerSecond leaves a disk of 50 MiB/s enough for its logs.
-	DefaultSnapshotBytesPerSecond = 32 << 20
+	// DefaultSnapshotBytesPerSecond counts uncompressed bytes, and is about what one
+	// core encodes. A receiver with a slow disk lowers the rate by itself.
+	DefaultSnapshotBytesPerSecond = 128 << 20
 	maxConcurrentSnapshots        = 2
 	snapshotChunkSize             = 128 << 10
 	// snapshotSlotTimeout is short because a waiting snapshot ages and pins the

@@ -125,14 +125,14 @@ func (s *Store) ReceiveSnapshot(input io.Reader) (*ReceivedSnapshot, error) {
 }
 
 func (r *ReceivedSnapshot) writeTable(input io.Reader) (isLast bool, err error) {
-	fs, options := r.store.engine.config.FS, r.store.options
+	fs := r.store.engine.config.FS
 	path := fs.PathJoin(r.store.getIncomingDirectory(), rand.Text())
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false, err
 	}
 	r.paths = append(r.paths, path)
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: options.BytesPerSync})
+	file = vfs.NewSyncingFile(snapshotFile{file}, vfs.SyncingFileOptions{BytesPerSync: snapshotSyncSize})
 	table := r.store.newTableWriter(objstorageprovider.NewFileWritable(file))
 	defer func() { err = errors.Join(err, table.Close()) }()
 	for size := 0; size < targetTableSize; {
