@@ -20,11 +20,11 @@ type replicaFiles struct {
 }
 
 func (h *Host) createFiles(replicaPath string) (*replicaFiles, error) {
-	return h.openFilesWith(raftlog.Create, replicaPath)
+	return h.openFilesWith(createLog, replicaPath)
 }
 
 func (r *hostedReplica) openFiles() (*replicaFiles, error) {
-	files, err := r.host.openFilesWith(raftlog.Open, r.host.config.Directory.ReplicaPath(r.name))
+	files, err := r.host.openFilesWith(trimAndOpenLog, r.host.config.Directory.ReplicaPath(r.name))
 	if errors.Is(err, os.ErrNotExist) {
 		// A replica's directory gets its name only once it is complete.
 		return nil, fmt.Errorf("%w: %w", kv.ErrCorruption, err)
@@ -32,15 +32,28 @@ func (r *hostedReplica) openFiles() (*replicaFiles, error) {
 	return files, err
 }
 
-func (h *Host) openFilesWith(openLog func(vfs.FS, string) (*raftlog.Log, error), replicaPath string) (*replicaFiles, error) {
+func createLog(fs vfs.FS, directory string, _ uint64) (*raftlog.Log, error) {
+	return raftlog.Create(fs, directory)
+}
+
+func trimAndOpenLog(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error) {
+	if err := raftlog.Trim(fs, directory, flushedIndex); err != nil {
+		return nil, err
+	}
+	return raftlog.Open(fs, directory)
+}
+
+type openLogFunc func(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error)
+
+func (h *Host) openFilesWith(openLog openLogFunc, replicaPath string) (*replicaFiles, error) {
 	fs := h.config.Directory.FS()
-	log, err := openLog(fs, fs.PathJoin(replicaPath, "log"))
+	store, err := h.config.Engine.Open(fs.PathJoin(replicaPath, "store"))
 	if err != nil {
 		return nil, err
 	}
-	store, err := h.config.Engine.Open(fs.PathJoin(replicaPath, "store"))
+	log, err := openLog(fs, fs.PathJoin(replicaPath, "log"), store.FlushedIndex())
 	if err != nil {
-		return nil, errors.Join(err, log.Close())
+		return nil, errors.Join(err, store.Close())
 	}
 	return &replicaFiles{log, store}, nil
 }

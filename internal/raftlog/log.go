@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +36,8 @@ type Log struct {
 	record []byte
 	spares sparePool
 	marker syncMarker
+	// rotationTime is when the last segment became full.
+	rotationTime time.Time
 
 	// filesMu is read-locked during reads of segment files, and locked to close one.
 	filesMu sync.RWMutex
@@ -92,14 +95,15 @@ func (l *Log) Sync() error {
 	return err
 }
 
-// Truncate discards the entries up to index, and frees the segments that hold
-// no other. Some discarded entries can reappear when the log is opened again.
+// Truncate discards the entries up to index, and frees a few of the segments that
+// hold no other; later calls free the rest. Some discarded entries can reappear
+// when the log is opened again.
 func (l *Log) Truncate(index uint64) error {
 	l.mu.Lock()
 	l.index.truncate(min(max(index, l.index.baseIndex), l.index.lastIndex()))
 	l.mu.Unlock()
 
-	for len(l.segments) > 1 && l.segments[1].header.LastIndex <= l.index.baseIndex {
+	for i := 0; i < maxFreedCount && len(l.segments) > 1 && l.segments[1].header.LastIndex <= l.index.baseIndex; i++ {
 		oldest := l.segments[0]
 		l.filesMu.Lock()
 		l.mu.Lock()
@@ -110,7 +114,7 @@ func (l *Log) Truncate(index uint64) error {
 			return fmt.Errorf("free %s: %w", l.getSegmentPath(oldest.sequence), err)
 		}
 	}
-	return nil
+	return l.removeExcessSpare()
 }
 
 // Close closes the files without syncing.

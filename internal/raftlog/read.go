@@ -32,17 +32,6 @@ func (l *Log) LastIndex() uint64 {
 	return l.index.lastIndex()
 }
 
-// Size returns the bytes of the segments' records, all of which Open reads.
-func (l *Log) Size() int64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	var size int64
-	for _, segment := range l.segments {
-		size += segment.size
-	}
-	return size
-}
-
 // Term returns the term of an entry from FirstIndex()-1 to LastIndex(). Outside
 // that range it returns raft.ErrCompacted or raft.ErrUnavailable.
 func (l *Log) Term(index uint64) (uint64, error) {

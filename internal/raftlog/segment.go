@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -127,6 +128,7 @@ func (l *Log) prepareActiveSegment() (*segment, error) {
 	if err := l.disableDirectIO(active); err != nil {
 		return nil, err
 	}
+	l.rotationTime = time.Now()
 	next, err := l.addSegment(active.sequence+1, active.size)
 	if err != nil {
 		return nil, fmt.Errorf("create %s: %w", l.getSegmentPath(active.sequence+1), err)
@@ -207,7 +209,7 @@ func (l *Log) openSegment(path string, sequence uint64) (*segment, error) {
 // directory keeps the remaining segments consecutive after a crash.
 func (l *Log) recycleSegment(closed *segment) (err error) {
 	path := l.getSegmentPath(closed.sequence)
-	if closed.capacity < maxSegmentCapacity || len(l.spares.paths) >= maxSpareCount {
+	if closed.capacity < maxSegmentCapacity || len(l.spares.paths) >= l.getSpareLimit() {
 		err = l.fs.Remove(path)
 	} else {
 		sparePath := l.newSparePath()

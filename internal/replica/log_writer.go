@@ -11,12 +11,6 @@ const (
 	// The writer tries to truncate the log after this many ticks or bytes.
 	truncationTicks = 100
 	truncationSize  = 1 << 20
-	// maxRetainedLogSize is the log size beyond which a lagging member no longer
-	// delays truncation, and so needs a snapshot. A restart reads the whole log.
-	maxRetainedLogSize = 64 << 20
-	// maxSnapshotLogSize replaces that limit for a member that is catching up from
-	// a snapshot, which would otherwise need another.
-	maxSnapshotLogSize = 1 << 30
 	// writeOverhead is what a write counts towards the backlog besides its entries.
 	writeOverhead = 512
 )
@@ -145,25 +139,4 @@ func (r *Replica) finishWritesLocked(writes []logWrite, duration time.Duration) 
 		r.counters.LogSyncs++
 		r.counters.LogSyncNanoseconds += uint64(duration)
 	}
-}
-
-// truncateLog drops the entries that the store has flushed and no member needs.
-func (r *Replica) truncateLog() error {
-	index, logSize := r.config.Store.FlushedIndex(), r.config.Log.Size()
-	advanced := false
-	r.update(func() {
-		index = min(index, r.log.appliedIndex, r.log.lastIndex)
-		if logSize <= maxRetainedLogSize {
-			index = min(index, r.getReplicatedIndexLocked())
-		} else if logSize <= maxSnapshotLogSize && r.leading != nil {
-			index = min(index, r.getCatchUpIndexLocked())
-		}
-		if advanced = index >= r.log.firstIndex; advanced {
-			r.log.firstIndex = index + 1
-		}
-	})
-	if !advanced {
-		return nil
-	}
-	return r.config.Log.Truncate(index)
 }
