@@ -25,16 +25,31 @@ func readMemoryBytes(root fs.FS) int64 {
 	if kibibytes, err := strconv.ParseInt(readField(root, "proc/meminfo", "MemTotal:"), 10, 64); err == nil {
 		memoryBytes = kibibytes << 10
 	}
-	limitFiles := []string{"memory/memory.limit_in_bytes", "memory.max"}
-	for cgroup := path.Join("/", readField(root, "proc/self/cgroup", "0::")); cgroup != "/"; cgroup = path.Dir(cgroup) {
-		limitFiles = append(limitFiles, path.Join(cgroup, "memory.max"))
-	}
-	for _, name := range limitFiles {
+	for _, name := range listLimitFiles(root) {
 		if limit, err := strconv.ParseInt(readField(root, path.Join("sys/fs/cgroup", name), ""), 10, 64); err == nil {
 			memoryBytes = min(memoryBytes, limit)
 		}
 	}
 	return memoryBytes
+}
+
+// listLimitFiles returns the paths, below the mount point of cgroup v1 or v2, of
+// the memory limits of this process.
+func listLimitFiles(root fs.FS) (paths []string) {
+	limitFileByController := map[string]string{"memory": "memory.limit_in_bytes", "": "memory.max"}
+	for controller, name := range limitFileByController {
+		paths = append(paths, path.Join(controller, name))
+	}
+	content, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(content)) {
+		_, membership, _ := strings.Cut(strings.TrimSpace(line), ":")
+		controller, cgroup, _ := strings.Cut(membership, ":")
+		name, hasLimit := limitFileByController[controller]
+		for cgroup = path.Join("/", cgroup); hasLimit && cgroup != "/"; cgroup = path.Dir(cgroup) {
+			paths = append(paths, path.Join(controller, cgroup, name))
+		}
+	}
+	return paths
 }
 
 // readField returns the first word after prefix in the first line that starts

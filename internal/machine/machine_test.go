@@ -13,11 +13,12 @@ func TestReadMemoryBytesTakesTheLowestLimit(t *testing.T) {
 		file, content string
 		expected      int64
 	}{
-		{"proc/self/cgroup", "1:cpu:/\n0::/system.slice/cellindex.service\n", fallbackMemoryBytes},
+		{"proc/self/cgroup", "2:memory:/node\n1:cpu:/\n0::/system.slice/cellindex.service\n", fallbackMemoryBytes},
 		{"proc/meminfo", "MemTotal:       16777216 kB\nMemFree: 1 kB\n", 16 << 30},
 		{"sys/fs/cgroup/system.slice/cellindex.service/memory.max", "max\n", 16 << 30},
 		{"sys/fs/cgroup/system.slice/memory.max", "8589934592\n", 8 << 30},
 		{"sys/fs/cgroup/memory/memory.limit_in_bytes", "1073741824\n", 1 << 30},
+		{"sys/fs/cgroup/memory/node/memory.limit_in_bytes", "536870912\n", 512 << 20},
 	} {
 		root[step.file] = &fstest.MapFile{Data: []byte(step.content)}
 		require.Equal(t, step.expected, readMemoryBytes(root), step.file)
