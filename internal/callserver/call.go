@@ -9,6 +9,7 @@ import (
 	"github.com/vokara/cellindex/internal/admission"
 	"github.com/vokara/cellindex/internal/callpb"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/index"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
@@ -100,6 +101,7 @@ func (c *call) fail(failure *cellindexv1.Error) {
 func (c *call) sendReply() {
 	c.reply.Id, c.reply.Cell = c.message.Id, c.message.Cell
 	c.sender.sendReply(&c.reply)
+	index.RecycleResponse(c.reply.Response)
 	*c = call{}
 	callPool.Put(c)
 }

@@ -35,7 +35,6 @@ func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *
 		return nil, err
 	}
 	objects := &objectCursor{iterator: iterator, routingKey: b.routingKey, marker: query.marker, result: newSummaryEncoder()}
-	defer objects.result.release()
 	found, err := query.collectPage(objects)
 	if err != nil {
 		return nil, err
@@ -61,7 +60,7 @@ type objectCursor struct {
 	iterator   kv.Iterator
 	routingKey routing.Key
 	marker     string
-	result     *summaryEncoder
+	result     summaryEncoder
 }
 
 func (c *objectCursor) seekStart() bool { return c.seek(c.marker + "\x00") }

@@ -15,7 +15,6 @@ func (b *bucketReader) listObjectVersions(request *cellindexv1.ListObjectVersion
 	if err != nil {
 		return nil, err
 	}
-	defer versions.result.release()
 	found, err := query.collectPage(versions)
 	if err != nil {
 		return nil, err
@@ -54,7 +53,7 @@ type versionCursor struct {
 	routingKey     routing.Key
 	marker         string
 	markerSequence sequence
-	result         *summaryEncoder
+	result         summaryEncoder
 	// lastCollected holds only the ID of that version.
 	lastCollected version
 

@@ -1,12 +1,13 @@
 package index
 
 import (
-	"bytes"
 	"encoding/binary"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 // summariesField is the number of both ListObjectsResponse.objects and
@@ -35,14 +36,27 @@ type summaryEncoder struct {
 	summary, lastKey []byte
 }
 
-var summaryEncoderPool = sync.Pool{New: func() any { return new(summaryEncoder) }}
+// pageBufferPool holds empty buffers, which unlike new memory are likely to be in the CPU's caches.
+var pageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// newSummaryEncoder returns an empty encoder that the caller releases.
-func newSummaryEncoder() *summaryEncoder { return summaryEncoderPool.Get().(*summaryEncoder) }
+func newSummaryEncoder() summaryEncoder {
+	const typicalSummarySize = 256
+	return summaryEncoder{encoded: *pageBufferPool.Get().(*[]byte), summary: make([]byte, 0, typicalSummarySize)}
+}
 
-func (e *summaryEncoder) release() {
-	e.encoded = e.encoded[:0]
-	summaryEncoderPool.Put(e)
+// RecycleResponse lets later listings reuse the memory of response, which may be
+// nil. The caller must not use response afterwards.
+func RecycleResponse(response *cellindexv1.Response) {
+	var listing proto.Message
+	switch body := response.GetBody().(type) {
+	case *cellindexv1.Response_ListObjects:
+		listing = body.ListObjects
+	case *cellindexv1.Response_ListObjectVersions:
+		listing = body.ListObjectVersions
+	default:
+		return
+	}
+	pageBufferPool.Put(new([]byte(listing.ProtoReflect().GetUnknown()[:0])))
 }
 
 func (e *summaryEncoder) addSummary(key []byte, source *version, isLatest bool) {
@@ -64,7 +78,7 @@ func (e *summaryEncoder) addSummary(key []byte, source *version, isLatest bool) 
 // attachSummaries makes the summaries unknown fields of response. Marshalling
 // copies those verbatim, so the receiver decodes them as summariesField.
 func (e *summaryEncoder) attachSummaries(response proto.Message) {
-	response.ProtoReflect().SetUnknown(bytes.Clone(e.encoded))
+	response.ProtoReflect().SetUnknown(e.encoded)
 }
 
 // appendTextField, like the two functions below, omits a zero value and requires

@@ -178,6 +178,7 @@ func (l *leader) timeRead(view *storage.View, scope index.Scope, request *cellin
 		_, err = response.MarshalToSizedBufferVT(l.frame)
 	}
 	l.readDuration += time.Since(startTime)
+	defer index.RecycleResponse(response)
 	return indextest.ReceiveResponse(response), err
 }
 
