@@ -130,8 +130,6 @@ func (c *BucketCache) listChangedKeysLocked(run *bucketRun, revision Revision) (
 	return slices.Compact(changedKeys)
 }
 
-// storeRun evicts at random. A listing visits its runs in a cycle, so evicting the
-// least recently used would leave no hit for an account that exceeds the capacity.
 func (c *BucketCache) storeRun(stored *bucketRun) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -146,8 +144,18 @@ func (c *BucketCache) storeRun(stored *bucketRun) {
 		position, _ = c.searchRunsLocked(stored.span.First)
 		c.runs = slices.Insert(c.runs, position, stored)
 	}
-	for c.bucketCount += len(stored.buckets); c.bucketCount > maxCachedBucketCount || len(c.runs) > maxCachedRunCount; {
+	c.bucketCount += len(stored.buckets)
+	c.evictRunsLocked(stored)
+}
+
+// evictRunsLocked chooses at random, except that stored displaces no run of its own
+// account. Each page visits all of those, so that would only add a miss.
+func (c *BucketCache) evictRunsLocked(stored *bucketRun) {
+	for c.bucketCount > maxCachedBucketCount || len(c.runs) > maxCachedRunCount {
 		evicted := c.runs[rand.IntN(len(c.runs))]
+		if evicted.account == stored.account {
+			evicted = stored
+		}
 		c.deleteRunsLocked(func(run *bucketRun) bool { return run == evicted })
 	}
 }
