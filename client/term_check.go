@@ -26,7 +26,7 @@ const (
 	maxTermCheckConcurrency = 32
 	// termCheckTimeout is how long a read waits for followers after the leader has answered.
 	// It exceeds the pause between frames on a congested path.
-	termCheckTimeout = 75 * time.Millisecond
+	termCheckTimeout = 125 * time.Millisecond
 )
 
 // termReport is a follower's answer to the probe of one read.

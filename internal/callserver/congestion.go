@@ -10,15 +10,18 @@ import (
 
 const (
 	congestionPeriod = 100 * time.Millisecond
-	// A node is congested if its goroutines wait longer than maxSchedulingDelay for a processor, on average.
-	maxSchedulingDelay = 1500 * time.Microsecond
+	// A node is congested if its goroutines wait for a processor for longer, on average, than
+	// maxSchedulingDelay plus the frame interval divided by intervalToDelayRatio.
+	// The second term keeps a long interval for a node that would otherwise fall behind.
+	maxSchedulingDelay   = 1500 * time.Microsecond
+	intervalToDelayRatio = 32
 	// Up to cheapFrameRate per second and processor, frames are not the cause of congestion.
-	cheapFrameRate = 800
+	cheapFrameRate = 400
 
 	// The frame interval doubles in a congested period, because a node that falls
 	// behind gets slower, and otherwise shrinks by a sixteenth.
 	minFrameInterval   = time.Millisecond
-	maxFrameInterval   = 48 * time.Millisecond
+	maxFrameInterval   = 100 * time.Millisecond
 	frameIntervalDecay = 16
 )
 
@@ -64,7 +67,8 @@ func (c *congestionControl) recordFrame(previousTime, now time.Time) {
 // adjustInterval returns the frame interval that follows a period that ends now.
 func (p framePeriod) adjustInterval(interval, schedulingDelay time.Duration, processorCount int, now time.Time) time.Duration {
 	cheapSpacing := time.Second / time.Duration(cheapFrameRate*processorCount)
-	if schedulingDelay > maxSchedulingDelay && time.Duration(p.frameCount)*cheapSpacing > now.Sub(p.startTime) {
+	isCongested := schedulingDelay > maxSchedulingDelay+interval/intervalToDelayRatio
+	if isCongested && time.Duration(p.frameCount)*cheapSpacing > now.Sub(p.startTime) {
 		interval = 2 * max(interval, minFrameInterval)
 	} else {
 		interval -= interval / frameIntervalDecay

@@ -8,7 +8,7 @@ import (
 )
 
 // replySender sends the replies of one connection. While the node is congested, a
-// reply waits up to half of the frame interval for those of the connection's other calls.
+// reply waits up to one frame interval for those of the connection's other calls.
 type replySender struct {
 	stream           *transport.Stream
 	congestion       *congestionControl
@@ -20,7 +20,7 @@ func (s *replySender) sendReply(reply *callpb.Reply) {
 	reply.FrameIntervalMicroseconds = uint32(frameInterval.Microseconds())
 	var err error
 	if s.pendingCallCount.Add(-1) > 0 && frameInterval > 0 {
-		err = s.stream.SendWithin(reply, frameInterval/2)
+		err = s.stream.SendWithin(reply, frameInterval)
 	} else {
 		err = s.stream.Send(reply)
 	}
