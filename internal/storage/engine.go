@@ -34,7 +34,7 @@ const (
 	// The effects applied since the last flush began are what a restart replays.
 	// A node's stores divide maxNodeUnflushedSize, within the two other limits.
 	maxNodeUnflushedSize  = 128 << 20
-	maxStoreUnflushedSize = 12 << 20
+	maxStoreUnflushedSize = 28 << 20
 	minStoreUnflushedSize = 1 << 20
 
 	// Pebble charges a store's current and recycled memtable to the block cache.

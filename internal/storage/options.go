@@ -16,7 +16,7 @@ const (
 	formatVersion = pebble.FormatTableFormatV6
 	// memtableSize holds maxStoreUnflushedSize of typical effects. A store's
 	// first memtable has 256 KiB, and each full one doubles that.
-	memtableSize = 16 << 20
+	memtableSize = 48 << 20
 	// backlogSublevelCount is twice the depth of L0 at which a compaction starts.
 	backlogSublevelCount = 8
 	// firstBulkKeyspace follows the keyspaces of a cell's own, short-lived state.
