@@ -15,10 +15,13 @@ import (
 const (
 	callTimeout = 5 * time.Second
 
-	// The search for the highest rate bisects this interval on a logarithmic
-	// scale, to a resolution of 14%.
-	minSearchedRate, maxSearchedRate = 250, 1_000_000
-	searchStepCount                  = 6
+	// The search for the highest rate bisects the interval from 0 to the maximum
+	// rate, to 3% of the latter. It never overloads a system, since the backlog of
+	// compactions would spoil the following steps.
+	searchStepCount = 5
+	// A step ends once this many of its runs agree, so that one outlier cannot
+	// exclude half of the interval.
+	agreeingRunCount = 2
 )
 
 func (e *experiment) measureRound(ctx context.Context, measured *system) (err error) {
@@ -40,26 +43,46 @@ func (e *experiment) measureRound(ctx context.Context, measured *system) (err er
 	return nil
 }
 
-// findHighestRate returns the fastest open-loop run whose p99 is within the limit.
-func (e *experiment) findHighestRate(ctx context.Context, measured *system) (best bench.Summary, err error) {
-	limit := bench.Milliseconds(e.p99Limit.Seconds() * 1000)
-	low, high := float64(minSearchedRate), float64(maxSearchedRate)
+// findHighestRate returns a run at the highest open-loop rate whose median p99 is within the limit.
+func (e *experiment) findHighestRate(ctx context.Context, measured *system) (bench.Summary, error) {
+	maximum, err := e.runLoad(ctx, measured, bench.RunConfig{Concurrency: e.concurrency})
+	if err != nil {
+		return bench.Summary{}, err
+	}
+	var best *bench.Summary
+	low, high := 0.0, maximum.AchievedRate
 	for range searchStepCount {
-		rate := math.Sqrt(low * high)
-		summary, err := e.runLoad(ctx, measured, bench.RunConfig{Rate: rate})
-		switch {
+		rate := (low + high) / 2
+		switch passed, err := e.checkRate(ctx, measured, rate); {
 		case err != nil:
-			return best, err
-		case summary.ErrorCount == 0 && summary.Total.Region.P99 <= limit:
-			low, best = rate, summary
+			return bench.Summary{}, err
+		case passed != nil:
+			low, best = rate, passed
 		default:
 			high = rate
 		}
 	}
-	if low == minSearchedRate {
-		return best, fmt.Errorf("p99 exceeds %v even at %.0f calls/s", e.p99Limit, high)
+	if best == nil {
+		return bench.Summary{}, fmt.Errorf("p99 exceeds %v even at %.0f calls/s", e.p99Limit, high)
 	}
-	return best, nil
+	return *best, nil
+}
+
+// checkRate returns a run at rate if most such runs meet the p99 limit, and otherwise nil.
+func (e *experiment) checkRate(ctx context.Context, measured *system, rate float64) (*bench.Summary, error) {
+	limit := bench.Milliseconds(e.p99Limit.Seconds() * 1000)
+	for passCount, failureCount := 0, 0; failureCount < agreeingRunCount; {
+		summary, err := e.runLoad(ctx, measured, bench.RunConfig{Rate: rate})
+		if err != nil {
+			return nil, err
+		}
+		if summary.ErrorCount > 0 || summary.Total.Region.P99 > limit {
+			failureCount++
+		} else if passCount++; passCount == agreeingRunCount {
+			return &summary, nil
+		}
+	}
+	return nil, nil
 }
 
 // runLoad completes config, which selects a rate or a concurrency, and runs it.
@@ -73,8 +96,9 @@ func (e *experiment) runLoad(ctx context.Context, measured *system, config bench
 		return bench.Summary{}, err
 	}
 	summary := result.Summarize(0)
-	fmt.Printf("%-9s %8.0f calls/s %8.1f µs CPU per call   p50 %v   p99 %v   %d errors\n", measured.name,
-		summary.AchievedRate, summary.CPUMicrosecondsPerCall, summary.Total.Region.P50, summary.Total.Region.P99, summary.ErrorCount)
+	fmt.Printf("%-9s %8.0f calls/s %8.1f µs CPU per call   p50 %v   p99 %v   send lag p99 %v   %d errors\n", measured.name,
+		summary.AchievedRate, summary.CPUMicrosecondsPerCall, summary.Total.Region.P50, summary.Total.Region.P99,
+		summary.SendLag.P99, summary.ErrorCount)
 	switch {
 	case summary.WrongAnswerCount > 0:
 		return summary, fmt.Errorf("%d wrong answers: %q", summary.WrongAnswerCount, summary.ErrorSamples)
