@@ -121,6 +121,8 @@ func (r *Replica) reportAppliedLocked(responses []*raftpb.Message) {
 
 // applyObserver is told of each entry as soon as the store includes it.
 type applyObserver interface {
+	// runStoreWrite calls write, which adds ordinary entries to the store.
+	runStoreWrite(write func() error) error
 	observeEffects(index uint64, effects kv.Batch) error
 	// observeSystemEntry is called before the store includes any later entry.
 	observeSystemEntry(index uint64, entry *peerpb.SystemEntry)
@@ -154,7 +156,8 @@ func applyEffects(store *storage.Store, entries []*raftpb.Entry, observer applyO
 		batches[i] = entry.Data
 	}
 	last := entries[len(entries)-1]
-	if err := store.Apply(last.GetIndex(), last.GetTerm(), batches...); err != nil {
+	write := func() error { return store.Apply(last.GetIndex(), last.GetTerm(), batches...) }
+	if err := observer.runStoreWrite(write); err != nil {
 		return err
 	}
 	for _, entry := range entries {

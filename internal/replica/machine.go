@@ -14,6 +14,9 @@ type machine struct {
 	// worker goroutine takes it, or a caller of Propose that finds it free.
 	busy      bool
 	startTick uint64
+	// lent is true while the worker has released busy in the middle of a task, and
+	// recalled while it waits to take it back. No evaluation starts while recalled.
+	lent, recalled bool
 
 	committed applyQueue
 	// lastQueuedIndex is the last entry that was added to committed.
@@ -59,7 +62,7 @@ func (r *Replica) runMachine() error {
 }
 
 func (r *Replica) hasMachineTaskLocked() bool {
-	return r.isMachineTermOverLocked() || r.canApplyLocked() || r.machine.restore != nil || r.canEvaluateLocked()
+	return r.machine.recalled || r.isMachineTermOverLocked() || r.canApplyLocked() || r.machine.restore != nil || r.canEvaluateLocked()
 }
 
 // takeMachineTaskLocked returns the next task with busy set, or nil with busy cleared.
@@ -80,6 +83,33 @@ func (r *Replica) takeMachineTaskLocked() func() error {
 	}
 	m.busy = false
 	return nil
+}
+
+// runStoreWrite lets callers of Propose evaluate during write, which takes about
+// as long as evaluation. They read the same state before, during and after it,
+// because the overlay keeps the written effects until the task continues.
+func (r *Replica) runStoreWrite(write func() error) error {
+	m := &r.machine
+	if m.term == nil {
+		return write()
+	}
+	r.update(func() { m.busy, m.lent = false, true })
+	if err := write(); err != nil {
+		return err
+	}
+	for {
+		regained := false
+		r.update(func() {
+			regained = !m.busy
+			m.busy, m.lent, m.recalled = true, !regained, !regained
+		})
+		if regained {
+			return nil
+		}
+		if !r.waitForSignal(m.wake) {
+			return r.Err()
+		}
+	}
 }
 
 func (r *Replica) isMachineTermOverLocked() bool {

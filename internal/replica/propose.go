@@ -57,7 +57,7 @@ func (r *Replica) Propose(commands ...Command) {
 			err = ErrOverloaded
 		default:
 			lead.queued, queued = append(lead.queued, commands...), true
-			if !r.machine.busy && r.canEvaluateLocked() {
+			if !r.machine.busy && !r.machine.recalled && r.canEvaluateLocked() {
 				batch = r.beginEvaluationLocked()
 			}
 		}

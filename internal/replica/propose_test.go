@@ -33,6 +33,30 @@ func TestCommandsSeeUnappliedPredecessorsAndShareEntries(t *testing.T) {
 	}
 }
 
+func TestConcurrentProposersLoseNoUpdateWhileEntriesAreApplied(t *testing.T) {
+	const proposerCount, commandsPerProposer = 8, 1000
+	for _, voterCount := range []int{1, 3} {
+		runGroup(t, replicatest.Options{VoterCount: voterCount}, func(t *testing.T, g *group, leader *node) {
+			commands := make(chan *incrementCommand, proposerCount*commandsPerProposer)
+			for range proposerCount {
+				go func() {
+					for range commandsPerProposer {
+						commands <- proposeIncrement(leader.Replica(), "counter")
+					}
+				}()
+			}
+			values := map[int]bool{}
+			for range cap(commands) {
+				command := <-commands
+				require.NoError(t, <-command.result)
+				values[command.value] = true
+			}
+			require.Len(t, values, cap(commands))
+			requireEqualDigests(t, g)
+		})
+	}
+}
+
 // largeCommand is an increment that also writes a value of 400 KiB.
 type largeCommand struct{ incrementCommand }
 

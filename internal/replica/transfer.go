@@ -110,5 +110,5 @@ func (r *Replica) handOverIfStalledLocked() {
 
 func (r *Replica) isStalledLocked() bool {
 	return (r.writer.busy && r.tickCount-r.writer.startTick >= logStallTicks) ||
-		(r.machine.busy && r.tickCount-r.machine.startTick >= machineStallTicks)
+		((r.machine.busy || r.machine.lent) && r.tickCount-r.machine.startTick >= machineStallTicks)
 }

@@ -10,7 +10,8 @@ import (
 )
 
 // Overlay lets a leader read the effects that it has evaluated and the store has
-// not applied. Its use must not overlap Store.Apply.
+// not applied. It is not safe for concurrent use. Meanwhile the store may apply
+// only effects that the overlay still holds.
 type Overlay struct {
 	store *Store
 	seed  maphash.Seed
