@@ -18,7 +18,7 @@ const (
 	maxFreedCount = 4
 	// A log is busy for busyDuration after it fills a segment. It then keeps up to
 	// maxBusySpareCount spares, as many as one flush frees during an incoming move.
-	busyDuration      = 2 * time.Second
+	busyDuration      = 10 * time.Second
 	maxBusySpareCount = 32
 	// keptSegmentCount is how many flushed segments Trim leaves for lagging members.
 	keptSegmentCount = 16

@@ -22,8 +22,7 @@ const (
 	// replica takes little space.
 	minSegmentCapacity = 64 << 10
 	maxSegmentCapacity = 4 << 20
-	// maxSpareCount covers the segments that one flush of the store frees, so
-	// that a log under steady load fills no new file with zeros.
+	// maxSpareCount is the limit of a log that is not busy. See getSpareLimit.
 	maxSpareCount = 4
 	// zeroSyncSize bounds the zeros that another log's sync can queue behind.
 	zeroSyncSize = 512 << 10
