@@ -76,7 +76,7 @@ var lossesByOutcome = map[cellindexv1.SpanRecovery_Outcome]string{
 	cellindexv1.SpanRecovery_KEPT:         "writes that the replica lacks",
 	cellindexv1.SpanRecovery_OUTDATED:     "writes after the replica's copy, also those before the move",
 	cellindexv1.SpanRecovery_EMPTY:        "every bucket",
-	cellindexv1.SpanRecovery_RELINQUISHED: "nothing: another cell owns it",
+	cellindexv1.SpanRecovery_RELINQUISHED: "only an old copy: another cell owns the span",
 	cellindexv1.SpanRecovery_RETURNED:     "writes after the handoff, if any: the move is canceled",
 }
 
