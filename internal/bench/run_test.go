@@ -15,6 +15,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/bench/workload"
 	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/index/indextest"
 	"github.com/vokara/cellindex/internal/kv/kvtest"
 	"github.com/vokara/cellindex/internal/routing"
 )
@@ -46,7 +47,8 @@ func (m *memoryTarget) execute(request *cellindexv1.Request) (*cellindexv1.Respo
 	}
 	scope := index.Scope{Key: m.hasher.Key(request.Account(), request.Bucket()), Span: routing.FullSpan, WallTime: time.Now()}
 	if !request.IsMutation() {
-		return new(index.Reader).Read(m.store, scope, request)
+		response, err := new(index.Reader).Read(m.store, scope, request)
+		return indextest.ReceiveResponse(response), err
 	}
 	var evaluator index.Evaluator
 	defer evaluator.Flush(m.store)
