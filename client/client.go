@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -33,9 +31,9 @@ type Client struct {
 	pings     pingTable
 	counters  counters
 
-	closed         atomic.Bool
-	stopBackground context.CancelFunc
-	background     sync.WaitGroup
+	closed               atomic.Bool
+	stopBackground       context.CancelFunc
+	background, decoders sync.WaitGroup
 
 	sessionMutex sync.RWMutex
 	sessions     map[CellID]*session
@@ -81,6 +79,7 @@ func (c *Client) Close() error {
 		s.close()
 	}
 	c.streams.Close()
+	c.decoders.Wait()
 	c.maps.close()
 	return nil
 }
@@ -132,52 +131,4 @@ func (c *Client) listSessions() []*session {
 
 func newClosedError() *cellindexv1.Error {
 	return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "client is closed")
-}
-
-// replyReceiver passes the events of all streams to the sessions that they concern.
-type replyReceiver struct {
-	client *Client
-}
-
-// maxReplyBatchSize bounds the replies that share one acquisition of a session's mutex.
-const maxReplyBatchSize = 32
-
-func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) error {
-	for batch := range slices.Chunk(messages, maxReplyBatchSize) {
-		var replies [maxReplyBatchSize]callpb.Reply
-		for i, message := range batch {
-			if err := replies[i].UnmarshalVT(message); err != nil {
-				return fmt.Errorf("decode reply: %w", err)
-			}
-		}
-		r.dispatchReplies(stream, replies[:len(batch)])
-	}
-	return nil
-}
-
-func (r replyReceiver) dispatchReplies(stream *transport.Stream, replies []callpb.Reply) {
-	stream.SetFrameInterval(time.Duration(replies[0].FrameIntervalMicroseconds) * time.Microsecond)
-	for len(replies) > 0 {
-		count := 1
-		if cell := CellID(replies[0].Cell); cell == pingCell {
-			r.client.pings.complete(replies[0].Id)
-		} else {
-			for count < len(replies) && CellID(replies[count].Cell) == cell {
-				count++
-			}
-			r.client.getSession(cell).handleReplies(stream, replies[:count])
-		}
-		replies = replies[count:]
-	}
-}
-
-func (r replyReceiver) Closed(stream *transport.Stream, err error) {
-	// No call was sent on such a stream, and the next search discards it. Visiting
-	// every session for each failed dial would be costly with a rack down.
-	if errors.Is(err, transport.ErrNotConnected) {
-		return
-	}
-	for _, s := range r.client.listSessions() {
-		s.handleClosedStream(stream, err)
-	}
 }

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/transport"
+)
+
+const (
+	// maxReplyBatchSize bounds the replies that share one acquisition of a session's mutex.
+	maxReplyBatchSize = 32
+	// Decoding a reply of largeReplySize costs much more than starting a goroutine.
+	largeReplySize = 4 << 10
+)
+
+// replyReceiver passes the events of all streams to the sessions that they concern.
+type replyReceiver struct {
+	client *Client
+}
+
+func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) error {
+	small := messages[:0]
+	for _, message := range messages {
+		if len(message) < largeReplySize {
+			small = append(small, message)
+		} else {
+			r.receiveConcurrently(stream, bytes.Clone(message))
+		}
+	}
+	for batch := range slices.Chunk(small, maxReplyBatchSize) {
+		if err := r.receiveBatch(stream, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receiveConcurrently keeps a page of a listing from delaying the replies behind it.
+func (r replyReceiver) receiveConcurrently(stream *transport.Stream, message []byte) {
+	r.client.decoders.Go(func() {
+		if r.receiveBatch(stream, [][]byte{message}) != nil {
+			stream.Close()
+		}
+	})
+}
+
+func (r replyReceiver) receiveBatch(stream *transport.Stream, messages [][]byte) error {
+	var replies [maxReplyBatchSize]callpb.Reply
+	for i, message := range messages {
+		if err := replies[i].UnmarshalVT(message); err != nil {
+			return fmt.Errorf("decode reply: %w", err)
+		}
+	}
+	r.dispatchReplies(stream, replies[:len(messages)])
+	return nil
+}
+
+func (r replyReceiver) dispatchReplies(stream *transport.Stream, replies []callpb.Reply) {
+	stream.SetFrameInterval(time.Duration(replies[0].FrameIntervalMicroseconds) * time.Microsecond)
+	for len(replies) > 0 {
+		count := 1
+		if cell := CellID(replies[0].Cell); cell == pingCell {
+			r.client.pings.complete(replies[0].Id)
+		} else {
+			for count < len(replies) && CellID(replies[count].Cell) == cell {
+				count++
+			}
+			r.client.getSession(cell).handleReplies(stream, replies[:count])
+		}
+		replies = replies[count:]
+	}
+}
+
+func (r replyReceiver) Closed(stream *transport.Stream, err error) {
+	// No call was sent on such a stream, and the next search discards it. Visiting
+	// every session for each failed dial would be costly with a rack down.
+	if errors.Is(err, transport.ErrNotConnected) {
+		return
+	}
+	for _, s := range r.client.listSessions() {
+		s.handleClosedStream(stream, err)
+	}
+}
