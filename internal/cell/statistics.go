@@ -91,7 +91,7 @@ func (l *Leader) scanContents() error {
 }
 
 func (l *Leader) addSpanContents(contents *peerpb.CellContents, record ownership.Record) error {
-	view := l.cell.config.Store.NewView()
+	view := l.cell.config.Store.NewBackgroundView()
 	defer view.Close()
 	garbage, err := index.SummarizeGarbage(view, record.Span)
 	if err != nil {

@@ -26,7 +26,7 @@ const (
 	targetTableSize = 16 << 20
 )
 
-// Snapshot is a View that knows its position in the log.
+// Snapshot is a background View that knows its position in the log.
 type Snapshot struct {
 	*View
 	applied position
@@ -34,7 +34,7 @@ type Snapshot struct {
 
 // NewSnapshot returns a snapshot that the caller must close.
 func (s *Store) NewSnapshot() *Snapshot {
-	view := s.NewView()
+	view := s.NewBackgroundView()
 	applied, err := view.readApplied()
 	if err != nil {
 		view.Close()

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/scheduling"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
@@ -16,6 +17,8 @@ type View struct {
 	iterator *pebble.Iterator
 	// err is returned by every read if the view could not be created.
 	err error
+	// pacer is nil unless the view is for background work.
+	pacer *scheduling.Pacer
 	// appliedIndex is the version of the view in caches, unless that is nil.
 	caches       *readCaches
 	appliedIndex uint64
@@ -102,7 +105,11 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &rangeIterator{Iterator: clone, sweeper: v.store.sweeper, end: bounds.End}, nil
+	iterator := &rangeIterator{Iterator: clone, sweeper: v.store.sweeper, end: bounds.End}
+	if v.pacer != nil {
+		return &pacedIterator{Iterator: iterator, pacer: v.pacer}, nil
+	}
+	return iterator, nil
 }
 
 // NewPageIterator implements kv.PageReader.

@@ -6,11 +6,42 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/scheduling"
 )
 
-// tableBufferSize replaces Pebble's one system call per block.
-const tableBufferSize = 128 << 10
+const (
+	// tableBufferSize replaces Pebble's one system call per block.
+	tableBufferSize = 128 << 10
+	// pacedStepCount is the number of iterator steps between two reads of the clock.
+	pacedStepCount = 16
+)
+
+// NewBackgroundView is NewView for long scans that no call waits for. Its
+// iterators yield the processor to other work.
+func (s *Store) NewBackgroundView() *View {
+	view := s.NewView()
+	view.pacer = scheduling.NewPacer(&s.engine.idle, func() bool { return false })
+	return view
+}
+
+type pacedIterator struct {
+	kv.Iterator
+	pacer     *scheduling.Pacer
+	stepCount int
+}
+
+func (i *pacedIterator) SeekGE(key []byte) bool {
+	i.pacer.YieldIfDue()
+	return i.Iterator.SeekGE(key)
+}
+
+func (i *pacedIterator) Next() bool {
+	if i.stepCount++; i.stepCount%pacedStepCount == 0 {
+		i.pacer.YieldIfDue()
+	}
+	return i.Iterator.Next()
+}
 
 // pacedFile is a table that a flush or compaction writes. Pebble builds the next
 // block only after the previous one is written, so pacing the writes paces the work.
