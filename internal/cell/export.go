@@ -40,14 +40,14 @@ type ExportLimits struct {
 // MoveView is a consistent view of the span of a move, on either of its cells. It
 // is not safe for concurrent use.
 type MoveView struct {
-	move  ownership.Move
-	store *storage.Store
-	view  *storage.View
+	move   ownership.Move
+	leader *Leader
+	view   *storage.View
 }
 
 // OpenView returns a view of the applied state. The caller must close it.
 func (l *Leader) OpenView(move ownership.Move) MoveView {
-	return MoveView{move, l.cell.config.Store, l.cell.config.Store.NewView()}
+	return MoveView{move, l, l.cell.config.Store.NewView()}
 }
 
 // Close releases the view.

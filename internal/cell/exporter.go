@@ -1,12 +1,9 @@
 package cell
 
 import (
-	"errors"
-
 	"github.com/vokara/cellindex/internal/dedup"
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/storage"
 )
 
 // exporter is one call of MoveView.Export.
@@ -73,7 +70,7 @@ func (e *exporter) advanceCursor() error {
 	uncopied := getCursorRange(e.batch.To.Cursor, ownership.EndCursor)
 	for _, moved := range getMovedRanges(e.move) {
 		bounds := moved.Intersect(uncopied)
-		first, err := e.copyKeys(bounds, 0, nil)
+		first, err := e.scanKeys(bounds, 0, nil)
 		switch {
 		case err != nil:
 			return err
@@ -88,20 +85,19 @@ func (e *exporter) advanceCursor() error {
 	return e.flushBatch()
 }
 
-// copyKeys visits about size bytes from the start of bounds. It returns the first
+// scanKeys visits about size bytes from the start of bounds. It returns the first
 // key that it has not visited, or else bounds.End.
-func (e *exporter) copyKeys(bounds kv.Range, size int, visit func(key, value []byte) error) (cursor string, err error) {
+func (v MoveView) scanKeys(bounds kv.Range, size int, visit func(key, value []byte) error) (cursor string, err error) {
 	cursor = string(bounds.End)
 	if bounds.IsEmpty() {
 		return cursor, nil
 	}
-	err = kv.Scan(e.view, bounds, func(key, value []byte) error {
+	err = kv.Scan(v.view, bounds, func(key, value []byte) error {
 		if size <= 0 {
 			cursor = string(key)
 			return kv.ErrStopScan
 		}
 		size -= len(key) + len(value)
-		e.batch.CopiedSize += len(key) + len(value)
 		return visit(key, value)
 	})
 	return cursor, err
@@ -109,7 +105,8 @@ func (e *exporter) copyKeys(bounds kv.Range, size int, visit func(key, value []b
 
 // exportResults sends retry results as changes, because the destination rewrites them.
 func (e *exporter) exportResults(bounds kv.Range) (err error) {
-	e.batch.To.Cursor, err = e.copyKeys(bounds, min(e.limits.BatchSize, e.limits.TableSize), func(key, page []byte) error {
+	e.batch.To.Cursor, err = e.scanKeys(bounds, min(e.limits.BatchSize, e.limits.TableSize), func(key, page []byte) error {
+		e.batch.CopiedSize += len(key) + len(page)
 		share, err := dedup.FilterPage(nil, page, e.move.Span)
 		if len(share) > 0 {
 			e.batch.Changes.Set(key, share)
@@ -119,28 +116,5 @@ func (e *exporter) exportResults(bounds kv.Range) (err error) {
 	if err != nil {
 		return err
 	}
-	return e.flushBatch()
-}
-
-func (e *exporter) exportTable(bounds kv.Range) error {
-	table, keyCount := e.store.NewTableEncoder(), int64(0)
-	cursor, err := e.copyKeys(bounds, e.limits.TableSize, func(key, value []byte) error {
-		keyCount++
-		return e.addToTable(table, key, value)
-	})
-	if err := errors.Join(err, table.Close()); err != nil {
-		return err
-	}
-	e.batch.TableChunk, e.batch.To.Cursor = table.TakeOutput(), cursor
-	e.batch.To.CopiedKeyCount += keyCount
-	return e.flushBatch()
-}
-
-func (e *exporter) addToTable(table *storage.TableEncoder, key, value []byte) error {
-	e.digest.add(key, value)
-	if err := table.Set(key, value); err != nil || e.batch.CopiedSize < e.limits.BatchSize {
-		return err
-	}
-	e.batch.TableChunk = table.TakeOutput()
 	return e.flushBatch()
 }

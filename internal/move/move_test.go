@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/ownership"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
@@ -140,9 +141,11 @@ func (r *region) replaceInValues(table []byte, original, replacement string) []b
 	require.NoError(r.t, err)
 	defer iterator.Close()
 	encoder := r.cells[1].WaitForLeader().Store().NewTableEncoder()
+	var sets kv.Batch
 	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
-		require.NoError(r.t, encoder.Set(pair.K.UserKey, bytes.ReplaceAll(pair.InPlaceValue(), []byte(original), []byte(replacement))))
+		sets.Set(pair.K.UserKey, bytes.ReplaceAll(pair.InPlaceValue(), []byte(original), []byte(replacement)))
 	}
+	require.NoError(r.t, encoder.AddKeys(sets))
 	require.NoError(r.t, encoder.Close())
 	return encoder.TakeOutput()
 }

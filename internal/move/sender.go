@@ -63,7 +63,7 @@ func (s *source) transfer(ctx context.Context) error {
 	s.logger.InfoContext(ctx, "move is copying", "span", s.move.Span, "destination", s.move.Destination, "copied_key_count", stream.committed.CopiedKeyCount)
 
 	attempt := &sender{source: s, stream: stream, limiter: newLimiter(s.move.BytesPerSecond), checkpointTime: time.Now()}
-	attempt.verifier = verifier{verified: checkpoint, requestedCursor: checkpoint.Cursor}
+	attempt.verifier = verifier{verified: checkpoint, requested: checkpoint}
 	if err := attempt.copyAndVerify(); err != nil {
 		return err
 	}

@@ -19,10 +19,9 @@ var errDigestMismatch = errors.New("the destination's copy differs from the sour
 // destination reads them back while the copy continues.
 type verifier struct {
 	// The digests below verified.Cursor have matched, and those below
-	// requestedCursor are matched or pending.
-	verified        ownership.Progress
-	requestedCursor string
-	pending         []pendingDigest
+	// requested.Cursor are matched or pending.
+	verified, requested ownership.Progress
+	pending             []pendingDigest
 }
 
 // pendingDigest is the source's digest of the copy at progress, from the previous digest's cursor onwards.
@@ -35,16 +34,17 @@ type pendingDigest struct {
 // the keys that an earlier attempt has copied and not verified.
 func (v *verifier) beginDigest(view cell.MoveView, cursor string) (*cell.Digest, error) {
 	digest := cell.NewDigest()
-	return digest, view.AddToDigest(digest, v.requestedCursor, cursor)
+	return digest, view.AddToDigest(digest, v.requested.Cursor, cursor)
 }
 
-// requestDigest asks the destination for its counterpart of digest, if the cursor has advanced.
+// requestDigest asks the destination for its counterpart of digest. A request
+// empties the destination's pipeline, so a range without keys waits for the next.
 func (v *verifier) requestDigest(stream *stream, digest *cell.Digest) error {
-	startCursor := v.requestedCursor
-	if stream.sent.Cursor == startCursor {
+	startCursor, sent := v.requested.Cursor, stream.sent
+	if sent.Cursor == startCursor || (sent.CopiedKeyCount == v.requested.CopiedKeyCount && sent.Cursor != ownership.EndCursor) {
 		return nil
 	}
-	v.requestedCursor, v.pending = stream.sent.Cursor, append(v.pending, pendingDigest{stream.sent, digest.Sum()})
+	v.requested, v.pending = sent, append(v.pending, pendingDigest{sent, digest.Sum()})
 	return stream.requestDigest(startCursor)
 }
 

@@ -20,9 +20,11 @@ import (
 // encodeTable returns a table of the keys [first, end) with one value.
 func encodeTable(t *testing.T, store *Store, first, end int, value string) []byte {
 	encoder := store.NewTableEncoder()
+	var sets kv.Batch
 	for number := first; number < end; number++ {
-		require.NoError(t, encoder.Set(makeKey(number), []byte(value)))
+		sets.Set(makeKey(number), []byte(value))
 	}
+	require.NoError(t, encoder.AddKeys(sets))
 	require.NoError(t, encoder.Close())
 	return encoder.TakeOutput()
 }

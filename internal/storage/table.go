@@ -31,8 +31,18 @@ func (s *Store) newTableWriter(output objstorage.Writable) *sstable.Writer {
 	return sstable.NewWriter(output, s.options.MakeWriterOptions(len(s.options.Levels)-1, s.db.TableFormat()))
 }
 
-// Set adds a key that follows all earlier ones.
-func (e *TableEncoder) Set(key, value []byte) error { return e.writer.Set(key, value) }
+// AddKeys adds a batch of sorted sets that follow all earlier ones.
+func (e *TableEncoder) AddKeys(sets kv.Batch) error {
+	for operation, err := range sets.All() {
+		if err == nil {
+			err = e.writer.Set(operation.Key, operation.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // Close encodes the rest of the table.
 func (e *TableEncoder) Close() error { return e.writer.Close() }
