@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/index"
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -41,9 +42,11 @@ func (i *Importer) Import(batch Batch) (*Proposal, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check a table of %v: %w", i.move, err)
 	}
-	return i.leader.propose(func(transaction kv.Transaction, e *entry) error {
+	proposal := i.leader.newProposal(func(transaction kv.Transaction, e *entry) error {
 		return e.importBatch(transaction, i.move, batch, chunk)
-	}), nil
+	})
+	i.leader.getReplica().Propose(replica.BulkCommand{Command: (*proposalCommand)(proposal)})
+	return proposal, nil
 }
 
 // addTableChunk returns a chunk without data for a batch that has none.

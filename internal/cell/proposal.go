@@ -28,9 +28,13 @@ type Proposal struct {
 }
 
 func (l *Leader) propose(evaluate func(kv.Transaction, *entry) error) *Proposal {
-	proposal := &Proposal{leader: l, evaluate: evaluate, result: make(chan error, 1)}
+	proposal := l.newProposal(evaluate)
 	l.getReplica().Propose((*proposalCommand)(proposal))
 	return proposal
+}
+
+func (l *Leader) newProposal(evaluate func(kv.Transaction, *entry) error) *Proposal {
+	return &Proposal{leader: l, evaluate: evaluate, result: make(chan error, 1)}
 }
 
 // Result delivers one value, which is nil if the proposal was applied.

@@ -16,7 +16,7 @@ const (
 	// maxBatchesInFlight keeps the source's scan, the network and the
 	// destination's log busy at the same time. With maxBatchSize it bounds the
 	// memory of a move, and how long other writes queue behind it.
-	maxBatchesInFlight = 16
+	maxBatchesInFlight = 12
 	// responseTimeout is how long a sender waits before it looks for another leader.
 	responseTimeout = 5 * time.Second
 )

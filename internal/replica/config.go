@@ -74,6 +74,10 @@ type Command interface {
 	Complete(error)
 }
 
+// BulkCommand marks a Command whose effects are as large as those of a full batch,
+// so that it does not wait for others to share its entry.
+type BulkCommand struct{ Command }
+
 // StateMachine keeps in-memory state that derives from the store. Its methods
 // and Command.Evaluate never run concurrently. An error stops the replica.
 type StateMachine interface {

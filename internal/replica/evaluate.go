@@ -31,14 +31,15 @@ func (r *Replica) canEvaluateLocked() bool {
 	if lead == nil || !lead.serving || lead.transferring || len(lead.queued) == 0 {
 		return false
 	}
-	switch entryCount := len(lead.evaluated) + len(lead.proposed); entryCount {
-	case 0:
+	switch entryCount := len(lead.evaluated) + len(lead.proposed); {
+	case entryCount == 0:
 		return true
-	case 1:
+	case entryCount == 1 && (len(lead.queued) >= minPipelinedCommandCount || isFunctionCommand(lead.queued[0])):
 		// A function shares its entry with no other command, so waiting gains nothing.
-		return len(lead.queued) >= minPipelinedCommandCount || isFunctionCommand(lead.queued[0])
+		return true
 	default:
-		return len(lead.queued) >= minDeepPipelineCommandCount && entryCount < maxPipelinedEntryCount
+		return entryCount < maxPipelinedEntryCount &&
+			(len(lead.queued) >= minDeepPipelineCommandCount || slices.ContainsFunc(lead.queued, isBulkCommand))
 	}
 }
 
@@ -100,6 +101,11 @@ func (r *Replica) evaluateCommands(commands []Command) (effects kv.Batch, count 
 		return nil, 0
 	}
 	return transaction.Commit(), count
+}
+
+func isBulkCommand(command Command) bool {
+	_, ok := command.(BulkCommand)
+	return ok
 }
 
 func isFunctionCommand(command Command) bool {

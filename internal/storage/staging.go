@@ -18,7 +18,7 @@ import (
 const (
 	// chunkCostDivisor discounts table chunks in the flush threshold. They take no
 	// space in a memtable, and replaying one is a single file write.
-	chunkCostDivisor = 8
+	chunkCostDivisor = 4
 	// writebackSize is how much of a staged file goes to the disk at once, so that
 	// neither the file's last sync nor a log's sync waits for much.
 	writebackSize = 512 << 10
