@@ -92,3 +92,20 @@ func TestOverlayEqualsModel(t *testing.T) {
 		})
 	})
 }
+
+func TestTransactionIteratorDoesNotSeeLaterWrites(t *testing.T) {
+	transaction := openStore(t, vfs.NewMem()).NewOverlay().Begin()
+	defer transaction.Discard()
+	key := []byte{2}
+	transaction.Set(key, []byte("earlier"))
+	iterator, err := transaction.NewIterator(kv.AllKeys())
+	require.NoError(t, err)
+
+	transaction.DeleteRange(kv.PrefixRange(key))
+	transaction.Set(key, []byte("later"))
+	readAll(t, transaction, kv.AllKeys()) // This sorts the later writes.
+
+	require.True(t, iterator.SeekGE(key))
+	require.Equal(t, "earlier", string(iterator.Value()))
+	require.NoError(t, iterator.Close())
+}

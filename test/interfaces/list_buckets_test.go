@@ -37,8 +37,15 @@ func (r *region) createBuckets(owner string, count int) (names []string) {
 func TestListBucketsMergesCellsAndNeverOmitsSilently(t *testing.T) {
 	r := startRegion(t)
 	// Each of the account's two shards needs more than one call.
-	expected := r.createBuckets("large", 36_000)
+	created := r.createBuckets("large", 36_000)
 	actual, _, err := r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{Account: "large"})
+	require.NoError(t, err)
+	require.Equal(t, created, actual)
+
+	// These deletions fall into several of the runs that the listing has cached.
+	deleted, expected := created[:200], created[200:]
+	r.load(len(deleted), func(i int) request { return &cellindexv1.DeleteBucketRequest{Account: "large", Bucket: deleted[i]} })
+	actual, _, err = r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{Account: "large"})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 
