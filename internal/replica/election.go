@@ -15,6 +15,8 @@ const (
 	campaignStagger = 30 * time.Millisecond
 	// minCampaignDelay lets the other followers notice a closed connection too.
 	minCampaignDelay = 5 * time.Millisecond
+	// previousLeaderTimeout covers the difference between the restart times of two nodes.
+	previousLeaderTimeout = 1500 * time.Millisecond
 	// campaignRetryDelay doubles up to maxCampaignBackoff times while pre-votes fail.
 	campaignRetryDelay = 100 * time.Millisecond
 	maxCampaignBackoff = 2
@@ -75,6 +77,17 @@ func (r *Replica) observeLeaderLocked(previousLeader uint64) {
 	r.counters.LeaderChanges++
 	r.election.timer.Stop()
 	r.election.silentTicks, r.election.campaignCount, r.election.voteCount = 0, 0, 0
+}
+
+// scheduleFirstCampaignLocked lets the previous leader win after a restart of the
+// whole cell. Leaders were spread by load, and otherwise one node would win most
+// of its cells' elections, just when its caches are cold.
+func (r *Replica) scheduleFirstCampaignLocked() {
+	if vote := r.hardState.GetVote(); vote == r.id || vote == raft.None {
+		r.scheduleCampaignLocked(minCampaignDelay)
+	} else {
+		r.scheduleCampaignLocked(previousLeaderTimeout)
+	}
 }
 
 // scheduleCampaignLocked sets the next campaign to this replica's turn after delay.

@@ -22,6 +22,20 @@ func TestVotersLeadInDescriptorOrderWithOneElectionEach(t *testing.T) {
 	})
 }
 
+func TestPreviousLeaderLeadsAfterRestartOfAllReplicas(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		for _, n := range append(g.ListOthers(leader), leader) {
+			n.Crash()
+		}
+		for _, follower := range g.ListOthers(leader) {
+			follower.Restart()
+		}
+		time.Sleep(time.Second)
+		leader.Restart()
+		require.Equal(t, leader.Name, g.WaitForLeader().Name)
+	})
+}
+
 func TestPartialPartitionsKeepLeader(t *testing.T) {
 	partitions := map[string]func(from, to string) bool{
 		"isolated follower":         func(from, to string) bool { return from == "node-2" || to == "node-2" },

@@ -45,7 +45,7 @@ func Start(config Config) (*Replica, error) {
 			return
 		}
 		r.publishTermStateLocked()
-		r.scheduleCampaignLocked(minCampaignDelay)
+		r.scheduleFirstCampaignLocked()
 		r.startWorker(r.runLogWriter)
 		r.startWorker(r.runMachine)
 		r.startWorker(r.runTicker)
