@@ -13,6 +13,10 @@ import (
 const (
 	// A call is refused if it would wait this long behind those of its own account.
 	maxQueueDelay = 250 * time.Millisecond
+	// The calls that waited for an election arrive together, at a leader with cold
+	// caches. Refusing them would shrink the clients' windows and prolong the outage.
+	// So for catchUpDuration, a call may wait for half of its timeout instead.
+	catchUpDuration = 5 * time.Second
 	// A shorter backlog means that the cell is slow, not that the account is busy.
 	minRefusedBacklog = 8
 
@@ -72,6 +76,8 @@ type Executor[C any] interface {
 	Execute(calls []C)
 	// Refuse answers a call that is never executed. It must not block or modify reason.
 	Refuse(call C, reason *cellindexv1.Error)
+	// LeadershipStartTime is zero unless the replica leads. It must not block.
+	LeadershipStartTime() time.Time
 }
 
 // Stats describes one Queue. The last four fields count events since its creation.
@@ -182,7 +188,7 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 		switch {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)
-		case queuedCount >= minRefusedBacklog && ticket.estimateDelay(oldest) > maxQueueDelay:
+		case queuedCount >= minRefusedBacklog && !q.admitsDelay(ticket, ticket.estimateDelay(oldest)):
 			q.refuseLocked(ticket, errAccountBacklog)
 		case q.heldSize >= maxHeldSize, hasBacklog && q.heldSize >= maxBacklogSize:
 			q.refuseLocked(ticket, errQueueFull)
@@ -191,6 +197,14 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 			q.waiting.Push(ticket.Account, ticket)
 		}
 	}
+}
+
+func (q *Queue[C]) admitsDelay(ticket *Ticket[C], delay time.Duration) bool {
+	if delay <= maxQueueDelay {
+		return true
+	}
+	isCatchingUp := ticket.ArrivalTime.Sub(q.executor.LeadershipStartTime()) < catchUpDuration
+	return isCatchingUp && delay < ticket.ExpiryTime.Sub(ticket.ArrivalTime)/2
 }
 
 func (q *Queue[C]) refuseLocked(ticket *Ticket[C], reason *cellindexv1.Error) {

@@ -9,6 +9,7 @@ package callserver
 import (
 	"context"
 	"sync"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
@@ -28,8 +29,9 @@ type Cell interface {
 	Submit(calls ...*cell.Call)
 	// PrepareFollowerReads must not block; see cell.Cell.
 	PrepareFollowerReads(calls []*cell.Call, submit func())
-	// TermState must not block.
+	// TermState and LeadershipStartTime must not block.
 	TermState() *replica.TermState
+	LeadershipStartTime() time.Time
 }
 
 // Config configures a Server.
