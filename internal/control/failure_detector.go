@@ -20,6 +20,8 @@ type failureDetector struct {
 	unreachableSince map[string]time.Time
 	// unhealthySince covers the members of serving cells.
 	unhealthySince map[memberKey]time.Time
+	// lastUnreachableAt covers the nodes that hold a replica.
+	lastUnreachableAt map[string]time.Time
 }
 
 type memberKey struct {
@@ -29,10 +31,12 @@ type memberKey struct {
 
 func (d *failureDetector) update(cells []*status.Cell, reports status.Reports, reserved reservations) {
 	previous, now := *d, time.Now()
-	*d = failureDetector{map[string]time.Time{}, map[memberKey]time.Time{}}
+	*d = failureDetector{map[string]time.Time{}, map[memberKey]time.Time{}, map[string]time.Time{}}
 	for _, cell := range cells {
 		for _, member := range cell.Status.Replicas {
+			d.lastUnreachableAt[member.Node] = previous.lastUnreachableAt[member.Node]
 			if reports[member.Node] == nil && reserved[member.Node] == nil {
+				d.lastUnreachableAt[member.Node] = now
 				d.unreachableSince[member.Node] = cmp.Or(previous.unreachableSince[member.Node], now)
 			}
 			if key := (memberKey{cell.ID, member.Id}); !member.Healthy && cell.Status.Serving && !isReplicating(cell, member) {

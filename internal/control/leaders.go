@@ -15,7 +15,8 @@ const (
 	// transferCooldown is the minimum time between two transfers of one cell for balance.
 	// It is short, because a failover can overload a node at any time.
 	transferCooldown = 10 * time.Second
-	// minLeaderUptime keeps leaders off a node that restarts repeatedly.
+	// minLeaderUptime keeps leaders off a node that restarts repeatedly, or to which
+	// clients may not have reconnected after a partition.
 	minLeaderUptime = 10 * time.Second
 	// loadTimeConstant smooths a cell's load. A new leader reports none at first,
 	// so instantaneous loads make each transfer cause the next.
@@ -102,6 +103,7 @@ func (l *leader) averageLoad(cell *status.Cell) loadAverage {
 func (l *leader) listLeaderCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) (nodes []string) {
 	for _, member := range cell.Status.Replicas {
 		uptime := time.Duration(l.reports[member.Node].GetProcess().GetUptimeSeconds()) * time.Second
+		uptime = min(uptime, time.Since(l.failures.lastUnreachableAt[member.Node]))
 		if member.Voter && reserved.explainUnavailable(member) == "" && uptime >= minUptime {
 			nodes = append(nodes, member.Node)
 		}
