@@ -53,3 +53,14 @@ capacity (`internal/callserver/overload_test.go`). That test should have been wr
   cells is the next thing to try, at the price of a lower peak for a hot cell.
 - The accepted calls of an overloading account wait up to three quarters of their timeout. A shorter limit failed calls during
   stalls on real machines, and bridging a stall was judged more important.
+
+## The backlog of an election
+
+On `small`, cutting off one node made calls of one cell wait for 3 s, and 234 failed at one of four generator machines. The 0.8 s of calls that had
+waited for the election exceeded the 250 ms limit at the new leader, the clients halved their windows, and the windows grew back slowly.
+
+| Version | Result |
+|---|---|
+| Always admit a quarter of the timeout | In the simulated overload the worst client fell from 35% to 12% of an equal share |
+| Admit more in the first 2 to 4 s of any backlog | On real machines no call failed in two node losses, and p99 recovered within 2 to 4 s. In simulation refusals doubled, and goodput fell to 87% with the longest limit |
+| Admit half of the timeout for 5 s after an election (chosen) | An overload behaves as before |

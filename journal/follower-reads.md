@@ -28,3 +28,29 @@ uses the last entry that was queued for the store.
 
 **Decision.** `client.Config.FollowerReads`, off by default. Below saturation it turns a read of one round trip into two, and it puts the same
 data in three caches. The balancer samples calls on leaders, so it underestimates a bucket that is read this way.
+
+## On by default while the leader is busy
+
+An option does not help a region whose hottest cell overloads a 1-core leader, so the leader now asks for follower reads itself. One cell on
+three 1-core machines failed most calls at 8,000 calls/s before, and none at 14,000 with this and direct log writes (one run each).
+
+| Trigger | Outcome |
+|---|---|
+| The client's calls in flight | Not built: it depends on the number of clients, not on the leader's load |
+| The leader's execution time | Not built: spreading the reads ends the condition, so it oscillates |
+| That time, scaled up by the reads that clients report to have sent elsewhere | Latched on 4-core nodes after a cold start. Wall time includes preemption, and small batches made followers slower: GET p50 rose from 5 to 15 ms |
+| The same, and at least 4,000 lookups/s per core (chosen) | Ordinary cells stay on the leader |
+
+The reported reads also correct the balancer's estimates. Round robin gave way to the fewest calls in flight, which accounts for the
+leader's writes and for unequal machines.
+
+## The client became the limit
+
+With three replicas answering, the servers were 45% idle and the client waited 4 s per second for the mutex of the cell's session.
+3 × 2 cores, 200,000 objects, three alternating runs on an otherwise idle machine whose host was busy during the first pair:
+
+| Change | Workload | Before, calls/s | After |
+|---|---|---|---|
+| Submitters leave their calls to the mutex's holder, and replies share an acquisition (619da7d) | `standard` | 33,500, 90,900, 101,300 | 57,500, 125,400, 128,100 |
+| | 90% GET | 62,500, 130,900, 135,700 | 205,400, 206,700, 230,900 |
+| Large replies are decoded on their own goroutines (a131d26; one run each on a busy machine) | LIST | 27,500 | 37,400 |

@@ -49,3 +49,10 @@ limit, one run of 400 nodes on a busy machine measured 4.5% for a control follow
 
 Refusing writes while any voter is within its reserve protects that voter. It first also applied to a voter that had run out of space
 entirely and stopped, which turned one failed node into a write outage of all its cells. Only running voters count now.
+
+## Who leads after a power loss
+
+On `small`, one node refused calls for six of its eight cells after a power loss, and calls failed for 12 s. A voter that last voted for
+another now waits 1.5 s before its first campaign, so the previous, balanced leaders return. In the next run every node led two or three
+cells, all within 2.9 s of the restart, and only calls that began during the outage failed. That run also admitted the election's backlog
+([admission.md](admission.md)). The price is 1.5 s when the previous leader stays down or has the shortest log.

@@ -47,3 +47,21 @@ AIO lowers the figure that `cellindex bench` reports by a fifth and frees no CPU
 What helps is fewer syncs; see [replication-messages.md](replication-messages.md).
 
 Not built: one log shared by a node's replicas. It would batch syncs across cells, and make one corrupt file a fault of all of them.
+
+## Direct, asynchronous writes: a gain after all
+
+The test above asked the wrong question. AIO frees no CPU, but it frees Go's processors. An execution trace of a busy 4-core
+virtual machine showed 11 s of `fdatasync` in 5 s, and 13 runnable readers on average: a sync took 4 ms there, and the monitor thread
+was too starved to hand the processors on. `small` with 32 clients, switched at run time, two alternating rounds:
+
+| Variant | GET p50 / p99 ms | PUT p50 / p99 ms |
+|---|---|---|
+| `pwrite` + `fdatasync` | 9.9 / 44, 7.6 / 41 | 20.7 / 74, 13.4 / 71 |
+| The same with `GOMAXPROCS=10` | 5.6 / 36, 6.9 / 33 | 12.6 / 63, 12.9 / 60 |
+| AIO `fdatasync` | 7.1 / 37, 5.8 / 35 | 15.9 / 65, 12.9 / 61 |
+| AIO write with `O_DIRECT` and `O_DSYNC` (chosen) | 6.1 / 28, 5.1 / 28 | 12.6 / 50, 11.6 / 47 |
+| The same with `GOMAXPROCS=2` | 7.8 / 48, 6.3 / 33 | 16.8 / 82, 14.1 / 58 |
+
+The seal needed the page cache, so a separate unsynced marker file replaces it, with the same guarantee. The price: the kernel
+closes the sockets of a killed process after about 110 ms instead of 31, probably because it first destroys the AIO contexts.
+Simulated disks use the buffered path, so only real power losses test the direct one.
