@@ -37,12 +37,8 @@ func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver)
 
 func (d Dialer) startStream(stream *Stream, greeting hello, receiver Receiver) {
 	stream.queue = greeting.encode()
-	connect := d.connect
-	if usesGRPC(greeting.protocol) {
-		connect = d.connectGRPC
-	}
 	go func() {
-		established, err := connect(stream.ctx, stream.peerAddress)
+		established, err := d.connect(stream.ctx, stream.peerAddress)
 		if err != nil {
 			stream.fail(fmt.Errorf("%w: %w", ErrNotConnected, err))
 			stream.finish(receiver)

@@ -67,7 +67,6 @@ func Listen(config ServerConfig) (*Server, error) {
 		directWrites: newDirectWriteLimiter(),
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.registerFrameService()
 	return server, nil
 }
 
