@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/kv"
@@ -47,9 +48,16 @@ type bucketRun struct {
 	buckets  sortedBuckets
 }
 
+// scanBuffer saves the growth of a slice, which would allocate a run several times over.
+type scanBuffer [maxRunRecordCount]listedBucket
+
+var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffer) }}
+
 // scanRun returns the run of a leading part of span, and the number of records that it read.
 func scanRun(view kv.Reader, revision Revision, account string, span routing.Span) (_ *bucketRun, recordCount int, _ error) {
-	var buckets []listedBucket
+	buffer := scanBufferPool.Get().(*scanBuffer)
+	defer scanBufferPool.Put(buffer)
+	buckets := buffer[:0]
 	var bucket bucketReader
 	err := kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil {
@@ -64,7 +72,7 @@ func scanRun(view kv.Reader, revision Revision, account string, span routing.Spa
 		}
 		return nil
 	})
-	run := &bucketRun{account, span, revision, sortBuckets(slices.Clone(buckets))} // The clone has no spare capacity.
+	run := &bucketRun{account, span, revision, sortBuckets(slices.Clone(buckets))}
 	run.buckets.packNames()
 	return run, recordCount, err
 }
