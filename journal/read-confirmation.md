@@ -30,3 +30,15 @@ Sharing one probe among several reads was designed and dropped. A probe confirms
 sharing brings back the wait for the next round, and ReadIndex already covers that case.
 
 `Config.DisableTermCheck` remains for a client that is far from the followers.
+
+## Repeated with 32 clients
+
+The same layout at f4c590b, three alternating runs of 10 s. The last row skips the confirmation, which is unsafe and bounds what any lease could gain.
+
+| Variant | GET p50 ms | GET p99 ms | PUT p99 ms |
+|---|---|---|---|
+| Term check | 7.0, 7.3, 5.3 | 32, 25, 25 | 54, 45, 45 |
+| ReadIndex | 12.1, 10.2, 10.4 | 41, 41, 39 | 51, 54, 52 |
+| No confirmation | 4.5, 4.0, 4.0 | 18, 20, 21 | 37, 42, 43 |
+
+The empty call had a p99 of 4 to 8 ms, so even a lease would miss the target of 1.5 times that. The decision stands.
