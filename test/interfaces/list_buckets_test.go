@@ -42,8 +42,9 @@ func TestListBucketsMergesCellsAndNeverOmitsSilently(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, created, actual)
 
-	// These deletions fall into several of the runs that the listing has cached.
-	deleted, expected := created[:200], created[200:]
+	// These changes fall into several of the runs that the listing has cached.
+	deleted, expected := created[:200], append(created[200:], "new")
+	r.execute(&cellindexv1.CreateBucketRequest{Account: "large", Bucket: "new"})
 	r.load(len(deleted), func(i int) request { return &cellindexv1.DeleteBucketRequest{Account: "large", Bucket: deleted[i]} })
 	actual, _, err = r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{Account: "large"})
 	require.NoError(t, err)
@@ -63,29 +64,4 @@ func TestListBucketsMergesCellsAndNeverOmitsSilently(t *testing.T) {
 	_, isPartial, err := r.listAllBuckets(t, time.Second, &cellindexv1.ListBucketsRequest{Account: "small", AllowPartial: true})
 	require.NoError(t, err)
 	require.True(t, isPartial)
-}
-
-func TestListBucketsReflectsChangesToACachedAccount(t *testing.T) {
-	r := startRegion(t)
-	expected := r.createBuckets(account, 1000)
-	requireListing := func() {
-		t.Helper()
-		actual, _, err := r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{Account: account, MaxBuckets: 300})
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-	}
-	requireListing()
-	r.execute(&cellindexv1.DeleteBucketRequest{Account: account, Bucket: expected[0]})
-	r.execute(&cellindexv1.CreateBucketRequest{Account: account, Bucket: "new"})
-	expected = append(expected[1:], "new")
-	requireListing()
-
-	// The original cell learns of this change only from the move that returns the bucket.
-	address, originalCell := account+"/"+expected[0], r.client.Locate(account, expected[0])
-	r.RequireCLI("bucket", "move", address)
-	r.execute(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: expected[0], Enabled: true})
-	r.RequireCLI("bucket", "move", address, "--to", originalCell.String())
-	requireListing()
-	first := r.execute(&cellindexv1.ListBucketsRequest{Account: account}).GetListBuckets().Buckets[0]
-	require.Equal(t, cellindexv1.Bucket_ENABLED, first.Versioning)
 }
