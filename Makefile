@@ -14,14 +14,23 @@ SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTes
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build test test-long test-s3gateway lint tidy generate
+.PHONY: bench-etcd build build-race test test-long test-s3gateway test-simulation test-synctest lint tidy generate
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
 
-test:
-	go test -race -timeout 30m -cpu 1 $(SYNCTEST_PACKAGES)
+# This only fills the build cache for the test target.
+build-race:
+	go build -race ./...
+
+# The tests on real time come last, so that "make --jobs" adds no load to them.
+test: test-synctest test-simulation
 	go test $(TEST_FLAGS) -race -timeout 30m $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./...))
+
+test-synctest:
+	go test -race -timeout 30m -cpu 1 $(SYNCTEST_PACKAGES)
+
+test-simulation:
 	go test ./internal/simulation
 
 test-long:
@@ -37,6 +46,7 @@ lint:
 	done
 
 # The other modules depend on this one, so a change to go.mod requires this target.
+# Keep shared dependencies at one version, or each module compiles gRPC and Pebble again.
 tidy:
 	for module in $(MODULES); do go -C $$module mod tidy || exit; done
 
