@@ -5,6 +5,14 @@ import (
 	"sync/atomic"
 )
 
+const (
+	// searchesPerScan searches of a large partition cost about as much as one scan of the store.
+	searchesPerScan = 32
+	maxSearchCredit = 1 << 16
+	// A partition of cheapSegmentCount segments is searched within the CPU's caches.
+	cheapSegmentCount = 128
+)
+
 // missHistory remembers about as many recent misses as the cache holds runs.
 type missHistory struct {
 	seed   maphash.Seed
@@ -25,4 +33,20 @@ func (c *Cache) admitsScan(key []byte) bool {
 	}
 	hash := maphash.Bytes(c.misses.seed, key)
 	return c.misses.hashes[hash%uint64(len(c.misses.hashes))].Swap(hash) == hash
+}
+
+// earnSearchCreditLocked is called for each run that is read or added.
+func (p *Partition) earnSearchCreditLocked() {
+	p.searchCredit = min(p.searchCredit+searchesPerScan, maxSearchCredit)
+}
+
+// spendSearchCreditLocked is called before the search for a write. It shrinks a
+// partition whose writes cost more than its scans save.
+func (p *Partition) spendSearchCreditLocked() {
+	if p.searchCredit > 0 {
+		p.searchCredit--
+	} else if p.segments.Len() > cheapSegmentCount {
+		_, first, _ := p.segments.Min()
+		p.removeLocked(first)
+	}
 }

@@ -185,6 +185,20 @@ func TestFullCacheAdmitsOnlyARepeatedMiss(t *testing.T) {
 	}
 }
 
+func TestWritesWithoutScansShrinkAPartition(t *testing.T) {
+	store := newVersionedStore(New(1 << 20))
+	keys, _ := makeKeys("k", 2*cheapSegmentCount)
+	for _, key := range keys {
+		store.requireScan(t, kv.PrefixRange(key), 0)
+	}
+	for range searchesPerScan {
+		store.setKeys(nil, keys...)
+	}
+	require.Equal(t, len(keys), store.partition.segments.Len())
+	store.setKeys(nil, keys...)
+	require.Equal(t, cheapSegmentCount, store.partition.segments.Len())
+}
+
 // failingReader has iterators that fail before their first key.
 type failingReader struct {
 	kv.Reader

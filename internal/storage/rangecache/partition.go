@@ -61,6 +61,7 @@ type Partition struct {
 	// scannedKeyspaces saves the search for a write to any other keyspace.
 	scannedKeyspaces [256]bool
 	recentWrites     writeLog
+	searchCredit     int
 }
 
 // NewPartition returns an empty partition. The ranges of an abandoned one age out.
@@ -96,6 +97,7 @@ func (p *Partition) recordWrite(write row, version uint64) {
 	if !p.scannedKeyspaces[kv.GetKeyspace(write.key)] {
 		return
 	}
+	p.spendSearchCreditLocked()
 	switch found := p.findContainingLocked(write.key); {
 	case found == nil:
 	case len(found.writes) > len(found.rows)+maxExcessWriteSize:
@@ -116,6 +118,7 @@ func (p *Partition) findRun(key []byte, version uint64) (_ run, isCached bool) {
 	}
 	found = p.consolidateLocked(found)
 	found.wasRead = true
+	p.earnSearchCreditLocked()
 	return found.run, found.version <= version
 }
 
@@ -176,6 +179,7 @@ func (p *Partition) insertLocked(added run, version uint64) {
 	}
 	p.cache.size.Add(inserted.fixedSize)
 	p.cache.enqueueSegment(inserted)
+	p.earnSearchCreditLocked()
 }
 
 // removeIfUnread reports whether candidate has had no read since the last call, and is now removed.
