@@ -34,8 +34,21 @@ func New(seed uint64) *FS { return wrapMemory(vfs.NewCrashableMem(), seed) }
 
 func wrapMemory(memory *vfs.MemFS, seed uint64) *FS {
 	fs := &FS{memory: memory, random: rand.New(rand.NewPCG(seed, 0))}
-	fs.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(fs.injectFault))
+	fs.FS = errorfs.Wrap(lockedLinkFS{memory, &fs.mu}, errorfs.InjectorFunc(fs.injectFault))
 	return fs
+}
+
+// lockedLinkFS keeps Link from overlapping LosePower. In Pebble 2.1.7, MemFS.Link
+// takes a read lock twice, and deadlocks if CrashClone asks for the write lock in between.
+type lockedLinkFS struct {
+	*vfs.MemFS
+	mu *sync.Mutex
+}
+
+func (fs lockedLinkFS) Link(oldPath, newPath string) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.MemFS.Link(oldPath, newPath)
 }
 
 // LosePower returns a new disk with what would survive a power loss now: all
