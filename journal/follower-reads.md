@@ -44,6 +44,13 @@ three 1-core machines failed most calls at 8,000 calls/s before, and none at 14,
 The reported reads also correct the balancer's estimates. Round robin gave way to the fewest calls in flight, which accounts for the
 leader's writes and for unequal machines.
 
+One bucket of 3 million objects on 4-core virtual machines, 32 clients, two alternating runs, p99 in ms:
+
+| Calls/s | Leader only: GET; PUT | Default: GET; PUT |
+|---|---|---|
+| 12,000 | 27, 24; 40, 37 | 22, 20; 21, 22 |
+| 25,000 | 172, 163; 177, 177 | 36, 27; 43, 35 |
+
 ## The client became the limit
 
 With three replicas answering, the servers were 45% idle and the client waited 4 s per second for the mutex of the cell's session.
