@@ -10,6 +10,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
+	"github.com/vokara/cellindex/internal/hugepage"
 	"github.com/vokara/cellindex/internal/kv"
 )
 
@@ -36,9 +37,8 @@ func New(size int64) *Cache {
 	indexSize := shardSize / indexDivisor &^ (setSize - 1)
 	ringSize := shardSize - indexSize
 	indexes, rings := memory[:indexSize*shardCount], memory[indexSize*shardCount:]
-	// The rings get no huge pages: in a virtual machine the first touch of one takes
-	// up to 10 ms, and all rings reach their next one at about the same time.
-	adviseHugePages(indexes)
+	// Only the indexes: all rings would touch their next huge page at about the same time.
+	hugepage.Advise(&indexes[0], len(indexes))
 	for i := range c.shards {
 		c.shards[i].setMemory(indexes[i*indexSize:][:indexSize], rings[i*ringSize:][:ringSize])
 	}

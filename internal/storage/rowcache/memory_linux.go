@@ -11,6 +11,3 @@ func allocateMemory(size int) (memory []byte, free func()) {
 	}
 	return memory, func() { _ = unix.Munmap(memory) }
 }
-
-// adviseHugePages asks for huge pages where they fit entirely into memory.
-func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

@@ -3,5 +3,3 @@
 package rowcache
 
 func allocateMemory(size int) (memory []byte, free func()) { return make([]byte, size), func() {} }
-
-func adviseHugePages([]byte) {}
