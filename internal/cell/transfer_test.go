@@ -280,12 +280,7 @@ func TestReplayKeepsATableThatFollowsADiscardedCopy(t *testing.T) {
 		m.progress = ownership.Progress{}
 		m.copyAll()
 		follower.Restart()
-
-		report, err := m.destination.WaitForLeader().Replica().CompareDigests(t.Context())
-		require.NoError(t, err)
-		for _, actual := range report.Digests {
-			require.Equal(t, report.Digests[0].Digest, actual.Digest)
-		}
+		m.destination.RequireEqualDigests()
 	})
 }
 

@@ -51,7 +51,7 @@ func TestPartialPartitionsKeepLeader(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				putValues(t, leader, "key", 3)
 				g.SetFilter(nil)
-				requireEqualDigests(t, g)
+				g.RequireEqualDigests()
 				require.Equal(t, expectedTerm, leader.Replica().TermState().Term)
 			})
 		})
@@ -149,7 +149,7 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 		require.Equal(t, 2, command.value)
 		require.True(t, leader.Replica().Status().Stalled)
 		resume()
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 	})
 }
 
@@ -160,6 +160,6 @@ func TestFollowerWithStalledDiskIsUnhealthyAndDelaysNothing(t *testing.T) {
 		g.WaitUntil("the follower is unhealthy", func() bool { return !leader.Replica().Status().Members[1].Healthy })
 		require.True(t, leader.Replica().Status().Members[1].Active)
 		resume()
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 	})
 }

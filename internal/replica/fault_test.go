@@ -185,7 +185,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 			}
 			healGroup(g)
 		}
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 		for _, n := range g.Nodes() {
 			if err := n.Replica().Err(); err != nil {
 				require.ErrorIs(t, err, replica.ErrRemoved, n.Name)

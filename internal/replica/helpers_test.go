@@ -64,29 +64,6 @@ func readLocalValue(t *testing.T, n *node, key string) string {
 	return string(value)
 }
 
-// requireEqualDigests waits until all members are healthy, and compares their stores.
-func requireEqualDigests(t *testing.T, g *group) {
-	t.Helper()
-	var leader *replica.Replica
-	g.WaitUntil("all members have caught up", func() bool {
-		leader = g.WaitForLeader().Replica()
-		status := leader.Status()
-		for _, member := range status.Members {
-			if !member.Healthy || member.MatchIndex < status.LastIndex {
-				return false
-			}
-		}
-		return status.Serving
-	})
-	report, err := leader.CompareDigests(newContext(t))
-	require.NoError(t, err)
-	require.Len(t, report.Digests, len(leader.Descriptor().Members))
-	for _, actual := range report.Digests {
-		require.NotEmpty(t, actual.Digest, "digest of %s", actual.Node)
-		require.Equal(t, report.Digests[0].Digest, actual.Digest, "digest of %s", actual.Node)
-	}
-}
-
 func isNotLeader(err error) bool {
 	_, ok := errors.AsType[*replica.NotLeaderError](err)
 	return ok

@@ -45,7 +45,7 @@ func TestReplaceMember(t *testing.T) {
 				old, target := g.Nodes()[c.oldReplicaID-1], g.AddNode()
 				startReplacement(t, leader, old.ReplicaID(), target)
 				waitForMembers(g, c.expectedVoters...)
-				requireEqualDigests(t, g)
+				g.RequireEqualDigests()
 				require.Equal(t, "value", readLocalValue(t, target, "key4"))
 				g.WaitUntil("the old member has stopped", func() bool { return old.Replica().Err() != nil })
 				require.ErrorIs(t, old.Replica().Err(), replica.ErrRemoved)
@@ -111,7 +111,7 @@ func TestWipedReplicaFailsAndIsRebuiltInPlace(t *testing.T) {
 
 		startReplacement(t, leader, 3, wiped)
 		waitForMembers(g, 1, 2, 4)
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 	})
 }
 
@@ -181,6 +181,6 @@ func TestDescriptorFollowsChangedAddress(t *testing.T) {
 		g.WaitUntil("the address is replicated", func() bool {
 			return leader.Replica().Descriptor().FindMember(3).Address == "new-address:1"
 		})
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 	})
 }

@@ -28,7 +28,7 @@ func TestCommandsSeeUnappliedPredecessorsAndShareEntries(t *testing.T) {
 			if voterCount > 1 {
 				require.Less(t, leader.Replica().Status().Counters.EntriesProposed, uint64(10))
 			}
-			requireEqualDigests(t, g)
+			g.RequireEqualDigests()
 		})
 	}
 }
@@ -52,7 +52,7 @@ func TestConcurrentProposersLoseNoUpdateWhileEntriesAreApplied(t *testing.T) {
 				values[command.value] = true
 			}
 			require.Len(t, values, cap(commands))
-			requireEqualDigests(t, g)
+			g.RequireEqualDigests()
 		})
 	}
 }
@@ -148,7 +148,7 @@ func TestIsolatedLeaderDistinguishesProposedFromQueuedCommands(t *testing.T) {
 
 		putValues(t, g.WaitForLeader(leader), "key", 1)
 		g.SetFilter(nil)
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 
 		// The effects that it evaluated in its earlier term are gone.
 		require.NoError(t, g.WaitForLeader().Replica().TransferLeadership(newContext(t), leader.ReplicaID()))

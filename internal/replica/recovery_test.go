@@ -36,7 +36,7 @@ func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
 		for _, key := range []string{"initial", "flushed4", "logged4"} {
 			require.Equal(t, "value", readLocalValue(t, g.WaitForLeader(), key), key)
 		}
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 	})
 }
 
@@ -56,7 +56,7 @@ func TestLeaderRestartsWithStoreAheadOfItsLog(t *testing.T) {
 
 		restartAll(g)
 		require.Equal(t, "value", readLocalValue(t, g.WaitForLeader(), "key4"))
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 	})
 }
 
@@ -87,7 +87,7 @@ func TestLogIsRetainedForLaggingFollower(t *testing.T) {
 		require.NoError(t, leader.Replica().TransferLeadership(newContext(t), 0))
 
 		lagging.Restart()
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 		require.Zero(t, lagging.Replica().Status().Counters.SnapshotsInstalled)
 	})
 }
@@ -113,7 +113,7 @@ func TestSnapshotIsRetriedAndCatchesUpWithConcurrentWrites(t *testing.T) {
 		g.SetFilter(nil)
 		require.Equal(t, 2, attemptCount)
 		restartAll(g)
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 	})
 }
 
@@ -141,7 +141,7 @@ func TestRecoverStartsNewIncarnationFromUncommittedTail(t *testing.T) {
 			n.Crash()
 		}
 		waitForMembers(g, 2, 4, 5)
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 		require.Equal(t, "value", readLocalValue(t, survivor, "key2"))
 		require.Empty(t, readLocalValue(t, survivor, "old0"))
 	})
@@ -149,7 +149,7 @@ func TestRecoverStartsNewIncarnationFromUncommittedTail(t *testing.T) {
 
 func TestDigestsRevealDivergence(t *testing.T) {
 	runGroup(t, replicatest.Options{VoterCount: 5}, func(t *testing.T, g *group, leader *node) {
-		requireEqualDigests(t, g)
+		g.RequireEqualDigests()
 		var effects kv.Batch
 		effects.Set([]byte("unreplicated"), nil)
 		store := g.Nodes()[2].Store()

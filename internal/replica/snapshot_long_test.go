@@ -3,6 +3,7 @@
 package replica_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -56,7 +57,7 @@ func TestPowerLossAtEachOperationOfSnapshotInstallation(t *testing.T) {
 				}
 				lagging.Crash()
 				lagging.Restart()
-				requireEqualDigests(t, g)
+				g.RequireEqualDigests()
 				require.Empty(t, readLocalValue(t, lagging, "uncommitted"))
 			})
 		})
@@ -76,5 +77,20 @@ func TestLogIsRetainedBeyondLimitDuringSnapshot(t *testing.T) {
 		exceedRetention(t, g, leader)
 		waitForMembers(g, 1, 2, 4)
 		require.EqualValues(t, 1, leader.Replica().Status().Counters.SnapshotsSent)
+	})
+}
+
+func TestLargeStoreRetainsMoreLog(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		incompressible := make([]byte, 1<<20)
+		rand.Read(incompressible)
+		for i := range 340 {
+			require.NoError(t, putValue(newContext(t), leader, fmt.Sprintf("key-%03d", i), string(incompressible)))
+		}
+		g.Isolate(g.ListOthers(leader)[0])
+		exceedRetention(t, g, leader)
+		g.SetFilter(nil)
+		g.RequireEqualDigests()
+		require.Zero(t, leader.Replica().Status().Counters.SnapshotsSent)
 	})
 }

@@ -31,7 +31,7 @@ var (
 const (
 	movedBucket                 = "single-0/bucket-0"
 	dataNodeCount, coresPerNode = 6, 4
-	neighborDuration            = 10 * time.Second
+	neighborDuration            = 3 * time.Second
 )
 
 // BenchmarkMoveUnderLoad moves a bucket that serves 15,000 reads/s and 5,000

@@ -135,3 +135,26 @@ func (g *Group) WaitUntil(description string, condition func() bool) {
 		g.t.Fatalf("timeout after %s waiting until %s", waitTimeout, description)
 	}
 }
+
+// RequireEqualDigests waits until all members are healthy, and compares their stores.
+func (g *Group) RequireEqualDigests() {
+	g.t.Helper()
+	var leader *replica.Replica
+	g.WaitUntil("all members have caught up", func() bool {
+		leader = g.WaitForLeader().Replica()
+		status := leader.Status()
+		for _, member := range status.Members {
+			if !member.Healthy || member.MatchIndex < status.LastIndex {
+				return false
+			}
+		}
+		return status.Serving
+	})
+	report, err := leader.CompareDigests(g.ctx)
+	require.NoError(g.t, err)
+	require.Len(g.t, report.Digests, len(leader.Descriptor().Members))
+	for _, actual := range report.Digests {
+		require.NotEmpty(g.t, actual.Digest, "digest of %s", actual.Node)
+		require.Equal(g.t, report.Digests[0].Digest, actual.Digest, "digest of %s", actual.Node)
+	}
+}
