@@ -43,3 +43,11 @@ exceeds 1.5 times the floor, and a GET waits for the slower of two such exchange
 kernel's disk threads took 1.3 of 4 cores, and the process 1.5.
 
 Tried without a clear gain: transparent huge pages for the whole machine (p99 62 to 38 ms in one pair, 58 in the next run).
+
+Process CPU of A's busiest node with one feature changed at run time, three alternating runs, in percent of a core. The latencies of these runs were lost.
+
+| Default | Reads bypass the row cache | Listings bypass the range cache | Always two entries in flight |
+|---|---|---|---|
+| 132, 133, 129 | 142, 140, 136 | 127, 133, 128 | 129, 130, 125 |
+
+At 2,300 calls/s per cell the row cache saves 6%, and the other two make no measurable difference.
