@@ -6,11 +6,12 @@ import (
 )
 
 const (
-	// searchesPerScan searches of a large partition cost about as much as one scan of the store.
-	searchesPerScan = 32
-	maxSearchCredit = 1 << 16
+	// A cached scan saves about as much as writesPerScan writes spend on searching a large partition.
+	writesPerScan = 8
+	// maxCredit bounds Partition.credit on both sides, so that its sign follows the recent workload.
+	maxCredit = 4096
 	// A partition of cheapSegmentCount segments is searched within the CPU's caches.
-	cheapSegmentCount = 128
+	cheapSegmentCount = 24
 )
 
 // missHistory remembers about as many recent misses as the cache holds runs.
@@ -35,18 +36,24 @@ func (c *Cache) admitsScan(key []byte) bool {
 	return c.misses.hashes[hash%uint64(len(c.misses.hashes))].Swap(hash) == hash
 }
 
-// earnSearchCreditLocked is called for each run that is read or added.
-func (p *Partition) earnSearchCreditLocked() {
-	p.searchCredit = min(p.searchCredit+searchesPerScan, maxSearchCredit)
+func (p *Partition) creditScan() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.credit = min(p.credit+writesPerScan, maxCredit)
 }
 
-// spendSearchCreditLocked is called before the search for a write. It shrinks a
-// partition whose writes cost more than its scans save.
-func (p *Partition) spendSearchCreditLocked() {
-	if p.searchCredit > 0 {
-		p.searchCredit--
+// debitWriteLocked shrinks a partition whose writes cost more than its scans save.
+func (p *Partition) debitWriteLocked() {
+	if p.credit > -maxCredit {
+		p.credit--
 	} else if p.segments.Len() > cheapSegmentCount {
 		_, first, _ := p.segments.Min()
 		p.removeLocked(first)
 	}
+}
+
+func (p *Partition) mayGrow() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.credit >= 0 || p.segments.Len() < cheapSegmentCount
 }

@@ -3,6 +3,7 @@ package rangecache
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -185,18 +186,20 @@ func TestFullCacheAdmitsOnlyARepeatedMiss(t *testing.T) {
 	}
 }
 
-func TestWritesWithoutScansShrinkAPartition(t *testing.T) {
+func TestPartitionIsSmallWhileWritesDominate(t *testing.T) {
 	store := newVersionedStore(New(1 << 20))
 	keys, _ := makeKeys("k", 2*cheapSegmentCount)
-	for _, key := range keys {
-		store.requireScan(t, kv.PrefixRange(key), 0)
-	}
-	for range searchesPerScan {
-		store.setKeys(nil, keys...)
-	}
-	require.Equal(t, len(keys), store.partition.segments.Len())
 	store.setKeys(nil, keys...)
-	require.Equal(t, cheapSegmentCount, store.partition.segments.Len())
+	scanKeys := func(scanCount int) (segmentCount int) {
+		for i := range scanCount {
+			store.requireScan(t, kv.PrefixRange(keys[i%len(keys)]), 1)
+		}
+		return store.partition.segments.Len()
+	}
+	require.Equal(t, len(keys), scanKeys(len(keys)))
+	store.setKeys(nil, slices.Repeat([][]byte{[]byte("k")}, 3*maxCredit)...)
+	require.Equal(t, cheapSegmentCount, scanKeys(len(keys)))
+	require.Equal(t, len(keys), scanKeys(2*maxCredit/writesPerScan))
 }
 
 // failingReader has iterators that fail before their first key.

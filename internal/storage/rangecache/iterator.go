@@ -34,6 +34,7 @@ type iterator struct {
 // NewIterator returns an iterator over bounds in store, which must read the
 // state at version. It buffers what it reads, so it suits only short scans.
 func (p *Partition) NewIterator(store kv.Reader, version uint64, bounds kv.Range) kv.Iterator {
+	p.creditScan()
 	return &iterator{scan: scan{p, version, bounds}, store: store}
 }
 
@@ -83,7 +84,7 @@ func (i *iterator) advanceInCache() bool {
 
 func (i *iterator) seekInStore(key []byte) bool {
 	if i.stored == nil && i.err == nil {
-		if i.stored, i.err = i.store.NewIterator(i.bounds); i.err == nil && i.partition.cache.admitsScan(key) {
+		if i.stored, i.err = i.store.NewIterator(i.bounds); i.err == nil && i.partition.mayGrow() && i.partition.cache.admitsScan(key) {
 			i.stored = newRecorder(i.stored, i.scan)
 		}
 	}

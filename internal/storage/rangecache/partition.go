@@ -61,7 +61,8 @@ type Partition struct {
 	// scannedKeyspaces saves the search for a write to any other keyspace.
 	scannedKeyspaces [256]bool
 	recentWrites     writeLog
-	searchCredit     int
+	// credit is what recent scans could save, less what recent writes cost, in units of one write.
+	credit int
 }
 
 // NewPartition returns an empty partition. The ranges of an abandoned one age out.
@@ -97,7 +98,7 @@ func (p *Partition) recordWrite(write row, version uint64) {
 	if !p.scannedKeyspaces[kv.GetKeyspace(write.key)] {
 		return
 	}
-	p.spendSearchCreditLocked()
+	p.debitWriteLocked()
 	switch found := p.findContainingLocked(write.key); {
 	case found == nil:
 	case len(found.writes) > len(found.rows)+maxExcessWriteSize:
@@ -118,7 +119,6 @@ func (p *Partition) findRun(key []byte, version uint64) (_ run, isCached bool) {
 	}
 	found = p.consolidateLocked(found)
 	found.wasRead = true
-	p.earnSearchCreditLocked()
 	return found.run, found.version <= version
 }
 
@@ -179,7 +179,6 @@ func (p *Partition) insertLocked(added run, version uint64) {
 	}
 	p.cache.size.Add(inserted.fixedSize)
 	p.cache.enqueueSegment(inserted)
-	p.earnSearchCreditLocked()
 }
 
 // removeIfUnread reports whether candidate has had no read since the last call, and is now removed.
