@@ -55,7 +55,8 @@ deferred follower is its first version.
 
 - Commit notices travel on later messages. That halves the messages and delays nothing that a client waits for.
 - One entry is in flight, and a second once 16 commands wait. It costs 0.4 round trips at the median and saves a third of the messages
-  and syncs, which is what the real nodes ran out of. The 16 was not tuned.
+  and syncs, which is what the real nodes ran out of. The 16 was not tuned. Once 128 wait, up to eight are in flight
+  ([tail-latency.md](tail-latency.md)).
 - No deferred follower. It makes every write depend on one follower's tail, and the real runs had both its best and its worst result.
   Its first version saved nothing at 3,000 writes/s: with two entries in flight the preferred follower changed with every response.
 - No lease. It trusts a clock, rules out the election right after a closed connection, and its one run was about equal to the best with the

@@ -59,7 +59,7 @@ help, presumably because a batch's keys are too far apart in the skip list.
 
 - **Pausing flushes and compactions every millisecond** lets Go poll the network. With one-core nodes at 6,000 PUT/s, the p99
   was 74 to 100 ms with it and 93 to 108 ms without (three pairs of 20 s, beside a third cluster on the same disk). The gain is
-  unproven, and the tail evidently has a larger cause that is not diagnosed.
+  unproven, and [tail-latency.md](tail-latency.md) has what replaced it.
 - **Readahead.** Pebble reads ahead after three adjacent blocks, as in every LIST, and then enables the kernel's readahead.
   Allowing it only for long scans reduced a cold call's disk reads from 5–8 KiB to 3–5 KiB (two runs each).
   [real-machines.md](real-machines.md) covers the chunked reads that warm a cold node.
