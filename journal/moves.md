@@ -57,8 +57,8 @@ store. Exploratory: single concurrent runs, on a machine at twice its capacity.
 
 Ingestion saves most of the CPU and disk writes, but its syncs sit in the apply path. It was no faster,
 and every other write of the cell would wait behind it. Tables that are built outside the apply path
-and ingested rarely would avoid that. That design is not built, and is the next step for disks on
-which compaction bandwidth is the limit.
+and ingested rarely would avoid that. That design has since replaced the memtable, and changed the digests
+and the window below: see [move-tables.md](move-tables.md).
 
 ## Batches in flight
 

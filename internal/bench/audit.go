@@ -26,7 +26,8 @@ func Audit(ctx context.Context, target Target, dataset *workload.Dataset, share 
 }
 
 // AuditByListing is a faster Audit for large buckets. It checks the key, ETag and
-// size of each object, and the fields that LIST omits for a sample.
+// size of each object, and the fields that LIST omits for a sample. It is about six
+// times faster, and not the default because it checks less: see journal/bulk-load-and-audit.md.
 func AuditByListing(ctx context.Context, target Target, dataset *workload.Dataset, share Share, progress ProgressFunc) error {
 	chunks, generator := listChunks(dataset, share, listChunkSize), workload.NewGenerator(dataset, 0)
 	group, groupContext := errgroup.WithContext(ctx)

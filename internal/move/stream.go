@@ -15,7 +15,8 @@ import (
 const (
 	// maxBatchesInFlight keeps the source's scan, the network and the
 	// destination's log busy at the same time. With maxBatchSize it bounds the
-	// memory of a move, and how long other writes queue behind it.
+	// memory of a move, and how long other writes queue behind it. See
+	// journal/move-tables.md.
 	maxBatchesInFlight = 12
 	// responseTimeout is how long a sender waits before it looks for another leader.
 	responseTimeout = 5 * time.Second

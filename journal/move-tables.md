@@ -1,0 +1,80 @@
+# Moving a span as tables
+
+## Problem
+
+On busy 4-core machines a move copied 60,000 to 90,000 objects/s, against a target of 420,000, and raised the p99 of the
+destination's other buckets 4.5 to 7 times. Every replica put every key through its memtable, a flush and compactions:
+6 to 8 µs and about 580 bytes per object. At the target that is three cores and 230 MiB/s per replica, more than the disk writes.
+
+Roofline: a table has about 80 bytes per object. Writing it to the log and to the store takes 65 MiB/s at the target.
+Scanning, hashing and encoding take 1.5 µs per object (profile), and are needed once, on the source.
+
+## Designs
+
+| Option | Verdict |
+|---|---|
+| Files shipped to each replica outside the log | Not built. It saves 80 bytes per object, but a replica that is down or being replaced lacks the file, so it needs frozen membership |
+| Chunks stored as ordinary values, joined at the end | Not built. Durability and snapshots would be free, but the store would flush three times a second, and Apply would write and sync whole tables |
+| One small table per log entry | Approximated by tables of 2 MiB before compression: 28.0 s against 20.7 s, one run each. It leaves 4,000 tables per 50 million objects |
+| **Chunks in the log, assembled in a staged file** | Kept. Entry size and table size are independent |
+
+Each trap of ingestion without a write-ahead log has a rule and a test:
+
+- A flush can persist an applied index in the middle of a table. Staged files are synced before Pebble creates any table.
+- An ingestion can survive a crash that loses earlier writes. Flushing before each table would stall Apply, so the file is
+  kept for two flushes and a replay ingests it again. Only a scrub's digest could see the early table, and it sets a barrier.
+- An ingestion is ordered before the Pebble batch of its Apply. A canceled move's range deletion in the same batch would
+  delete the next move's table, so such an entry begins a new Apply.
+- A snapshot in the middle of a table includes the staged bytes.
+- The row cache may hold a table's keys as absent.
+
+The source hashes keys as it exports them. The destination's read-back is kept (about 0.4 µs per object), because it is the
+only end-to-end check. Each range is now verified directly after its copy, so no journaled write is covered by a digest;
+before, those in the last 262,000 keys were. The digest test therefore injects its wrong values into a table.
+
+## Results
+
+6 million objects, the whole region and its generators on 4 cores of a shared machine, 2,000 calls/s on the bucket and 1,500
+on its neighbors. The kernel has no netem, so a 10 ms sleep before each log sync stands in for the network. Exploratory, three
+alternating runs. The newer build also has unrelated storage changes. CPU and bytes are those above the background load.
+
+| | Keys through the memtable | Tables |
+|---|---|---|
+| Move | 51.7 to 56.4 s | 15.6 to 16.1 s |
+| Destination leader, per object | 7.5 to 8.2 µs | 1.9 to 2.0 µs |
+| Destination follower | 6.1 to 7.1 µs | 0.8 to 1.0 µs |
+| Written per replica | 549 to 663 B | 205 to 213 B |
+| Neighbors' p99: before; during | 29 to 33; 75 to 109 ms | 27 to 29; 55 to 59 ms |
+| Fence to handoff | 60 to 86 ms | 48 to 56 ms |
+
+`BenchmarkMoveUnderLoad` with 3 million objects on an idle 32-core machine, three alternating runs. The range between the
+commits also has changes to the write path.
+
+| Commit | Move | Longest write | Neighbors' p99: before; during |
+|---|---|---|---|
+| fe21ac5 | 10.1, 10.4, 12.4 s | 24 to 58 ms | 3.4 to 5.1; 21, 25, 109 ms |
+| c98ec2c | 4.8, 4.8, 5.1 s | 14 to 17 ms | 2.7 to 3.8; 7.1, 7.6, 10.8 ms |
+
+Each change by itself, in single runs of the first setup. Compare only within a row: the load differed, and the last five rows
+ran on tmpfs.
+
+| Change | Move | Neighbors' p99 during it |
+|---|---|---|
+| Tables, with 16 batches in flight for 4 | 65.8 to 25.3 s | 91 to 97 ms |
+| Log segments recycled while busy, and so not filled with zeros (with the log's direct I/O) | 23.6 to 20.7 s; 256 to 196 B | 122 to 89 ms |
+| Scan and encoding on two goroutines; no digest for retry results | 16.6 to 13.3 s | 66 to 70 ms |
+| Batches proposed at once, at 8 in flight | 17.0 to 14.5 s | 42 to 40 ms |
+| Entries of up to 4 MiB (not kept) | 13.3 to 13.0 s | 70 to 59 ms |
+| 6, 8, **12**, 16 batches in flight | 17.3, 14.5, 13.8, 13.1 s | 39, 40, 46, 64 ms |
+| 32 for 16 batches in flight, before the two goroutines | 18.6 to 18.4 s | 99 to 81 ms |
+
+The last row disproved the guess that the window was the limit. A trace showed one goroutine of the source running or runnable
+for 80% of the time.
+
+No setting meets the goal of 1.5 times the p99. The log that neighbors wait for still carries the chunks.
+
+## What the simulation found
+
+- Opening a store used its state after failing to load it.
+- Pebble retries the statistics of a damaged table in a busy loop, and reports that only as a background error. The
+  simulation hung when it corrupted a table's metadata. The store now fails as corrupt.
