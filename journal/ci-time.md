@@ -27,3 +27,14 @@ behind the toolchain and skips generated code. The tests on real processes still
 
 Installing golangci-lint, on a machine that lacks it, adds 103 s. The `apt-get` branch was run in a minimal Debian 12 root file system,
 where it installed all four packages and `make check-alerts` then passed.
+
+## Result
+
+| Run | Total | Lint | CPU |
+|---|---|---|---|
+| Before | 16 min 38 s | 413 s | 1,770 s |
+| After, with more tests, one of which failed without ending the run early | 13 min 5 s | 311 s | 1,427 s |
+| After, on a later commit | 14 min 16 s | 352 s | 1,561 s |
+
+The aim of 12 minutes is missed. The cores are over 90% busy, so more overlap gains little. The largest remaining item outside the
+product is the lint of the gateway and the etcd benchmark, about 150 s, which includes compiling their dependencies.
