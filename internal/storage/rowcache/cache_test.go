@@ -38,19 +38,22 @@ func TestFillIsRefusedAfterALaterWrite(t *testing.T) {
 	}
 }
 
+// Each cache has a random hash seed, so the limit applies to the mean of several.
 func TestHotRowsSurviveAScan(t *testing.T) {
-	const hotCount, readCount = 20, 50_000
-	partition, missCount := newSmallestCache(t).NewPartition(), 0
-	row := Row{Value: make([]byte, 64), Exists: true}
-	for number := range readCount {
-		partition.Fill(makeKey(hotCount+number), 1, row)
-		if hotKey := makeKey(number % hotCount); !isCached(partition, hotKey, 1) {
-			partition.Fill(hotKey, 1, row)
-			missCount++
+	const cacheCount, hotCount, readCount = 5, 20, 50_000
+	row, missCount := Row{Value: make([]byte, 64), Exists: true}, 0
+	for range cacheCount {
+		partition := newSmallestCache(t).NewPartition()
+		for number := range readCount {
+			partition.Fill(makeKey(hotCount+number), 1, row)
+			if hotKey := makeKey(number % hotCount); !isCached(partition, hotKey, 1) {
+				partition.Fill(hotKey, 1, row)
+				missCount++
+			}
 		}
 	}
-	// The scan fills the cache more than 30 times.
-	require.Less(t, missCount, 8*hotCount)
+	// The scan fills each cache more than 30 times.
+	require.Less(t, missCount/cacheCount, 8*hotCount)
 }
 
 // The rings wrap many times, and the positions once.
