@@ -8,8 +8,8 @@ Replays run in cell order on every node, concurrently with the witness check. Co
 8 nearly empty replicas issues 86 syncs until all of its cells are healthy, and 3 per second when idle, of which one is the generation.
 
 Compactions were first released as soon as every replica knew a leader. After a power loss on real machines, they then wrote
-20 to 130 MB/s per node while cold reads needed the disk for 15 to 25 s. They now wait another 20 s. The gain of that change by itself
-has not been measured.
+20 to 130 MB/s per node while cold reads needed the disk for 15 to 25 s. They then waited another 20 s, and now wait until the tables
+have been read once ([storage.md](storage.md#cold-start)). The gain of waiting has not been measured by itself.
 
 The witness wait was 2 s whenever any witness was silent, so every restart during an outage of the control cell paid it. It now ends
 250 ms after the last peer has answered.

@@ -32,14 +32,54 @@ One million objects and a 10 MiB cache, so nearly every GET decompresses a block
 | zstd, 4 KiB | 82 | 35 | 253 |
 | None, 4 KiB | 105 | 23 | 183 |
 
-Pebble's default is the fastest that meets 100 bytes. These sizes are after compactions end, without the log and retry results.
-A real replica of 500,000 objects had 120 to 125 bytes per object right after its preload.
+These sizes are after compactions end, without the log and retry results. A less noisy comparison in
+[listing-cost.md](listing-cost.md) later chose 8 KiB.
+
+## Disk on live replicas
+
+Live stores had 118 to 170 bytes per object. After a preload, the excess is retry results, at 42 bytes per write. They expire within a minute, but
+their range deletion freed nothing until later writes compacted the tables that they shared with objects. Tables now end before the objects' keyspaces, and a
+store that has stopped flushing compacts its deleted ranges once they occupy 4% of it.
+
+| 3 million objects in 2 cells, loaded through the API, one run each | Bytes per object |
+|---|---|
+| Before: right after the load; under a minute later | 124 to 130; 118 |
+| After: right after the load; 20 s; 60 s later | 116; 101; **87.8** |
+
+The old version was not watched for the whole minute. The log adds about 25 MB per replica, which is 17 bytes per object at this size, and is not counted. Under
+load a store also holds unexpired results, garbage records and up to four flushes of overwritten values. That state was not measured.
 
 ## Larger than the cache
 
 100 million objects at 9463049, with a cache of 850 MiB, a tenth of the data: 89.4 bytes per object, and 34 µs of CPU to load one.
 Over 3 million calls each, a uniform GET made **0.98** file reads (76 µs), an absent key **0.02** (31 µs), and a `standard`
 call 1.15 with compactions. Reads are counted above the page cache; the process's memory was not capped.
+
+`BenchmarkCappedMemory` in `test/largecell` uses real nodes, each in a cgroup whose limit includes the page cache. To save disk space, two of the three replicas
+run. 100 million objects took 88.6 to 88.8 bytes each at the end of the load and 87.9 later, so a node had 838 MiB. Reads are those of the whole
+block device. The nodes and the generator shared four cores.
+
+| Call | Disk reads | KiB read | Server µs |
+|---|---|---|---|
+| Uniform GET, two runs | **1.00**, 1.00 | 10.6 | 223, 228 |
+| Absent key, one run | **0.025** | 0.26 | 76 |
+| LIST of `standard`, two runs | 4.4, 4.5 | 85, 89 | 893, 974 |
+
+In a profile of GET, `pread` was a third of the node, and loading index blocks 13%: the filters fit in the block cache, but not together with the indexes.
+
+## Cold start
+
+`TestColdNodeReadsEachTableOnceInChunksAndLeadersFirst -cold-store-mib 135` simulates a throttled disk and an empty page cache, with eight stores of which three are read.
+It does not simulate CPU time or the log.
+
+| Disk | Three stores warm: before; after | All eight warm |
+|---|---|---|
+| 50 MiB/s, 500 operations/s | 8.7 s; 8.9 s | 22.8 s |
+| 200 MiB/s | 2.1 s; 2.1 s | 5.5 s |
+
+We expected a gain from fetching filters first and in the background. There is none for leaders: chunked reads already used the disk's whole bandwidth, so the time is the
+size of the cells that a node leads, divided by that. The background reader remains because it warms followers, which before stayed cold until they were read, and
+because its end replaces the fixed 20 s for which compactions waited. A store larger than the cache is no longer read in chunks.
 
 ## CPU per call in memory
 
@@ -76,4 +116,7 @@ Losing power between every two operations found that Pebble 2.1.7 creates a mani
 directory entry is durable. The store syncs the directory between the two.
 
 An idle source of a move kept its 1.2 GB, because the range deletion stayed in the memtable. Pebble's timer for that would
-also fire for expired retry results, and small memtables are costly, so only deletions that cover 8 MiB cause a flush.
+also fire for expired retry results, and small memtables are costly, so only deletions that cover 4% of the store, or 32 MiB, cause a flush.
+
+One goroutine asked every store for its next compaction, and Pebble answers only between manifest writes, so one stalled store stopped the node's compactions. Each store now
+asks on its own goroutine, and loses its slot after 10 s without progress.
