@@ -46,7 +46,8 @@ In the last two rows the benchmark also decodes each page between reads, which c
 | Without the range cache | 157, 163, 168 |
 
 The aim of 50 µs is met in the store and **missed** end to end. The generator is the limit in these runs, so little is batched: in a
-profile the read was 40 µs, and most of the rest was system calls, TLS and read confirmation. Pages of 1,000 entries were not timed.
+profile the read was 40 µs, and most of the rest was system calls, TLS and read confirmation. A page of 1,000 costs 631 to 640 µs, against
+988 to 1,076 without the cache and the direct encoding.
 
 ### It can be a loss
 
