@@ -5,6 +5,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 // OwnershipKeyspaces hold the keys that ParseReplicaState needs.
@@ -32,8 +33,9 @@ func ParseReplicaState(writes kv.Batch) (ownership.ReplicaState, error) {
 // RecoveryEffects returns the writes with which a new incarnation of a cell starts.
 func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 	var effects kv.Batch
-	effects.DeleteRange(kv.PrefixRange([]byte{journalKeyspace}))
-	effects.DeleteRange(kv.PrefixRange([]byte{receiptKeyspace}))
+	for _, keyspace := range []byte{journalKeyspace, receiptKeyspace, storage.PartialTableKeyspace} {
+		effects.DeleteRange(kv.PrefixRange([]byte{keyspace}))
+	}
 	deleteSpans(&effects, recovery.PartialCopies...)
 	err := writeMessage(&effects, ownershipKey, recovery.State.Proto())
 	return effects, err
