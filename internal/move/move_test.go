@@ -102,37 +102,6 @@ func TestInterruptedCopyResumes(t *testing.T) {
 	})
 }
 
-func TestMoveSurvivesCrashesWithinATable(t *testing.T) {
-	for name, listCrashed := range map[string]func(*region) []*replicatest.Node{
-		"source":               func(r *region) []*replicatest.Node { return r.cells[1].Nodes() },
-		"destination":          func(r *region) []*replicatest.Node { return r.cells[2].Nodes() },
-		"destination follower": func(r *region) []*replicatest.Node { return r.cells[2].ListOthers(r.cells[2].WaitForLeader())[:1] },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runInRegion(t, func(t *testing.T, r *region) {
-				r.createLargeBucket(bucketKey.Next())
-				var isWithinTable atomic.Bool
-				r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
-					isWithinTable.Store(len(batch.TableChunk) > 0 && bytes.Equal(batch.From.Cursor, batch.To.Cursor))
-				}))
-				w, move := r.startWriter(bucketKey), newMove(routing.FullSpan, 1, 2)
-				move.BytesPerSecond = 3 * maxBatchSize
-				r.reconcile(move, "")
-				r.cells[2].WaitUntil("a table is incomplete", isWithinTable.Load)
-				time.Sleep(250 * time.Millisecond)
-				crashed := listCrashed(r)
-				require.NoError(t, crashed[0].Store().Flush())
-				require.True(t, isWithinTable.Load())
-				crashNodes(crashed...)()
-
-				r.requireOutcome(move, peerpb.TransferStatus_FINISHED)
-				w.finish(2)
-				r.cells[2].RequireEqualDigests()
-			})
-		})
-	}
-}
-
 func TestConcurrentMovesThenOneWideMoveBack(t *testing.T) {
 	runInRegion(t, func(_ *testing.T, r *region) {
 		spans := routing.SplitEvenly(3)

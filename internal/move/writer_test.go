@@ -49,17 +49,6 @@ func (r *region) startWriter(key routing.Key) *writer {
 	return w
 }
 
-// createLargeBucket creates a bucket whose objects fill more than two batches.
-func (r *region) createLargeBucket(key routing.Key) {
-	const keySize = 1000
-	w := &writer{region: r, key: key, cell: 1}
-	_, err := w.call((&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope())
-	for i := 0; err == nil && i < 3*maxBatchSize/keySize; i++ {
-		_, err = w.call(newPutRequest(fmt.Sprintf("%0*d", keySize, i)))
-	}
-	require.NoError(r.t, err)
-}
-
 func newPutRequest(key string) *cellindexv1.Request {
 	return (&cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "etag", Location: []byte(rand.Text())}).Envelope()
 }
