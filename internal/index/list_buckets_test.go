@@ -41,6 +41,8 @@ func (f cachedFixture) mutate(body pb.RequestBody) {
 	f.evaluator.Flush(f.store)
 }
 
+func (f cachedFixture) cloneStore() *kvtest.Store { return f.store.(*kvtest.Store).Clone() }
+
 // bucketSnapshot is a view of the bucket records at one revision. It counts its reads.
 type bucketSnapshot struct {
 	kv.Reader
@@ -49,12 +51,7 @@ type bucketSnapshot struct {
 }
 
 func (f cachedFixture) takeSnapshot() *bucketSnapshot {
-	copied := kvtest.NewStore()
-	require.NoError(f.t, kv.Scan(f.store, encodeSpanRange(bucketKeyspace, routing.FullSpan), func(key, value []byte) error {
-		copied.Set(key, value)
-		return nil
-	}))
-	return &bucketSnapshot{Reader: copied, scope: f.scope}
+	return &bucketSnapshot{Reader: f.cloneStore(), scope: f.scope}
 }
 
 func (s *bucketSnapshot) Get(key []byte) ([]byte, bool, error) {
@@ -78,13 +75,15 @@ func (s *bucketSnapshot) requireSameAsScan(t require.TestingT, request *pb.ListB
 
 func TestBucketCacheAnswersAsAScanOfTheSameView(t *testing.T) {
 	const bucketCount = 2 * minCachedScanCost
+	initial := newCachedFixture(t, bucketCount)
 	shards := testHasher.AccountSpans(testAccount)
 	spans := rapid.SampledFrom([]routing.Span{routing.FullSpan, shards[0], shards[1]})
 	accounts := rapid.SampledFrom([]string{testAccount, testAccount, testAccount, "other"})
 	names := rapid.Map(rapid.IntRange(bucketCount-4, bucketCount+4), formatBucketName)
 
 	rapid.Check(t, func(t *rapid.T) {
-		f := newCachedFixture(t, bucketCount)
+		f := newCachedFixture(t, 0)
+		f.store = initial.cloneStore()
 		snapshots := []*bucketSnapshot{f.takeSnapshot()}
 		t.Repeat(map[string]func(*rapid.T){
 			"mutate": func(t *rapid.T) {
