@@ -37,8 +37,36 @@ backlog bug in [admission.md](admission.md). Commit 6be9713 has the alternatives
 | Batched gRPC stream | 7.6 | 13.6 | 242 |
 | Framed TCP, one frame in flight | 6.4 | 9.8 | 216 |
 
-The difference between gRPC and framed TCP is within the noise there; framed TCP was never worse and stays. Raft over gRPC was
-not run on real machines.
+The difference between gRPC and framed TCP is within the noise there; framed TCP was never worse and stays.
+
+## Raft over gRPC streams
+
+Commit 09aac78 sends each frame of Raft messages as one message of a bidirectional gRPC stream, if every node has
+`EXPERIMENT_RAFT_TRANSPORT=grpc`. A gRPC send can block, so a writer goroutine makes it. The value `grpc-direct` sends on the replica's
+goroutine instead. That is gRPC's best case and unusable, because a silent peer would stop the replica.
+
+Idle 32-core machine, one cell on 3 × 2 cores, TLS, alternating runs of
+`make bench-etcd ARGS='-skip-etcd -objects 100000 -rounds 1 -duration 5s -warmup 1s'`:
+
+| Load | Framed TCP | `grpc` | `grpc-direct` |
+|---|---|---|---|
+| `standard` at 2,500 calls/s: µs of CPU per call | 431, 403, 398 | 464, 425, 442 | 452, 440, 409 |
+| The same: p99, ms | 2.8, 2.7, 2.7 | 3.2, 2.6, 3.1 | 2.9, 3.0, 2.7 |
+| PUT, saturated: thousand calls/s | 70, 72, 77 | 69, 82, 72 | 73, 75, 78 |
+| `standard`, saturated, TCP first: thousand calls/s | 59, 80, 79 | 81, 86, 84 | 91, 84, 85 |
+| The same, TCP last | 84, 82, 90 | 78, 75, 92 | 65, 74, 87 |
+
+Wrong guess: that gRPC wins at saturation. Its lead in the fourth row followed the order of the runs, and went to TCP when that was
+reversed. At 2,500 calls/s TCP ran first and still used 5 to 10% less CPU than `grpc`.
+
+On real machines (`small` layout, 32 clients, 37,500 calls/s), three consecutive runs of 10 s each, gRPC first:
+
+| Raft traffic | GET p99, ms | PUT p99, ms | CPU of the busiest node, % of a core |
+|---|---|---|---|
+| gRPC stream | 48, 23, 31 | 78, 46, 55 | 215, 161, 166 |
+| Framed TCP | 30, 29, 28 | 51, 49, 52 | 150, 148, 155 |
+
+Latency is equal, and gRPC costs about 8% more CPU where little batches. Framed TCP stays, and the gRPC side is removed.
 
 ## Frames in flight
 
