@@ -36,7 +36,7 @@ appended offset. A skip list or B-tree for all writes would tax every PUT, and w
 ### Grouped acknowledgement
 
 Garbage records are stored in chunks of up to 256. Only consecutive IDs of a chunk shared its rewrite. With locations of 1 KiB, one
-valid call with 1,000 shuffled IDs wrote about 130 MB, above the limit of a Raft message. **The cell then committed no further
+valid call with 1,000 shuffled IDs writes an estimated 130 MB, above the limit of a Raft message. **The cell then committed no further
 write** in the 60 s that the test waited. IDs are now grouped by chunk. They can still name 1,000 different chunks, so a call also ends
 after 8 MiB and reports a lower `processed_count`.
 
@@ -88,7 +88,11 @@ Wrong guess: that the smaller buffer would show in the resident memory of a new 
 
 ## Remaining gaps
 
-- **`ResolveLocation` scans the bucket's pending garbage.** It could skip the chunks that are much older than `write_deadline`. A front end
+- **Calls after a mass deletion step over its tombstones**, for the seconds until the store has compacted them. After a million deletions
+  a listing took 68 ms. Deleting that key's last version after a purge of a million took 16 and 54 ms, in the step that orders the cell's
+  writes, and then 1.2 ms. These are single exploratory runs.
+- **`ResolveLocation` scans the bucket's pending garbage**, about 50 ms for a million records.
+  It could skip the chunks that are much older than `write_deadline`. A front end
   whose labels overstate the deadline would then be told to free bytes that a reader still uses, so it does not.
 - **A small call costs several times more through gRPC or JSON** than through the Go client, which batches. In a profile of the router under JSON GETs, system
   calls took 25%, `protojson` decoding 7% and the call to the cell about 13%. Most of the rest is `net/http` and Connect.
