@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -62,23 +63,30 @@ func (s *session) sendToFollowerLocked(c *call) bool {
 }
 
 func (s *session) updateReadTargetLocked() {
+	// The search removes and disconnects members, so it precedes the choice.
+	if slices.ContainsFunc(s.members, func(m *member) bool { return m.address != s.leader.address && !s.isFollowerLocked(m) }) {
+		s.searchFollowersLocked()
+	}
 	var leastLoaded *member
 	isTargetUsable := s.readTarget == nil
 	for _, m := range s.members {
-		switch {
-		case m.address == s.leader.address:
-		case m.state == nil:
-			s.searchFollowersLocked()
-		default:
-			isTargetUsable = isTargetUsable || m == s.readTarget
-			if s.getLoadLocked(m) < s.getLoadLocked(leastLoaded) {
-				leastLoaded = m
-			}
+		if !s.isFollowerLocked(m) {
+			continue
+		}
+		isTargetUsable = isTargetUsable || m == s.readTarget
+		if s.getLoadLocked(m) < s.getLoadLocked(leastLoaded) {
+			leastLoaded = m
 		}
 	}
 	if !isTargetUsable || s.getLoadLocked(s.readTarget) >= s.getLoadLocked(leastLoaded)+switchMargin {
 		s.readTarget = leastLoaded
 	}
+}
+
+// isFollowerLocked excludes the replicas of an incarnation that a recovery has
+// replaced, which may still confirm each other's reads.
+func (s *session) isFollowerLocked(m *member) bool {
+	return m.address != s.leader.address && m.state != nil && m.state.Incarnation == s.leader.state.Incarnation
 }
 
 // getLoadLocked returns the calls in flight to follower, or to the leader if that

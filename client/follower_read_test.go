@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/routing"
 )
 
 func TestClient_ReadsFromFollowersOnlyWhileLeaderIsBusy(t *testing.T) {
@@ -45,6 +46,34 @@ func TestClient_AvoidsSilentFollowers(t *testing.T) {
 		}
 		require.EqualValues(t, 2, c.Stats().Retries-previousRetries, "expected one attempt on each follower")
 		require.Zero(t, c.Stats().FollowerReads)
+	})
+}
+
+func TestClient_ReadsFromFollowersAfterTheMapDropsOne(t *testing.T) {
+	for removedIndex := range replicaCount - 1 {
+		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+			c, account := connectAndWrite(t, region, Config{FollowerReads: true})
+			nodes := region.cells[1].nodes
+			removed, remaining := nodes[1+removedIndex], nodes[2-removedIndex]
+			region.update(func() { removed.cell = region.cells[2] })
+			region.publish(routing.Change{SetCells: []routing.Cell{{ID: 1, Nodes: []string{nodes[0].address, remaining.address}}}})
+
+			for range 100 {
+				// A silent follower makes the client try the other one.
+				region.update(func() { remaining.silent = !remaining.silent })
+				requireGet(t, c, account, 1)
+				time.Sleep(followerSearchInterval)
+			}
+		})
+	}
+}
+
+func TestClient_AvoidsFollowersOfAnEarlierIncarnation(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		nodes := region.cells[1].nodes
+		region.update(func() { nodes[0].state.Incarnation, nodes[1].staleCounter, nodes[2].staleCounter = 2, 7, 7 })
+		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
+		requireGet(t, c, account, 1)
 	})
 }
 
