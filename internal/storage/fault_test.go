@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/faultfs"
@@ -199,4 +200,31 @@ func TestDamagedFilesAreCorruption(t *testing.T) {
 			require.ErrorIs(t, err, kv.ErrCorruption)
 		})
 	}
+}
+
+func TestSeekAfterAReadErrorNeitherHidesNorCachesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), nil) })
+		require.NoError(t, store.Flush())
+		synctest.Wait()
+
+		pages := pageReader{openView(t, store)}
+		iterator, err := pages.NewIterator(testKeys)
+		require.NoError(t, err)
+		isFailing.Store(true)
+		require.False(t, iterator.SeekGE(makeKey(0)))
+		isFailing.Store(false)
+		require.False(t, iterator.SeekGE(makeKey(1)))
+		err = iterator.Close()
+
+		require.NotEmpty(t, readAll(t, pages, kv.PrefixRange(makeKey(0))))
+		require.ErrorIs(t, err, syscall.EIO)
+	})
 }

@@ -31,11 +31,12 @@ type rangeIterator struct {
 	start, end []byte
 }
 
+// SeekGE keeps an earlier read error for Close, where Pebble's would clear it.
 func (i *rangeIterator) SeekGE(key []byte) bool {
 	if i.start == nil {
 		i.start = bytes.Clone(key)
 	}
-	return i.Iterator.SeekGE(key)
+	return i.Error() == nil && i.Iterator.SeekGE(key)
 }
 
 // Next uses NextPrefix, which seeks past the overwritten values of a hot key
