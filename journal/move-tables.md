@@ -31,6 +31,8 @@ Each trap of ingestion without a write-ahead log has a rule and a test:
 The source hashes keys as it exports them. The destination's read-back is kept (about 0.4 µs per object), because it is the
 only end-to-end check. Each range is now verified directly after its copy, so no journaled write is covered by a digest;
 before, those in the last 262,000 keys were. The digest test therefore injects its wrong values into a table.
+That lost too much: a test that corrupted journaled writes saw its move finish. A copy of up to 262,144 keys, which the old
+digests covered as a whole, therefore ends with a digest of the whole span again.
 
 ## Results
 

@@ -184,6 +184,18 @@ func TestCanceledMoveLeavesTheSourceServingAndCanBeRepeated(t *testing.T) {
 	}
 }
 
+func TestCorruptJournaledWriteCancelsASmallMove(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
+			batch.Changes = bytes.ReplaceAll(batch.Changes, []byte("etag"), []byte("ETAG"))
+		}))
+		w := r.startWriter(bucketKey)
+		require.Contains(t, r.requireOutcome(withSlowCopy(bucketMove), peerpb.TransferStatus_CANCELED), errDigestMismatch.Error())
+		r.waitUntilNoMoveRemains()
+		w.finish(1)
+	})
+}
+
 func TestCancelAfterHandoffHasNoEffect(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		resume := r.startUntil(bucketMove, "move is handed off")

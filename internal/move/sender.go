@@ -179,7 +179,7 @@ func (s *sender) exportView() error {
 	if err := errors.Join(err, s.convergence.recordRound(changeBatchCount)); err != nil {
 		return err
 	}
-	return s.verifier.requestDigest(s.stream, digest)
+	return s.verifier.requestDigest(s.stream, view, digest)
 }
 
 // checkpointIfDue does not wait for its proposal: the next one makes up for a failure.

@@ -8,9 +8,14 @@ import (
 	"github.com/vokara/cellindex/internal/ownership"
 )
 
-// maxPendingDigestCount slows a copy that outruns the destination's digests, each
-// of which holds a view.
-const maxPendingDigestCount = 3
+const (
+	// maxPendingDigestCount slows a copy that outruns the destination's digests, each
+	// of which holds a view.
+	maxPendingDigestCount = 3
+	// The last digest of a copy of at most maxFullDigestKeyCount keys covers the whole
+	// span, and so also the journaled writes. A larger copy is not read twice.
+	maxFullDigestKeyCount = 1 << 18
+)
 
 var errDigestMismatch = errors.New("the destination's copy differs from the source")
 
@@ -24,10 +29,11 @@ type verifier struct {
 	pending             []pendingDigest
 }
 
-// pendingDigest is the source's digest of the copy at progress, from the previous digest's cursor onwards.
+// pendingDigest is the source's digest of the copy at progress, from startCursor onwards.
 type pendingDigest struct {
-	progress ownership.Progress
-	expected uint64
+	startCursor string
+	progress    ownership.Progress
+	expected    uint64
 }
 
 // beginDigest returns the digest to which an export from cursor adds. It covers
@@ -39,12 +45,18 @@ func (v *verifier) beginDigest(view cell.MoveView, cursor string) (*cell.Digest,
 
 // requestDigest asks the destination for its counterpart of digest. A request
 // empties the destination's pipeline, so a range without keys waits for the next.
-func (v *verifier) requestDigest(stream *stream, digest *cell.Digest) error {
+func (v *verifier) requestDigest(stream *stream, view cell.MoveView, digest *cell.Digest) error {
 	startCursor, sent := v.requested.Cursor, stream.sent
 	if sent.Cursor == startCursor || (sent.CopiedKeyCount == v.requested.CopiedKeyCount && sent.Cursor != ownership.EndCursor) {
 		return nil
 	}
-	v.requested, v.pending = sent, append(v.pending, pendingDigest{sent, digest.Sum()})
+	if sent.Cursor == ownership.EndCursor && sent.CopiedKeyCount <= maxFullDigestKeyCount {
+		startCursor, digest = "", cell.NewDigest()
+		if err := view.AddToDigest(digest, startCursor, sent.Cursor); err != nil {
+			return err
+		}
+	}
+	v.requested, v.pending = sent, append(v.pending, pendingDigest{startCursor, sent, digest.Sum()})
 	return stream.requestDigest(startCursor)
 }
 
@@ -54,7 +66,7 @@ func (v *verifier) compareArrived(stream *stream) error {
 		oldest, actual := v.pending[0], stream.digests[0]
 		if actual != oldest.expected {
 			return fmt.Errorf("%w: the digest of keys [%x, %x) is %016x, expected %016x",
-				errDigestMismatch, v.verified.Cursor, oldest.progress.Cursor, actual, oldest.expected)
+				errDigestMismatch, oldest.startCursor, oldest.progress.Cursor, actual, oldest.expected)
 		}
 		v.verified = oldest.progress
 	}
