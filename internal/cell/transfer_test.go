@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/kv/kvtest"
 	"github.com/vokara/cellindex/internal/ownership"
 	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 var testMove = ownership.Move{ID: "move", Span: routing.SingleKeySpan(bucketKey), Source: 1, Destination: 2, Epoch: 2}
@@ -290,5 +291,27 @@ func TestImportRefusesATableOutsideItsCursors(t *testing.T) {
 		last := &batches[len(batches)-1]
 		last.To.Cursor = last.From.Cursor + "\x00"
 		require.ErrorContains(t, m.importBatches(m.newImporter(), batches...), "outside its span or its cursors")
+	})
+}
+
+func TestRecoveryDiscardsAnIncompleteTable(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		require.NoError(t, m.importBatches(m.newImporter(), m.exportObjects()[0]))
+		transaction := m.destination.WaitForLeader().Store().NewOverlay().Begin()
+		defer transaction.Discard()
+		countTables := func() (count int) {
+			tableKeys := kv.PrefixRange([]byte{storage.PartialTableKeyspace})
+			require.NoError(t, kv.Scan(transaction, tableKeys, func(_, _ []byte) error {
+				count++
+				return nil
+			}))
+			return count
+		}
+		require.Equal(t, 1, countTables())
+
+		effects, err := cell.RecoveryEffects(ownership.Recovery{State: ownership.NewState(testMove.Destination)})
+		require.NoError(t, err)
+		require.NoError(t, effects.ApplyTo(transaction))
+		require.Zero(t, countTables())
 	})
 }
