@@ -112,3 +112,10 @@ func (c *Cell) EndTerm() { c.leader.Swap(nil).endTerm() }
 func (c *Cell) FinishBatch(transaction kv.Transaction) error {
 	return c.leader.Load().finishEntry(transaction)
 }
+
+// DeferredSize implements replica.StateMachine. It omits the journal of moves,
+// which at most doubles an entry.
+func (c *Cell) DeferredSize() int {
+	entry := &c.leader.Load().entry
+	return entry.evaluator.DeferredSize() + entry.results.DeferredSize()
+}

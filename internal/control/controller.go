@@ -94,4 +94,5 @@ func (passiveStateMachine) Restore(kv.Reader) error          { return nil }
 func (passiveStateMachine) BeginTerm(kv.Reader) error        { return nil }
 func (passiveStateMachine) EndTerm()                         {}
 func (passiveStateMachine) FinishBatch(kv.Transaction) error { return nil }
+func (passiveStateMachine) DeferredSize() int                { return 0 }
 func (passiveStateMachine) Applied(uint64, kv.Batch) error   { return nil }

@@ -111,6 +111,14 @@ func (r *Results) Import(key, items []byte, timeOffset time.Duration) error {
 	return r.indexPage(pageID{localSlot, r.sequence}, items, r.table.insert)
 }
 
+// DeferredSize returns the size of the pages that Flush would write.
+func (r *Results) DeferredSize() (size int) {
+	for _, page := range r.pending {
+		size += len(page.items)
+	}
+	return size
+}
+
 // Flush ends the entry by writing its pages.
 func (r *Results) Flush(writer kv.Writer) {
 	for _, page := range r.pending {

@@ -20,6 +20,8 @@ type Evaluator struct {
 	// the first len(batch) elements of writers; the others are kept for reuse.
 	batch   map[routing.Key]*bucketWriter
 	writers []*bucketWriter
+	// pendingGarbageSize is the total size of the writers' pendingGarbage.
+	pendingGarbageSize int
 }
 
 // Evaluate writes the effects of a valid mutation to transaction. The effects
@@ -37,12 +39,17 @@ func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *c
 		return nil, err
 	}
 	bucket.spanTime, bucket.wallTimeMs = scope.Time, scope.WallTime.UnixMilli()
+	previousGarbageSize := len(bucket.pendingGarbage)
 	response, err := bucket.evaluate(request)
 	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
 		bucket.discardOfferedLocation(request)
 	}
+	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
 	return response, err
 }
+
+// DeferredSize returns the size of the garbage records that Flush would write.
+func (e *Evaluator) DeferredSize() int { return e.pendingGarbageSize }
 
 // Flush ends the batch by adding its deferred writes to writer. They must commit
 // atomically with those of Evaluate.
@@ -63,6 +70,7 @@ func (e *Evaluator) Reset() {
 		*bucket = bucketWriter{valueBuffer: bucket.valueBuffer, pendingGarbage: bucket.pendingGarbage[:0]}
 	}
 	clear(e.batch)
+	e.pendingGarbageSize = 0
 }
 
 func (e *Evaluator) loadBucket(transaction kv.Transaction, routingKey routing.Key) (*bucketWriter, error) {

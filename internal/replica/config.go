@@ -91,6 +91,9 @@ type StateMachine interface {
 	EndTerm()
 	// FinishBatch adds the writes that the commands of one entry share.
 	FinishBatch(kv.Transaction) error
+	// DeferredSize estimates the bytes that evaluated commands have left to FinishBatch.
+	// They count toward the size of the entry, which must fit in one message.
+	DeferredSize() int
 	// Applied is called on every replica once the store includes an entry that
 	// has effects. It may retain effects and must not modify them.
 	Applied(index uint64, effects kv.Batch) error

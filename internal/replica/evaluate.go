@@ -82,7 +82,7 @@ func (r *Replica) evaluateCommands(commands []Command) (effects kv.Batch, count 
 	defer r.ContainPanic()
 	transaction := r.machine.overlay.Begin()
 	defer transaction.Discard()
-	for ; count < len(commands) && transaction.Size() < maxBatchSize; count++ {
+	for ; count < len(commands) && transaction.Size()+r.config.StateMachine.DeferredSize() < maxBatchSize; count++ {
 		if err := commands[count].Evaluate(transaction); err != nil {
 			r.Fail(fmt.Errorf("evaluate command: %w", err))
 			return nil, 0

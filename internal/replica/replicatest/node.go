@@ -201,4 +201,5 @@ func (StatelessMachine) Restore(kv.Reader) error          { return nil }
 func (StatelessMachine) BeginTerm(kv.Reader) error        { return nil }
 func (StatelessMachine) EndTerm()                         {}
 func (StatelessMachine) FinishBatch(kv.Transaction) error { return nil }
+func (StatelessMachine) DeferredSize() int                { return 0 }
 func (StatelessMachine) Applied(uint64, kv.Batch) error   { return nil }
