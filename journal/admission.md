@@ -64,3 +64,15 @@ waited for the election exceeded the 250 ms limit at the new leader, the clients
 | Always admit a quarter of the timeout | In the simulated overload the worst client fell from 35% to 12% of an equal share |
 | Admit more in the first 2 to 4 s of any backlog | On real machines no call failed in two node losses, and p99 recovered within 2 to 4 s. In simulation refusals doubled, and goodput fell to 87% with the longest limit |
 | Admit half of the timeout for 5 s after an election (chosen) | An overload behaves as before |
+
+## A flood with follower reads
+
+`test/request-path.sh neighbor overload` on a machine that was a third busy, single runs. A flooded cell now loads all three of its nodes.
+
+| Version | Other cells' p99 alone; in the flood, ms | Successful flood calls/s in those 4 s |
+|---|---|---|
+| c87c9ff, leader only | 3.8; 16.3 | 8,000 |
+| ea5420b | 4.0, 4.7; 22.8, 22.5 | 61,000, 53,000 |
+| … without pacing while frames are full (dropped) | 5.9; 23.9 | 61,000 |
+
+No call of a neighbour failed, but the miss has grown, and pacing is not its cause. At 3 times a peak of 129,300 calls/s, 141,200 succeeded.
