@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	waitTimeout  = time.Minute
-	pollInterval = 2 * time.Millisecond
+	waitTimeout   = time.Minute
+	digestTimeout = 10 * time.Second
+	pollInterval  = 2 * time.Millisecond
 )
 
 // Options configures a Group. The zero value is usable.
@@ -150,7 +151,9 @@ func (g *Group) RequireEqualDigests() {
 		}
 		return status.Serving
 	})
-	report, err := leader.CompareDigests(g.ctx)
+	ctx, cancel := context.WithTimeout(g.ctx, digestTimeout)
+	defer cancel()
+	report, err := leader.CompareDigests(ctx)
 	require.NoError(g.t, err)
 	require.Len(g.t, report.Digests, len(leader.Descriptor().Members))
 	for _, actual := range report.Digests {
