@@ -33,6 +33,8 @@ One core per node, 6,000 PUT/s, single runs of 10 s, *busy*, before the log's wr
 | Both | 10.4 | 230 |
 | `GOMAXPROCS=2` alone | 12.4 | 274 |
 
+With all changes, TLS and runs of 30 s on an idle machine, that p99 fell from 53.3, 36.6 and 41.7 ms (c87c9ff) to 11.3, 7.4 and 9.8 ms (06ff513).
+
 A spare processor is the simplest cure, and costs 7 to 10% more CPU. `entersyscallblock` needs `go:linkname`, and was dropped for asynchronous writes.
 
 Two cores per node, `standard`, no TLS, an idle machine with two clusters, three runs each. Each row adds one change to the row above.
