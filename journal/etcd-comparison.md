@@ -32,8 +32,8 @@ more than a core idle. [write-path.md](write-path.md) has the profile and the ro
 `-p99-limit 10ms -warmup 1s -duration 6s` measures a system's maximum rate, and bisects the rates below it in five steps. A step ends when two
 of its runs agree. The first version decided each step by one run of 2 s and also offered rates far above the maximum.
 
-The result is still the least stable. In the low round, two consecutive runs had a p99 of 140 and 16 ms, and the next 1,020 ms, at 83,000 and 42,000
-calls/s; no call failed. That is not diagnosed. The other 32 open-loop runs of the cell stayed under 19 ms, up to 129,000 calls/s.
+The result is still the least stable. In the low round, one run had a p99 of 140 ms at 83,000 calls/s, and another 1,020 ms at 42,000;
+no call failed. That is not diagnosed. The other 32 open-loop runs of the cell stayed under 19 ms, up to 129,000 calls/s.
 [tail-latency.md](tail-latency.md) has the causes that were found.
 
 ## Before
