@@ -18,9 +18,6 @@ const (
 	// minLeaderUptime keeps leaders off a node that restarts repeatedly, or to which
 	// clients may not have reconnected after a partition.
 	minLeaderUptime = 10 * time.Second
-	// loadTimeConstant smooths a cell's load. A new leader reports none at first,
-	// so instantaneous loads make each transfer cause the next.
-	loadTimeConstant = time.Minute
 	// A round transfers one leader per nodesPerTransfer nodes, and at least minTransferLimit.
 	nodesPerTransfer = 4
 	minTransferLimit = 8
@@ -48,12 +45,14 @@ func spreadLeaders(ctx context.Context, l *leader) error {
 		return nil
 	}
 	reserved := newReservations(l.state.Operations...)
+	incoming := sumIncomingLoads(l.cells, l.state.Moves)
 	var leaderships []placement.CellLeadership
 	for _, cell := range l.cells[1:] {
 		if !cell.Status.Serving || reserved[cell.Status.Leader] != nil {
 			continue
 		}
-		leadership := describeLeadership(cell, l.averageLoad(cell))
+		l.loadAverages[cell.ID] = l.loadAverages[cell.ID].addSample(getReportedLoad(cell).add(incoming[cell.Status.Id]), time.Now())
+		leadership := describeLeadership(cell, l.loadAverages[cell.ID].cellLoad)
 		if time.Since(l.leaderChangedAt[cell.ID]) >= transferCooldown && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
 			leadership.HealthyVoters = l.listLeaderCandidates(cell, reserved, minLeaderUptime)
 		}
@@ -69,7 +68,7 @@ func spreadLeaders(ctx context.Context, l *leader) error {
 	return l.sendOrders(ctx, orders)
 }
 
-func describeLeadership(cell *status.Cell, load loadAverage) placement.CellLeadership {
+func describeLeadership(cell *status.Cell, load cellLoad) placement.CellLeadership {
 	leadership := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader}
 	for _, member := range cell.Status.Replicas {
 		if member.Voter {
@@ -79,25 +78,6 @@ func describeLeadership(cell *status.Cell, load loadAverage) placement.CellLeade
 	leadership.VoterWeight = load.followerReadsPerSecond / float64(max(len(leadership.Voters)-1, 1))
 	leadership.Weight = idleCellWeight + max(load.callsPerSecond-load.followerReadsPerSecond-leadership.VoterWeight, 0)
 	return leadership
-}
-
-// loadAverage is an exponential moving average of a cell's load.
-type loadAverage struct {
-	// callsPerSecond includes followerReadsPerSecond.
-	callsPerSecond, followerReadsPerSecond float64
-	updatedAt                              time.Time
-}
-
-// averageLoad adds the latest report of cell to its average, and returns that.
-func (l *leader) averageLoad(cell *status.Cell) loadAverage {
-	// The first report has weight 1, so a new control leader does not take every cell for idle.
-	average := l.loadAverages[cell.ID]
-	weight := min(1, float64(time.Since(average.updatedAt))/float64(loadTimeConstant))
-	average.callsPerSecond += weight * (cell.Status.CallsPerSecond - average.callsPerSecond)
-	average.followerReadsPerSecond += weight * (cell.Leader.GetCell().GetLoad().GetFollowerReadsPerSecond() - average.followerReadsPerSecond)
-	average.updatedAt = time.Now()
-	l.loadAverages[cell.ID] = average
-	return average
 }
 
 func (l *leader) listLeaderCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) (nodes []string) {
