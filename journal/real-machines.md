@@ -65,3 +65,8 @@ The rate was lowered because hot cells were overloaded before the fault, which h
 between, so the step is not passed at 300,000. A 1-core leader, which shares its core with the tunnel, failed calls at an
 estimated 6,000 calls/s from 44 clients. It was not profiled. Two things to try: follower reads for hot cells, and a
 balancer limit that follows the node's size instead of the fixed 30,000 calls/s.
+
+## Criterion for the second `wide` cell loss
+
+Written before the run: 300,000 calls/s, windows of 20 s, three before the fault and one during it. The step passes if the other
+cells' p99 during the fault is inside the range of the three, or within 5% of it.

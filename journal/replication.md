@@ -55,3 +55,5 @@ A permit commits a probe entry and counts the voters that sync it. Heartbeats wo
 
 Skipping the log's sync fails seven tests. Letting a read join a round that was already sent fails three. The random fault test is
 among them both times.
+
+Since the log uses asynchronous I/O ([raft-log.md](raft-log.md)), the slowest call after a leader is killed takes 0.15 s (three kills, busy machine).
