@@ -66,6 +66,31 @@ between, so the step is not passed at 300,000. A 1-core leader, which shares its
 estimated 6,000 calls/s from 44 clients. It was not profiled. Two things to try: follower reads for hot cells, and a
 balancer limit that follows the node's size instead of the fixed 30,000 calls/s.
 
+## The second `dense` run
+
+It followed the work in [congestion.md](congestion.md), [follower-reads.md](follower-reads.md) and [raft-log.md](raft-log.md). The machines were
+new, and the runs did not alternate, so only large differences mean anything.
+
+| Measure | First run | Second run |
+|---|---|---|
+| GET; PUT p99, ms | 42–44; 63–68 | 37–46; 57–64 |
+| Power loss; with capped disks | 8.2 s; 27.7 s | 3.3 s; 17.9 s |
+| Failed calls under random faults; in the drain | 98; 0.02% | 0; 0 |
+| Highest rate without a failed call | 500,000 | 1 million |
+| Move of 50 million objects | 727 s, with other faults | 159 s and 151 s |
+
+The latency barely moved, although `small` had promised a third less: these nodes received up to 19,000 packets/s, against 13,000 there.
+
+The large bucket grew at about 45,000 objects/s during the random faults, the ramps and two plain runs, which failed no call. It then moved twice:
+
+| Move | Fence | Failed calls of the bucket after the cutover | Before it |
+|---|---|---|---|
+| f460d35 | 56 ms | 56,492 in 18 s | 9, at the onset of its load |
+| 82178e3: the destination's nodes shed their other leaders during the copy | 41 ms | None | 117,820 in the first 45 s after a restart |
+
+In the first, the destination's followers refused 89,000 reads, and leaders moved only after 11 s. The second had another destination, and its
+source was the first one's slow destination, so the fix is not isolated. Warming the destination's block cache with a sample of live reads is untried.
+
 ## Criterion for the second `wide` cell loss
 
 Written before the run: 300,000 calls/s, windows of 20 s, three before the fault and one during it. The step passes if the other
