@@ -95,3 +95,9 @@ source was the first one's slow destination, so the fix is not isolated. Warming
 
 Written before the run: 300,000 calls/s, windows of 20 s, three before the fault and one during it. The step passes if the other
 cells' p99 during the fault is inside the range of the three, or within 5% of it.
+
+It gave 82.4, 76.3 and 76.3 ms before, and 87.0 ms during: 5.6% above the range, which **fails** that criterion. The median did not rise. The
+hottest cell has 4.4% of the calls and sets the region's p99, so one window cannot tell the fault from that cell's compactions.
+
+Written before the one further run, whose result stands either way: twelve windows of 20 s, with the cell killed in the 2nd, 5th, 8th and 11th. Each of those
+four must meet the same criterion against the three nearest windows without a fault. Half of the generators also separate the hottest cell.
