@@ -37,3 +37,38 @@ One run each of 30 s on 3 nodes and 4 cells. The bugs are applied by `go build -
   is now an empty audit, which the check reports.
 - The drain fault first waited by repeating `node drain` just after restarting a node. The guard refused the repetition, because that
   node's replicas were still starting. The fault now waits on the region's status.
+
+## Independent check with follower reads (f469612)
+
+The default load of `verify` is too light to make a leader busy, so it does not cover follower reads. These runs recorded the same load beside
+`cellindex bench`: 6 nodes, 2 cells, TLS, and default settings except `--inject-faults`. Buckets moved throughout. Every few seconds a leader or
+follower was paused, killed, wiped, drained, partitioned (fully, one way, or on one link) or lost power. Some clients reached only the minority.
+Four keys held counters, and no GET or LIST could return less than an earlier acknowledgement or read. Some runs used 31a939a, which has the same code.
+
+| `GOMAXPROCS` | Calls/s: all; busier cell | Faults; moves | Recorded calls; answered by followers | Violations | Failed `bench` calls |
+|---|---|---|---|---|---|
+| 1 | 30,000; 23,700 | 41; 57 | 138,493; 74,892 | 0 | **588** of 4.6 million |
+| 1 | 17,000; 14,800 | 42; 59 | 155,222; 72,574 | 0 | 0 of 2.3 million |
+| 1 | 30,000; 20,700 | 36; 52 | 139,810; 74,783 | 0 | 0 of 3.7 million |
+| 2 | 36,000; 19,400 | 41; 62 | 176,328; 88,328 | 0 | 0 of 4.8 million |
+
+None of 3.2 million counter reads was stale, and followers answered 2.8 million of them. A planted bug, in which followers skip the wait for the
+read index for 5 s, gave 344 violations and 22,015 stale counter reads.
+
+**The first run contradicts "the failure of a minority fails no call".** No cell stopped writing for over 1.9 s, but the client's overload control
+failed calls that had waited for three quarters of their timeout. The probable cause is too little spare capacity for the backlog of a failover.
+The run saved no timeline, so the fault is not identified.
+
+The other scenarios, except the first, ran `verify record` on 12 nodes and 8 cells, once each on a shared machine. Only the last had violations.
+
+| Scenario | Result |
+|---|---|
+| `verify --tls`, two runs | 386,165 calls, 128 faults, 178 moves; no failed call |
+| Every node of a cell is killed, then of another paused, for 10 s | Only that cell's calls fail. The others' p99 goes from 13–16 to 17–19 ms, and from 19–23 to 15–21 ms |
+| The control cell is wiped and the router killed; `control recover` | No failed call; a new client creates a bucket meanwhile |
+| Power loss with 2 million objects at 15,000 calls/s; restart without the control cell | Every cell writes about 2.3 s after the restart; the audit passes |
+| 7 unsafe requests, 8 races of 3 reservations, a rolling restart | All 7 are refused; each race has one winner; no failed call |
+| Two nodes stay down | Replaced after 62 s; no failed call |
+| 3 moves of 1 million objects at 15,000 calls/s, two with a leader's power loss | The slowest write takes 545 ms; the audit passes |
+| Two disks of a cell are wiped; `cell recover` | The cell stays down until the command; this run lost no write |
+| `cell recreate`, after which the old nodes return | The old replicas are archived. All 1,756 violations are in that cell's two lost buckets, as expected |
