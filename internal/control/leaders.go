@@ -69,12 +69,7 @@ func spreadLeaders(ctx context.Context, l *leader) error {
 }
 
 func describeLeadership(cell *status.Cell, load cellLoad) placement.CellLeadership {
-	leadership := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader}
-	for _, member := range cell.Status.Replicas {
-		if member.Voter {
-			leadership.Voters = append(leadership.Voters, member.Node)
-		}
-	}
+	leadership := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Voters: cell.Status.Voters}
 	leadership.VoterWeight = load.followerReadsPerSecond / float64(max(len(leadership.Voters)-1, 1))
 	leadership.Weight = idleCellWeight + max(load.callsPerSecond-load.followerReadsPerSecond-leadership.VoterWeight, 0)
 	return leadership
