@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,9 +19,8 @@ import (
 // incarnation of one. It does nothing if the node has a replica of that
 // incarnation or a later one.
 func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDescriptor, initialEffects kv.Batch) error {
-	members := descriptor.GetMembers()
-	index := slices.IndexFunc(members, func(member *peerpb.Member) bool { return member.Node == h.config.Self.Name })
-	if index < 0 {
+	self := peerpb.FindMemberOn(descriptor.GetMembers(), h.config.Self.Name)
+	if self == nil {
 		return status.Errorf(codes.InvalidArgument, "%s has no member on node %q", routing.CellID(descriptor.GetCellId()), h.config.Self.Name)
 	}
 	if err := h.directorySlot.Acquire(ctx, 1); err != nil {
@@ -32,7 +30,7 @@ func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDesc
 	if h.getCurrentManifest(routing.CellID(descriptor.CellId)).GetCell().GetIncarnation() >= descriptor.Incarnation {
 		return nil
 	}
-	return h.createReplica(descriptor, members[index].ReplicaId, func(files *replicaFiles) error {
+	return h.createReplica(descriptor, self.ReplicaId, func(files *replicaFiles) error {
 		return replica.Bootstrap(files.log, files.store, descriptor, initialEffects)
 	})
 }

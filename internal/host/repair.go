@@ -35,7 +35,7 @@ func (i *instance) repairMembers(status *peerpb.ReplicaStatus) disposition {
 		}
 	}
 	peers := i.probeNodes(slices.DeleteFunc(i.listPeers(), func(node routing.Node) bool {
-		isMember := slices.ContainsFunc(status.Cell.Members, func(member *peerpb.Member) bool { return member.Node == node.Name })
+		isMember := peerpb.FindMemberOn(status.Cell.Members, node.Name) != nil
 		return isMember && silentByNode[node.Name] == nil
 	}))
 	if outcome := i.decideDisposition(peers); outcome != keepDirectory {

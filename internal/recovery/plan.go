@@ -115,15 +115,11 @@ func (s survey) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 // The cell can have replaced any of its members since a surviving replica last heard of it.
 func (s survey) addMappedVoters(members []*peerpb.Member) []*peerpb.Member {
 	for _, node := range s.mappedNodes {
-		if !hasMemberOn(members, node) {
+		if peerpb.FindMemberOn(members, node) == nil {
 			members = append(slices.Clip(members), &peerpb.Member{Node: node, Role: peerpb.Member_VOTER})
 		}
 	}
 	return members
-}
-
-func hasMemberOn(members []*peerpb.Member, node string) bool {
-	return slices.ContainsFunc(members, func(member *peerpb.Member) bool { return member.Node == node })
 }
 
 // findMostCompleteCopy chooses among the readable copies on node, or on all nodes if node is empty.
@@ -170,7 +166,7 @@ func (s survey) newIncarnation(current *peerpb.CellDescriptor, source replicaCop
 	voters := current.ListVoters()
 	for _, voter := range voters {
 		node, isReachable := s.reachableNodes[voter.Node]
-		if isReachable && !hasMemberOn(descriptor.Members, voter.Node) && voter.Role != peerpb.Member_OUTGOING_VOTER && len(descriptor.Members) < len(voters) {
+		if isReachable && peerpb.FindMemberOn(descriptor.Members, voter.Node) == nil && voter.Role != peerpb.Member_OUTGOING_VOTER && len(descriptor.Members) < len(voters) {
 			descriptor.Members = append(descriptor.Members, newMember(descriptor.NextReplicaId, node, peerpb.Member_LEARNER))
 			descriptor.NextReplicaId++
 		}

@@ -18,11 +18,11 @@ const (
 // reportReplicaLocked returns nil if the cell has left the node.
 func (c *cell) reportReplicaLocked(nodeName string) *peerpb.ReplicaReport {
 	c.advanceLocked()
-	index := slices.IndexFunc(c.descriptor.Members, func(member *peerpb.Member) bool { return member.Node == nodeName })
-	if index < 0 {
+	self := peerpb.FindMemberOn(c.descriptor.Members, nodeName)
+	if self == nil {
 		return nil
 	}
-	report := newFollowerReport(c.descriptor, c.descriptor.Members[index].ReplicaId)
+	report := newFollowerReport(c.descriptor, self.ReplicaId)
 	report.DiskBytes, report.Status.Term, report.Status.LeaderReplicaId = c.fleet.config.ReplicaBytes, c.term, c.leaderID
 	if report.ReplicaId != c.leaderID {
 		return report
