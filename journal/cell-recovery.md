@@ -33,13 +33,36 @@ state of its incarnation or from none. The first design passed the scripted test
 | A peer's state was used after that peer had been lost and recovered | The model excludes it: the read and its commit are milliseconds apart | 138 of 120,000 |
 | A second recovery ignored what the first one knew | Other cells' disputes count as evidence | 7 of 120,000 |
 | An empty owner passed a span to a cell with an old copy, which was then lost again | It is an offer, which returns unless the peer records it | 1 of 120,000 |
-| A cell with an open dispute had no reachable replica while its peer was recovered | The model excludes it, and docs/recovery.md warns of it | 0 of 200,000 |
+| A cell with an open dispute had no reachable replica while its peer was recovered | Excluded from the model at first: see below | 0 of 200,000 |
 
 The first guess was that the latest epoch should always win. In a region of three nodes one lagging node holds the survivor of both
 cells, and that rule deletes the only copy of the bucket in favor of an empty span. Hence the offer.
 
 An `outdated` copy gets the source's cell time but not its span's offset, which only the lost proof holds. For a bucket that had
 moved before, this shifts the end of its garbage grace periods.
+
+## A second loss during a dispute
+
+Without that last exclusion, 41 of 1 million seeds failed, at least 7 of them with two owners. Two of the causes did not need an
+unreachable cell: 200,000 seeds had been too few. Harsher schedules then found more. They have longer runs, and a control cell
+that can skip 29 of 30 rounds.
+
+| Cause of two owners | Change |
+|---|---|
+| The recipient of an offer was unreachable while the offering cell was recreated from a map without the offer | Refusal. A dispute has one peer, and any number of cells can be unreachable |
+| A third cell recorded the activation of some keys of a move. The destination served those, and revoked the whole move for the others | An unfinished move is disputed as a whole |
+| An offer stayed an offer after a recovery had found a later owner, and so returned with a higher epoch | A later owner ends it |
+| A third cell's record of a move made it the peer, instead of the move's source | A known move takes precedence |
+| A move that was announced during a dispute made its destination the peer | The source refuses to measure a span that it does not own |
+| A lagging replica lacked an offer that its cell had accepted | Its dispute makes that cell the peer |
+
+One attempt made things worse. To end disputes whose peer had forgotten the span, a recovered cell kept the records of every stopped
+cell. That spread activations which both cells of a move could then forget, and the map followed them to a cell that did not own the span.
+
+Afterwards the 200,000 seeds pass, and no seed of 4 million harsher ones has two owners. **Eight of those still end with an unavailable
+span.** In the four that were read, a stopped third cell returned with a record or a dispute that the recovered cells had not seen.
+Raising the source's epoch above that of a forgotten move should fix part of them. It is untried, because a `kept` move could then not
+start again under its order.
 
 ## A cell without replicas
 

@@ -12,7 +12,16 @@ import (
 
 // MeasureSpan implements peerpb.TransferServiceServer.
 func (s *Service) MeasureSpan(ctx context.Context, request *peerpb.Move) (*peerpb.SpanSize, error) {
-	return handle(ctx, s, request.Source, request, func(_ context.Context, t *term, move ownership.Move) (*peerpb.SpanSize, error) {
+	return handle(ctx, s, request.Source, request, func(ctx context.Context, t *term, move ownership.Move) (*peerpb.SpanSize, error) {
+		state, err := t.leader.Confirm(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// A recovery awaits the destination of an announced move. During a dispute,
+		// that would hide the cell to which the span can pass.
+		if err := state.CheckOwned(move.Span); err != nil {
+			return nil, err
+		}
 		return t.leader.MeasureSpan(move.Span)
 	})
 }

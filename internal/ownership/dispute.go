@@ -23,7 +23,8 @@ type Dispute struct {
 // change the owner of its dispute.
 func (s *State) ListOpenMoves(recovered routing.CellID, dispute Dispute) []Move {
 	return slices.DeleteFunc(s.ListMoves(), func(move Move) bool {
-		return !move.involves(recovered) || !move.Span.Overlaps(dispute.Span) || move.Epoch <= dispute.Epoch
+		isOpen := move.Epoch > dispute.Epoch || (move.Epoch == dispute.Epoch && move.Destination == recovered)
+		return !isOpen || !move.involves(recovered) || !move.Span.Overlaps(dispute.Span)
 	})
 }
 

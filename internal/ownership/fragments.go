@@ -11,16 +11,22 @@ const noCell = routing.ControlCell
 
 // fragment is a span about all of whose keys a recovery knows the same.
 type fragment struct {
-	// Dispute holds the latest known owner. Its Peer is that of an earlier recovery.
+	// Dispute holds the latest known owner. Its Peer is the other cell of an earlier dispute.
 	Dispute
 	// survivorEpoch is the latest epoch that the surviving replica knows.
 	survivorEpoch routing.Epoch
-	// movePeer is the other cell of a move that could change the owner.
-	movePeer routing.CellID
+	// movePeer is the other cell of a move that could change the owner, to moveEpoch.
+	movePeer  routing.CellID
+	moveEpoch routing.Epoch
 	// copyHolder stores the span without serving it.
 	copyHolder routing.CellID
 	// isRelevant means that clients or other cells may ask the recovered cell about the span.
 	isRelevant bool
+}
+
+// setOwner also ends any offer, whose outcome the new owner supersedes.
+func (f *fragment) setOwner(cell routing.CellID, epoch routing.Epoch) {
+	f.Cell, f.Epoch, f.IsOffer = cell, epoch, false
 }
 
 // fragmentTable combines facts about overlapping spans into disjoint fragments.
@@ -89,16 +95,29 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 	for _, state := range evidence.listStates() {
 		for _, dispute := range state.Disputes {
 			routes = append(routes, dispute.toRoute())
-			t.update(dispute.Span, func(f *fragment) { f.isRelevant = f.isRelevant || dispute.Peer == self })
+			if dispute.Peer != self {
+				continue
+			}
+			t.update(dispute.Span, func(f *fragment) {
+				// A stopped replica can lack an offer that its cell has made or accepted.
+				canBeOffered := (dispute.Cell == state.Cell && !dispute.HasData) || (dispute.Cell == self && !f.HasData)
+				if f.isRelevant = true; canBeOffered && f.Peer == noCell {
+					f.Peer = state.Cell
+				}
+			})
 		}
 	}
 	for _, state := range evidence.Serving {
 		routes = append(routes, state.ListActivatedRoutes()...)
 	}
+	// A cell records another as the owner only after that one has committed its activation.
+	for _, state := range evidence.Stopped {
+		routes = append(routes, slices.DeleteFunc(state.ListActivatedRoutes(), func(route routing.Route) bool { return route.Cell == state.Cell })...)
+	}
 	for _, route := range routes {
 		t.update(route.Span, func(f *fragment) {
 			if f.isRelevant = f.isRelevant || route.Cell == self; route.Epoch > f.Epoch {
-				f.Cell, f.Epoch = route.Cell, route.Epoch
+				f.setOwner(route.Cell, route.Epoch)
 			}
 		})
 	}
@@ -106,7 +125,7 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 	// incarnation that an earlier recovery has discarded.
 	for _, state := range evidence.Serving {
 		for _, record := range state.ListOwned() {
-			t.update(record.Span, func(f *fragment) { f.Cell, f.Epoch = record.Cell, record.Epoch })
+			t.update(record.Span, func(f *fragment) { f.setOwner(record.Cell, record.Epoch) })
 		}
 	}
 }
@@ -116,19 +135,32 @@ func (t *fragmentTable) addMoves(self routing.CellID, moves []Move) {
 	for _, move := range moves {
 		t.update(move.Span, func(f *fragment) {
 			if f.isRelevant = true; f.movePeer == noCell && move.Epoch > f.Epoch {
-				f.movePeer = move.getPeer(self)
+				f.movePeer, f.moveEpoch = move.getPeer(self), move.Epoch
+			}
+		})
+	}
+}
+
+// addRevocableMoves records the unfinished moves to self whose activation only other
+// cells know. A dispute of any key of such a move returns all of them to the source.
+func (t *fragmentTable) addRevocableMoves(self routing.CellID, evidence Evidence) {
+	for _, move := range evidence.listMoves(NewState(self)) {
+		t.update(move.Span, func(f *fragment) {
+			if f.movePeer == noCell && move.Destination == self && move.Epoch == f.Epoch && f.survivorEpoch < f.Epoch {
+				f.movePeer, f.moveEpoch = move.Source, move.Epoch
 			}
 		})
 	}
 }
 
 // addUnconfirmedMoves records the moves from or to self that only the records of stopped cells imply.
+// It follows addMoves, because a third cell can have a record of a move without being able to end it.
 func (t *fragmentTable) addUnconfirmedMoves(self routing.CellID, stopped []ReplicaState) {
 	for _, state := range stopped {
 		for _, record := range state.Records {
 			t.update(record.Span, func(f *fragment) {
-				if (f.Cell == self || record.Cell == self) && f.movePeer == noCell && record.Epoch > f.Epoch {
-					f.movePeer = state.Cell
+				if (f.Cell == self || record.Cell == self) && record.Epoch > max(f.Epoch, f.moveEpoch) {
+					f.movePeer, f.moveEpoch = state.Cell, record.Epoch
 				}
 			})
 		}

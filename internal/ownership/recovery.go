@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -23,9 +24,22 @@ type Evidence struct {
 	Routes []routing.Route
 	// Serving holds the states that leaders report, without secrets and proofs.
 	Serving []*State
-	// The records and moves of Stopped only help to choose the peer of a dispute,
-	// because they can come from entries that were never committed.
+	// The owned spans and the moves of Stopped only help to choose the peer of a
+	// dispute, because they can come from entries that were never committed.
 	Stopped []ReplicaState
+	// Unreachable lists the stopped cells that have no readable replica, but can return with one.
+	Unreachable []routing.CellID
+}
+
+// UnreachableCellError refuses the recovery of a cell that knows no span, or would
+// own one without its data. A dispute passes a span on without the routing map, so
+// the unreachable cell can hold the only record of it.
+type UnreachableCellError struct {
+	Recovered, Unreachable routing.CellID
+}
+
+func (e *UnreachableCellError) Error() string {
+	return fmt.Sprintf("%v has no reachable replica, and can own a span of %v since an earlier recovery", e.Unreachable, e.Recovered)
 }
 
 // Recovery is the first state of a new incarnation of a cell.
@@ -50,12 +64,19 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 	var table fragmentTable
 	table.addSurvivor(survivor, records)
 	table.addOwners(survivor.Cell, evidence)
-	table.addUnconfirmedMoves(survivor.Cell, evidence.Stopped)
 	table.addMoves(survivor.Cell, evidence.listMoves(survivor.State))
+	table.addRevocableMoves(survivor.Cell, evidence)
+	table.addUnconfirmedMoves(survivor.Cell, evidence.Stopped)
 	table.addOtherCopies(survivor.Cell, evidence)
 
+	fragments := table.listFragments()
+	ownsEmptySpan := slices.ContainsFunc(fragments, func(f fragment) bool { return f.Cell == survivor.Cell && !f.HasData })
+	if len(evidence.Unreachable) > 0 && (ownsEmptySpan || len(records)+len(survivor.Disputes) == 0) {
+		return Recovery{}, &UnreachableCellError{survivor.Cell, evidence.Unreachable[0]}
+	}
+
 	recovery := Recovery{State: &State{Cell: survivor.Cell, Canceled: survivor.Canceled}}
-	for _, f := range table.listFragments() {
+	for _, f := range fragments {
 		if f.Peer != noCell && !evidence.hasCell(f.Peer) {
 			f.Peer = noCell
 		}

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -24,7 +25,10 @@ type regionModel struct {
 	orders []Move
 	// messages can be delivered at any time and any number of times.
 	messages []func()
-	trace    []string
+	// trace is formatted only after a failure.
+	trace []func() string
+	// One step in stopPeriod stops a cell, and one control round in controlPeriod runs.
+	stopPeriod, controlPeriod int
 }
 
 type recoverableCell struct {
@@ -32,12 +36,15 @@ type recoverableCell struct {
 	history []ReplicaState
 	// survivor is what a survey finds while the cell is stopped, and nil otherwise.
 	survivor *ReplicaState
+	// isUnreachable means that a survey finds no replica, and the cell can still return.
+	// isDestroyed means that it cannot.
+	isUnreachable, isDestroyed bool
 	// attemptCount numbers the attempts to resolve disputes. Only the latest can commit.
 	attemptCount int
 }
 
 func newRegionModel(seed uint64) *regionModel {
-	m := &regionModel{random: rand.New(rand.NewPCG(seed, 0))}
+	m := &regionModel{random: rand.New(rand.NewPCG(seed, 0)), stopPeriod: 20, controlPeriod: 1}
 	for i := range byte(3) {
 		m.routes = append(m.routes, routing.Route{Span: routing.SingleKeySpan(routing.Key{15: i}), Cell: 1, Epoch: routing.InitialEpoch})
 	}
@@ -82,11 +89,11 @@ func (m *regionModel) announceMove(destination *recoverableCell) {
 		}
 		order.Epoch = max(order.Epoch, route.Epoch+1)
 	}
-	if m.getCell(order.Source).isServing() && destination.isServing() {
+	if source := m.getCell(order.Source); source.isServing() && source.CheckOwned(span) == nil && destination.isServing() {
 		for i := range routes {
 			routes[i].MoveDestination = order.Destination
 		}
-		m.orders, m.trace = append(m.orders, order), append(m.trace, fmt.Sprint(order, " with epoch ", order.Epoch))
+		m.orders, m.trace = append(m.orders, order), append(m.trace, func() string { return fmt.Sprint(order, " with epoch ", order.Epoch) })
 	}
 }
 
@@ -102,6 +109,14 @@ func (m *regionModel) runControlRound(c *recoverableCell) {
 				m.getRoutes(claim.Span)[i] = routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch}
 			}
 		}
+	}
+}
+
+func (m *regionModel) tryControlRound(c *recoverableCell) {
+	// Moves still start at the full rate, so that there are spans to dispute.
+	canStartMove := slices.ContainsFunc(m.orders, func(order Move) bool { return order.Source == c.Cell && c.CheckOwned(order.Span) == nil })
+	if m.controlPeriod == 1 || m.random.IntN(m.controlPeriod) == 0 || canStartMove {
+		m.runControlRound(c)
 	}
 }
 
@@ -174,41 +189,60 @@ func (m *regionModel) send(deliver func()) { m.messages = append(m.messages, del
 
 func (m *regionModel) stopCell(c *recoverableCell) {
 	if c.isServing() {
-		survivors := slices.Clip(c.history)
-		// The recovery of a peer must find a replica of a cell that awaits it.
-		if len(c.Disputes) == 0 {
-			survivors = append(survivors, ReplicaState{State: NewState(c.Cell)})
-		}
-		c.survivor = &survivors[m.random.IntN(len(survivors))]
-		m.trace = append(m.trace, fmt.Sprintf("stop %v", *c.State))
+		survivors := append(slices.Clip(c.history), ReplicaState{State: NewState(c.Cell)})
+		position := m.random.IntN(len(survivors))
+		c.survivor, c.isUnreachable = &survivors[position], position == len(c.history)
+		stopped := *c
+		m.trace = append(m.trace, func() string { return fmt.Sprintf("stop %v\n  leaving %v", *stopped.State, *stopped.survivor.State) })
 	}
 }
 
 func (m *regionModel) restartCell(c *recoverableCell) {
-	survivor := c.survivor
-	if c.survivor = nil; survivor == nil || m.random.IntN(4) == 0 {
+	if c.isServing() || (m.random.IntN(4) == 0 && !c.isDestroyed) {
+		c.survivor, c.isUnreachable = nil, false
 		return
 	}
-	evidence := Evidence{Routes: m.routes}
+	survivor, evidence := *c.survivor, m.collectEvidence(c)
+	recovery, err := Recover(survivor, evidence)
+	if refusal, ok := errors.AsType[*UnreachableCellError](err); ok {
+		// The operator either waits for the cell, or starts its nodes without their disks.
+		if other := m.getCell(refusal.Unreachable); m.random.IntN(2) == 0 {
+			other.isUnreachable, other.isDestroyed = false, true
+		}
+		return
+	}
 	for _, other := range m.cells {
 		// An attempt does not outlast both the loss and the recovery of a cell.
 		other.attemptCount++
-		if !other.isServing() {
-			evidence.Stopped = append(evidence.Stopped, *other.survivor)
-		} else if other != c {
+	}
+	*c = recoverableCell{attemptCount: c.attemptCount}
+	c.commit(mustCommit(recovery.State, err), nil)
+	m.trace = append(m.trace, func() string {
+		return fmt.Sprintf("recover as %v\n  with routes %v", *recovery.State, evidence.Routes)
+	})
+}
+
+func (m *regionModel) collectEvidence(recovered *recoverableCell) Evidence {
+	evidence := Evidence{Routes: slices.Clone(m.routes)}
+	for _, other := range m.cells {
+		switch {
+		case other == recovered:
+		case other.isServing():
 			evidence.Serving = append(evidence.Serving, other.State)
+		default:
+			evidence.Stopped = append(evidence.Stopped, *other.survivor)
+			if other.isUnreachable {
+				evidence.Unreachable = append(evidence.Unreachable, other.Cell)
+			}
 		}
 	}
-	recovery, err := Recover(*survivor, evidence)
-	c.history = nil
-	c.commit(mustCommit(recovery.State, err), nil)
-	m.trace = append(m.trace, fmt.Sprintf("recover %v\n  as %v\n  with routes %v", *survivor.State, *c.State, m.routes))
+	return evidence
 }
 
 func (m *regionModel) takeRandomStep() {
-	steps := []func(*recoverableCell){m.announceMove, m.runControlRound, m.advanceMoves, m.advanceMoves, m.advanceDisputes, m.restartCell}
+	steps := []func(*recoverableCell){m.announceMove, m.tryControlRound, m.advanceMoves, m.advanceMoves, m.advanceDisputes, m.restartCell}
 	switch c := m.cells[m.random.IntN(len(m.cells))]; {
-	case m.random.IntN(20) == 0:
+	case m.random.IntN(m.stopPeriod) == 0:
 		m.stopCell(c)
 	case m.random.IntN(4) == 0 && len(m.messages) > 0:
 		// Recent messages are the most likely to have an effect.
@@ -220,18 +254,25 @@ func (m *regionModel) takeRandomStep() {
 
 // settle restarts every cell, and runs until every move and dispute should have ended.
 func (m *regionModel) settle() {
-	for range 12 {
-		for _, c := range m.cells {
-			m.restartCell(c)
-			m.runControlRound(c)
-			m.advanceMoves(c)
-			m.advanceDisputes(c)
-		}
-		for _, deliver := range m.messages {
-			deliver()
-		}
-		m.messages = nil
+	for slices.ContainsFunc(m.cells, func(c *recoverableCell) bool { return !c.isServing() }) {
+		m.runRound()
 	}
+	for range 11 {
+		m.runRound()
+	}
+}
+
+func (m *regionModel) runRound() {
+	for _, c := range m.cells {
+		m.restartCell(c)
+		m.runControlRound(c)
+		m.advanceMoves(c)
+		m.advanceDisputes(c)
+	}
+	for _, deliver := range m.messages {
+		deliver()
+	}
+	m.messages = nil
 }
 
 func (m *regionModel) listOwners(route routing.Route) (owners []routing.CellID) {
@@ -243,13 +284,20 @@ func (m *regionModel) listOwners(route routing.Route) (owners []routing.CellID) 
 	return owners
 }
 
+func (m *regionModel) checkExclusiveOwnership() error {
+	for _, route := range m.routes {
+		if owners := m.listOwners(route); len(owners) > 1 {
+			return fmt.Errorf("key %v has the owners %v", route.Span, owners)
+		}
+	}
+	return nil
+}
+
 func (m *regionModel) run(stepCount int) error {
 	for range stepCount {
 		m.takeRandomStep()
-		for _, route := range m.routes {
-			if owners := m.listOwners(route); len(owners) > 1 {
-				return fmt.Errorf("key %v has the owners %v", route.Span, owners)
-			}
+		if err := m.checkExclusiveOwnership(); err != nil {
+			return err
 		}
 	}
 	m.settle()
@@ -266,14 +314,22 @@ func (m *regionModel) run(stepCount int) error {
 	return nil
 }
 
+func (m *regionModel) formatTrace() string {
+	var lines []string
+	for _, format := range m.trace {
+		lines = append(lines, format())
+	}
+	for _, c := range m.cells {
+		lines = append(lines, fmt.Sprintf("end %v", *c.State))
+	}
+	return strings.Join(lines, "\n")
+}
+
 func runRecoveryModels(t *testing.T, seedCount uint64) {
 	for seed := range seedCount {
 		m := newRegionModel(seed)
 		if err := m.run(10 + int(seed%400)); err != nil {
-			for _, c := range m.cells {
-				m.trace = append(m.trace, fmt.Sprintf("end %v", *c.State))
-			}
-			require.NoError(t, err, "seed %d:\n%s", seed, strings.Join(m.trace, "\n"))
+			require.NoError(t, err, "seed %d:\n%s", seed, m.formatTrace())
 		}
 	}
 }

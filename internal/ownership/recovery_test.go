@@ -64,3 +64,64 @@ func TestRecoveryKeepsTheDataOfASpanThatOnlyTheMapAssignsElsewhere(t *testing.T)
 	_, _, err = recovery.State.Resolve(recovery.State.Disputes[0], peer)
 	require.ErrorContains(t, err, "cell-002 does not confirm epoch 9")
 }
+
+func recoverState(t *testing.T, survivor *State, evidence Evidence) *State {
+	recovery, err := Recover(ReplicaState{State: survivor}, evidence)
+	require.NoError(t, err)
+	return recovery.State
+}
+
+// resolveDisputes returns both states after one attempt at each dispute of recovered.
+func resolveDisputes(t *testing.T, recovered, peer *State) (_, _ *State) {
+	for _, dispute := range recovered.Disputes {
+		require.Equal(t, peer.Cell, dispute.Peer)
+		for _, move := range peer.ListOpenMoves(recovered.Cell, dispute) {
+			peer = mustCommit(peer.Revoke(move))
+		}
+		next, _, err := recovered.Resolve(dispute, peer)
+		recovered = mustCommit(next, err)
+	}
+	return recovered, peer
+}
+
+// acceptOffer recovers both cells of a finished firstMove without it. Cell 2 offers
+// the span to cell 1, which accepts it, while routes still name cell 2.
+func acceptOffer(t *testing.T) (owner, offering *State, routes []routing.Route) {
+	routes = []routing.Route{{Span: firstMove.Span, Cell: 2, Epoch: firstMove.Epoch}}
+	owner = recoverState(t, NewState(1, routing.FullSpan), Evidence{Routes: routes, Stopped: []ReplicaState{{State: NewState(2)}}})
+	offering, _ = resolveDisputes(t, recoverState(t, NewState(2), Evidence{Routes: routes, Serving: []*State{owner}}), owner)
+	owner, _ = resolveDisputes(t, owner, offering)
+	require.NoError(t, owner.CheckOwned(firstMove.Span))
+	return owner, offering, routes
+}
+
+func TestSecondRecoveryIsRefusedWhileTheRecipientOfAnOfferIsUnreachable(t *testing.T) {
+	owner, _, routes := acceptOffer(t)
+	evidence := Evidence{Routes: routes, Stopped: []ReplicaState{{State: NewState(1)}}, Unreachable: []routing.CellID{1}}
+	_, err := Recover(ReplicaState{State: NewState(2)}, evidence)
+	require.Equal(t, &UnreachableCellError{Recovered: 2, Unreachable: 1}, err)
+
+	require.Empty(t, recoverState(t, NewState(2), Evidence{Routes: routes, Serving: []*State{owner}}).ListOwned())
+}
+
+func TestSecondRecoveryDoesNotRetractAnOfferThatHasMovedOn(t *testing.T) {
+	_, offering, routes := acceptOffer(t)
+	emptyPeer, laterOwner := NewState(1), &State{Cell: 3, Records: []Record{{Span: firstMove.Span, Cell: 3, Epoch: 4}}}
+	actual, _ := resolveDisputes(t, recoverState(t, offering, Evidence{Routes: routes, Serving: []*State{emptyPeer, laterOwner}}), emptyPeer)
+	require.Empty(t, actual.ListOwned())
+}
+
+func TestMoveIsRevokedAsAWholeIfAThirdCellRecordsPartOfItsActivation(t *testing.T) {
+	move := firstMove
+	move.Span = routing.FullSpan
+	source := handOff(NewState(1, routing.FullSpan), move, 0)
+	third := &State{Cell: 3, Records: []Record{{Span: firstMove.Span, Cell: 2, Epoch: move.Epoch}}}
+	for _, evidence := range []Evidence{
+		{Serving: []*State{source, third}},
+		{Serving: []*State{source}, Stopped: []ReplicaState{{State: third}}},
+	} {
+		destination, source := resolveDisputes(t, recoverState(t, NewState(2), evidence), source)
+		require.Empty(t, destination.ListOwned())
+		require.NoError(t, source.CheckOwned(move.Span))
+	}
+}

@@ -58,8 +58,9 @@ func (s *State) StartMove(move Move) (*State, error) {
 		return nil, newRefusal("%v was canceled", move)
 	case move.Source != s.Cell || move.Destination == s.Cell || move.Destination == routing.ControlCell:
 		return nil, newRefusal("%v must lead from %v to another data cell", move, s.Cell)
-	case !s.ownsSpan(move.Span):
-		return nil, newRefusal("%v does not own all of span %v", s.Cell, move.Span)
+	}
+	if err := s.CheckOwned(move.Span); err != nil {
+		return nil, err
 	}
 	if err := s.checkNewMove(move); err != nil {
 		return nil, err

@@ -111,8 +111,12 @@ func (s *State) clipRecords(span routing.Span) []Record {
 	return clipped
 }
 
-func (s *State) ownsSpan(span routing.Span) bool {
-	return s.coversSpan(span, func(record *Record) bool { return record.Cell == s.Cell })
+// CheckOwned refuses a span of which the cell does not own every key.
+func (s *State) CheckOwned(span routing.Span) error {
+	if !s.coversSpan(span, func(record *Record) bool { return record.Cell == s.Cell }) {
+		return newRefusal("%v does not own all of span %v", s.Cell, span)
+	}
+	return nil
 }
 
 // HasHandedOff reports whether all of the span of move has passed to its destination.

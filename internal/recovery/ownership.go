@@ -2,10 +2,14 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell"
@@ -26,6 +30,11 @@ func (r Region) correctOwnership(ctx context.Context, survivor ownership.Replica
 		return nil, err
 	}
 	recovery, err := ownership.Recover(survivor, evidence)
+	if refusal, ok := errors.AsType[*ownership.UnreachableCellError](err); ok {
+		unreachable, _ := r.Map.Cell(refusal.Unreachable)
+		return nil, grpcstatus.Errorf(codes.FailedPrecondition, "%v: first start %s, with empty data directories if their disks are lost",
+			refusal, strings.Join(sortAndCompact(unreachable.Nodes), ", "))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -50,28 +59,34 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 		}
 	}
 	evidence.Stopped = make([]ownership.ReplicaState, len(stopped))
+	isUnreachable := make([]bool, len(stopped))
 	var surveys errgroup.Group
 	surveys.SetLimit(maxConcurrentSurveys)
 	for i, other := range stopped {
 		surveys.Go(func() error {
-			evidence.Stopped[i] = r.readStoppedCell(ctx, other)
+			evidence.Stopped[i], isUnreachable[i] = r.readStoppedCell(ctx, other)
 			return ctx.Err()
 		})
 	}
-	return evidence, surveys.Wait()
+	err := surveys.Wait()
+	for i, other := range stopped {
+		if isUnreachable[i] {
+			evidence.Unreachable = append(evidence.Unreachable, other.ID)
+		}
+	}
+	return evidence, err
 }
 
 // readStoppedCell returns the state of the most complete replica. If there is none
-// that it can read, it returns an empty state, so that one lost cell never blocks
-// the recovery of another.
-func (r Region) readStoppedCell(ctx context.Context, stopped *status.Cell) ownership.ReplicaState {
+// that it can read, it returns an empty state, and whether a replica can still return.
+func (r Region) readStoppedCell(ctx context.Context, stopped *status.Cell) (_ ownership.ReplicaState, isUnreachable bool) {
 	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool { return stopped.Replicas[node.Name] == nil })
 	if source, found := r.surveyNodes(ctx, stopped.ID, nodes).findMostCompleteCopy(""); found {
 		if state, err := source.parseState(stopped.ID); err == nil {
-			return state
+			return state, false
 		}
 	}
-	return newEmptyState(stopped.ID)
+	return newEmptyState(stopped.ID), r.surveyNodes(ctx, stopped.ID, r.Map.CellNodes(stopped.ID)).canReplicaReturn()
 }
 
 func (c replicaCopy) parseState(expected routing.CellID) (ownership.ReplicaState, error) {

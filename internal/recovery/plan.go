@@ -102,7 +102,7 @@ func (s survey) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 		return nil, fmt.Errorf("%s has a readable replica on %s, which 'cellindex cell recover' can keep", s.cell, source.node.Name)
 	}
 	for _, c := range s.copies {
-		if c.OpenError != "" && c.Manifest.Suspicion == nil {
+		if c.canBecomeReadable() {
 			return nil, fmt.Errorf("the replica of %s on %s is not known to be damaged: %s", s.cell, c.node.Name, c.OpenError)
 		}
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -28,6 +29,19 @@ type survey struct {
 type replicaCopy struct {
 	*peerpb.ReplicaInspection
 	node routing.Node
+}
+
+// canBecomeReadable is true of a replica that is starting or quarantined.
+func (c replicaCopy) canBecomeReadable() bool {
+	return c.OpenError != "" && c.Manifest.Suspicion == nil
+}
+
+// canReplicaReturn reports whether a mapped node can have a replica that the survey has not read.
+func (s survey) canReplicaReturn() bool {
+	return slices.ContainsFunc(s.copies, replicaCopy.canBecomeReadable) || slices.ContainsFunc(s.mappedNodes, func(node string) bool {
+		_, isReachable := s.reachableNodes[node]
+		return !isReachable
+	})
 }
 
 // surveyRegion asks every node, because the map may not list the cell's latest members.

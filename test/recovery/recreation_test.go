@@ -22,6 +22,14 @@ func TestOperatorRecreatesEveryCellAfterAMove(t *testing.T) {
 	require.Equal(t, 3, refusal.ExitCode)
 	require.Contains(t, refusal.Stderr, "cell-001 has a readable replica")
 
+	for _, node := range region.Nodes[:3] {
+		node.Kill()
+	}
+	refusal = region.RunCLI("cell", "recreate", "cell-001", "--discard", "node-1,node-2,node-3")
+	require.Contains(t, refusal.Stderr, "cell-002 has no reachable replica")
+	require.Equal(t, 3, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, "first start node-1, node-2, node-3, with empty data directories")
+
 	wipeNodes(t, region, region.Nodes[:3]...)
 	require.Contains(t, region.RunCLI("cell", "recreate", "cell-001", "--discard", "node-1").Stderr, "discards those on [node-1 node-2 node-3]")
 	for _, cell := range []string{"cell-001", "cell-002"} {
