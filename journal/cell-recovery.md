@@ -43,8 +43,8 @@ moved before, this shifts the end of its garbage grace periods.
 
 ## A second loss during a dispute
 
-Without that last exclusion, 41 of 1 million seeds failed, at least 7 of them with two owners. Two of the causes did not need an
-unreachable cell: 200,000 seeds had been too few. Harsher schedules then found more. They have longer runs, and a control cell
+Without that last exclusion, 41 of 1 million seeds failed, at least 7 of them with two owners. The second cause below did not need
+the excluded case: 200,000 seeds had been too few. Harsher schedules then found more. They have longer runs, and a control cell
 that can skip 29 of 30 rounds.
 
 | Cause of two owners | Change |

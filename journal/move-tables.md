@@ -34,6 +34,18 @@ before, those in the last 262,000 keys were. The digest test therefore injects i
 That lost too much: a test that corrupted journaled writes saw its move finish. A copy of up to 262,144 keys, which the old
 digests covered as a whole, therefore ends with a digest of the whole span again.
 
+Larger copies then had no check of their journaled writes. The options for one:
+
+| Option | Verdict |
+|---|---|
+| A digest of the whole span at any size | Rejected: a second scan of both copies |
+| A checksum of the batches, as sent and as received | Rejected: it reads neither store, so it misses a wrong import |
+| A running sum over all values, updated by each write | Rejected: the destination would read the old value of each blind write while it evaluates |
+| **Each round lists the keys in its journal, and both leaders hash their stored values** | Kept: one point read per written key on each side |
+
+The source deletes its journal only through the verified sequence, so a new attempt checks what the previous one had only sent. The round
+under the fence is verified too, before the handoff. A write that the journal itself lacks is still found only in a small copy.
+
 ## Results
 
 6 million objects, the whole region and its generators on 4 cores of a shared machine, 2,000 calls/s on the bucket and 1,500

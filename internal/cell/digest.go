@@ -5,11 +5,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/vokara/cellindex/internal/dedup"
 	"github.com/vokara/cellindex/internal/index"
 	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/ownership"
 )
 
-// Digest hashes consecutive keys of a move with their values.
+// Digest hashes keys of a move with their values.
 type Digest struct {
 	hash   *xxhash.Digest
 	buffer []byte
@@ -27,10 +29,46 @@ func (d *Digest) add(key, value []byte) {
 	_, _ = d.hash.Write(d.buffer)
 }
 
-// AddToDigest adds the span's index data between two cursors to digest.
-func (v MoveView) AddToDigest(digest *Digest, startCursor, endCursor string) error {
+// DigestScope selects index data of a move.
+type DigestScope struct {
+	// The keys between two cursors.
+	StartCursor, EndCursor string
+	// JournaledKeys lists further keys and ranges, in the form of their deletions.
+	JournaledKeys kv.Batch
+}
+
+// ComputeDigest hashes the stored values in scope.
+func (v MoveView) ComputeDigest(scope DigestScope) (*Digest, error) {
+	digest := NewDigest()
+	if err := v.addRangeToDigest(digest, getCursorRange(scope.StartCursor, scope.EndCursor)); err != nil {
+		return nil, err
+	}
+	for operation, err := range scope.JournaledKeys.All() {
+		switch {
+		case err != nil:
+		case operation.Kind == kv.OperationDeleteRange:
+			err = v.addRangeToDigest(digest, kv.Range{Start: operation.Key, End: operation.End})
+		default:
+			err = v.addKeyToDigest(digest, operation.Key)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return digest, nil
+}
+
+func (v MoveView) addKeyToDigest(digest *Digest, key []byte) error {
+	value, found, err := v.view.Get(key)
+	if found {
+		digest.add(key, value)
+	}
+	return err
+}
+
+func (v MoveView) addRangeToDigest(digest *Digest, keys kv.Range) error {
 	for _, bounds := range index.SpanRanges(v.move.Span) {
-		if bounds = bounds.Intersect(getCursorRange(startCursor, endCursor)); bounds.IsEmpty() {
+		if bounds = bounds.Intersect(keys); bounds.IsEmpty() {
 			continue
 		}
 		err := kv.Scan(v.view, bounds, func(key, value []byte) error {
@@ -43,3 +81,42 @@ func (v MoveView) AddToDigest(digest *Digest, startCursor, endCursor string) err
 	}
 	return nil
 }
+
+// ScanJournaledKeys calls visit with the index keys below since.Cursor that a source has
+// written after since.Sequence. Each list is a DigestScope.JournaledKeys of about batchSize bytes.
+func (v MoveView) ScanJournaledKeys(since ownership.Progress, batchSize int, visit func(kv.Batch) error) error {
+	copied := kv.Range{Start: kv.PrefixEnd([]byte{dedup.Keyspace}), End: []byte(since.Cursor)}
+	journaled := kv.Range{Start: encodeJournalKey(v.move, since.Sequence+1), End: kv.PrefixEnd(encodeMoveKey(journalKeyspace, v.move))}
+	list := newKeyList()
+	err := kv.Scan(v.view, journaled, func(_, changes []byte) error {
+		if err := appendChangesIn(list, changes, copied); err != nil || len(list.deletions) < batchSize {
+			return err
+		}
+		full := list.deletions
+		list = newKeyList()
+		return visit(full)
+	})
+	if err != nil || len(list.deletions) == 0 {
+		return err
+	}
+	return visit(list.deletions)
+}
+
+// keyList is a kv.Writer that lists each written key once.
+type keyList struct {
+	deletions kv.Batch
+	isListed  map[string]bool
+}
+
+func newKeyList() *keyList { return &keyList{isListed: map[string]bool{}} }
+
+func (l *keyList) Set(key, _ []byte) { l.Delete(key) }
+
+func (l *keyList) Delete(key []byte) {
+	if !l.isListed[string(key)] {
+		l.isListed[string(key)] = true
+		l.deletions.Delete(key)
+	}
+}
+
+func (l *keyList) DeleteRange(bounds kv.Range) { l.deletions.DeleteRange(bounds) }

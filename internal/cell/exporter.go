@@ -50,7 +50,7 @@ func (e *exporter) exportJournal(latest ownership.Sequence) error {
 	return e.flushBatch()
 }
 
-func appendChangesIn(output *kv.Batch, changes kv.Batch, bounds kv.Range) error {
+func appendChangesIn(output kv.Writer, changes kv.Batch, bounds kv.Range) error {
 	for operation, err := range changes.All() {
 		switch {
 		case err != nil:

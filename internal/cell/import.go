@@ -84,8 +84,8 @@ func (i *Importer) checkTable(passed kv.Range) error {
 	return fmt.Errorf("it has keys [%x, %x) outside its span or its cursors", bounds.Start, bounds.End)
 }
 
-// Checkpoint proposes, on a source, that the destination has imported the journal
-// through progress.Sequence and that the digests below progress.Cursor match.
+// Checkpoint proposes, on a source, that the digests of the destination's copy at
+// progress have matched. It deletes the journal through progress.Sequence.
 func (l *Leader) Checkpoint(move ownership.Move, progress ownership.Progress) *Proposal {
 	return l.propose(func(transaction kv.Transaction, e *entry) error {
 		if err := e.state.CheckRunning(move); err != nil {

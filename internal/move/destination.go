@@ -143,7 +143,8 @@ func (r *receiver) startWaitingDigest() error {
 	if r.waitingDigest == nil || len(r.imports) > 0 {
 		return nil
 	}
-	startCursor, expected := string(r.waitingDigest.StartCursor), ownership.ParseProgress(r.waitingDigest.Progress)
+	expected := ownership.ParseProgress(r.waitingDigest.Progress)
+	scope := cell.DigestScope{StartCursor: string(r.waitingDigest.StartCursor), EndCursor: expected.Cursor, JournaledKeys: r.waitingDigest.JournaledKeys}
 	r.waitingDigest = nil
 	view := r.leader.OpenView(r.move)
 	actual, err := view.ReadProgress()
@@ -154,7 +155,7 @@ func (r *receiver) startWaitingDigest() error {
 		view.Close()
 		return err
 	}
-	r.digests = append(r.digests, r.startDigest(view, startCursor, expected.Cursor))
+	r.digests = append(r.digests, r.startDigest(view, scope))
 	return nil
 }
 
@@ -175,5 +176,5 @@ func (r *receiver) answerDigest(result digestResult) error {
 		return result.err
 	}
 	r.digests = r.digests[1:]
-	return r.stream.Send(&peerpb.TransferResponse{Body: &peerpb.TransferResponse_Digest{Digest: result.digest}})
+	return r.stream.Send(&peerpb.TransferResponse{Body: &peerpb.TransferResponse_Digest{Digest: result.digest.Sum()}})
 }

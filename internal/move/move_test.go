@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/dedup"
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/ownership"
 	"github.com/vokara/cellindex/internal/peerpb"
@@ -184,16 +185,75 @@ func TestCanceledMoveLeavesTheSourceServingAndCanBeRepeated(t *testing.T) {
 	}
 }
 
-func TestCorruptJournaledWriteCancelsASmallMove(t *testing.T) {
+func TestCorruptJournaledWriteCancelsTheCopy(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
 			batch.Changes = bytes.ReplaceAll(batch.Changes, []byte("etag"), []byte("ETAG"))
 		}))
 		w := r.startWriter(bucketKey)
-		require.Contains(t, r.requireOutcome(withSlowCopy(bucketMove), peerpb.TransferStatus_CANCELED), errDigestMismatch.Error())
+		require.Contains(t, r.requireOutcome(withSlowCopy(bucketMove), peerpb.TransferStatus_CANCELED), "the digest of keys written at")
 		r.waitUntilNoMoveRemains()
 		w.finish(1)
 	})
+}
+
+// rewriteJournaledObjects replaces each journaled write of an object.
+func (r *region) rewriteJournaledObjects(rewrite func(kv.Operation, *kv.Batch)) {
+	r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
+		var changes kv.Batch
+		for operation, err := range kv.Batch(batch.Changes).All() {
+			require.NoError(r.t, err)
+			if operation.Key[0] != dedup.Keyspace && bytes.Contains(operation.Value, []byte("etag")) {
+				rewrite(operation, &changes)
+			} else {
+				operation.ApplyTo(&changes)
+			}
+		}
+		batch.Changes = changes
+	}))
+}
+
+// Each fault follows the digest of the whole span, which a large move does not have.
+func TestDamagedJournaledWriteCancelsTheCutover(t *testing.T) {
+	for fault, rewrite := range map[string]func(kv.Operation, *kv.Batch){
+		"dropped":   func(kv.Operation, *kv.Batch) {},
+		"corrupted": func(write kv.Operation, output *kv.Batch) { output.Set(write.Key, bytes.ToUpper(write.Value)) },
+	} {
+		t.Run(fault+" at the fence", func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				w := r.startWriter(bucketKey)
+				resume := r.startUntil(bucketMove, "move is verified")
+				r.rewriteJournaledObjects(rewrite)
+				time.Sleep(200 * time.Millisecond)
+				resume()
+				require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), "the digest of keys written at")
+				w.finish(1)
+			})
+		})
+		t.Run(fault+" by an attempt that failed before its digest", func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				w := r.startWriter(bucketKey)
+				resume := r.startUntil(bucketMove, "move is verified")
+				r.rewriteJournaledObjects(func(write kv.Operation, output *kv.Batch) {
+					rewrite(write, output)
+					r.isPartitioned.Store(true)
+				})
+				_, err := (&writer{region: r, key: bucketKey, cell: 1}).call(newPutRequest("written once"))
+				require.NoError(t, err)
+				resume()
+				time.Sleep(2 * fenceTimeout)
+
+				secondFence := &breakpoint{"move is fenced", make(chan struct{}), nil}
+				r.breakpoint.Store(secondFence)
+				r.inspectBatch.Store(nil)
+				require.True(t, r.isPartitioned.Swap(false))
+				require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), "the digest of keys written at")
+				require.Same(t, secondFence, r.breakpoint.Load(), "the source fenced again")
+				w.stop()
+				require.NoError(t, <-w.result)
+			})
+		})
+	}
 }
 
 func TestCancelAfterHandoffHasNoEffect(t *testing.T) {

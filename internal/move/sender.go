@@ -18,7 +18,7 @@ const (
 	// destination's replicas three syncs, during which they apply nothing.
 	maxBatchSize = 256 << 10
 	maxTableSize = 32 << 20
-	// checkpointInterval is how often the source deletes the acknowledged journal.
+	// checkpointInterval is how often the source deletes the verified journal.
 	checkpointInterval = 5 * time.Second
 	// idleInterval separates the rounds that only wait for the last digest.
 	idleInterval = 5 * time.Millisecond
@@ -63,7 +63,7 @@ func (s *source) transfer(ctx context.Context) error {
 	s.logger.InfoContext(ctx, "move is copying", "span", s.move.Span, "destination", s.move.Destination, "copied_key_count", stream.committed.CopiedKeyCount)
 
 	attempt := &sender{source: s, stream: stream, limiter: newLimiter(s.move.BytesPerSecond), checkpointTime: time.Now()}
-	attempt.verifier = verifier{verified: checkpoint, requested: checkpoint}
+	attempt.verifier = verifier{stream: stream, verified: checkpoint, requested: checkpoint}
 	if err := attempt.copyAndVerify(); err != nil {
 		return err
 	}
@@ -87,13 +87,11 @@ func (s *sender) copyAndVerify() error {
 	for s.verifier.verified.Cursor != ownership.EndCursor {
 		if s.stream.sent.Cursor == ownership.EndCursor {
 			wait.Sleep(s.stream.ctx, idleInterval)
-		} else if err := s.verifier.waitForRoom(s.stream); err != nil {
-			return err
 		}
 		if err := s.sendRound(); err != nil {
 			return err
 		}
-		if err := s.verifier.compareArrived(s.stream); err != nil {
+		if err := s.verifier.compareDigests(maxPendingDigestCount); err != nil {
 			return err
 		}
 		s.checkpointIfDue()
@@ -138,12 +136,16 @@ func (s *sender) cutOver(ctx context.Context) error {
 	return nil
 }
 
-// synchronize returns once the destination has every write that was applied before the call.
+// synchronize returns once the destination has every write that was applied before
+// the call, and their digests have matched.
 func (s *sender) synchronize() error {
 	if err := s.sendRound(); err != nil {
 		return err
 	}
-	return s.stream.drain()
+	if err := s.stream.drain(); err != nil {
+		return err
+	}
+	return s.verifier.compareDigests(0)
 }
 
 func (s *sender) sendRound() error {
@@ -162,7 +164,7 @@ func (s *sender) sendRound() error {
 func (s *sender) exportView() error {
 	view := s.leader.OpenView(s.move)
 	defer view.Close()
-	digest, err := s.verifier.beginDigest(view, s.stream.sent.Cursor)
+	digest, err := s.verifier.beginDigest(view)
 	if err != nil {
 		return err
 	}
@@ -179,16 +181,15 @@ func (s *sender) exportView() error {
 	if err := errors.Join(err, s.convergence.recordRound(changeBatchCount)); err != nil {
 		return err
 	}
-	return s.verifier.requestDigest(s.stream, view, digest)
+	return s.verifier.requestDigests(view, digest)
 }
 
 // checkpointIfDue does not wait for its proposal: the next one makes up for a failure.
 func (s *sender) checkpointIfDue() {
-	if time.Since(s.checkpointTime) < checkpointInterval {
+	// The last checkpoint saves the attempt after a failed fence from reading tables again.
+	if time.Since(s.checkpointTime) < checkpointInterval && s.verifier.verified.Cursor != ownership.EndCursor {
 		return
 	}
 	s.checkpointTime = time.Now()
-	checkpoint := s.verifier.verified
-	checkpoint.Sequence = s.stream.committed.Sequence
-	s.leader.Checkpoint(s.move, checkpoint)
+	s.leader.Checkpoint(s.move, s.verifier.verified)
 }

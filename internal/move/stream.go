@@ -81,10 +81,10 @@ func (s *stream) drain() error {
 	return s.receiveUntil(func() bool { return s.inFlightCount == 0 })
 }
 
-// requestDigest asks for the digest of the copy at s.sent, from startCursor onwards.
-func (s *stream) requestDigest(startCursor string) error {
+// requestDigest asks for the digest of scope, which ends at the cursor of s.sent.
+func (s *stream) requestDigest(scope cell.DigestScope) error {
 	return s.send(&peerpb.TransferRequest{Body: &peerpb.TransferRequest_Digest{Digest: &peerpb.TransferDigestRequest{
-		StartCursor: []byte(startCursor), Progress: s.sent.Proto(),
+		StartCursor: []byte(scope.StartCursor), Progress: s.sent.Proto(), JournaledKeys: scope.JournaledKeys,
 	}}})
 }
 

@@ -79,18 +79,17 @@ func (t *term) getCopiedKeyCount(move ownership.Move) int64 {
 
 // digestResult is the outcome of startDigest.
 type digestResult struct {
-	digest uint64
+	digest *cell.Digest
 	err    error
 }
 
 // startDigest hashes part of view in the background, and then closes view.
-func (t *term) startDigest(view cell.MoveView, startCursor, endCursor string) <-chan digestResult {
+func (t *term) startDigest(view cell.MoveView, scope cell.DigestScope) <-chan digestResult {
 	result := make(chan digestResult, 1)
 	t.leader.Go(&t.tasks, func() {
 		defer view.Close()
-		digest := cell.NewDigest()
-		err := view.AddToDigest(digest, startCursor, endCursor)
-		result <- digestResult{digest.Sum(), err}
+		digest, err := view.ComputeDigest(scope)
+		result <- digestResult{digest, err}
 	})
 	return result
 }

@@ -424,12 +424,13 @@ func (x *TransferBatch) GetTableChunk() []byte {
 	return nil
 }
 
-// TransferDigestRequest asks for the digest of the copy at progress, from
-// start_cursor onwards. The previous batch must lead to progress.
+// TransferDigestRequest asks for a digest of the copy at progress: the fields
+// form a cell.DigestScope. The previous batch must lead to progress.
 type TransferDigestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartCursor   []byte                 `protobuf:"bytes,1,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
 	Progress      *MoveProgress          `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	JournaledKeys []byte                 `protobuf:"bytes,3,opt,name=journaled_keys,json=journaledKeys,proto3" json:"journaled_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +475,13 @@ func (x *TransferDigestRequest) GetStartCursor() []byte {
 func (x *TransferDigestRequest) GetProgress() *MoveProgress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *TransferDigestRequest) GetJournaledKeys() []byte {
+	if x != nil {
+		return x.JournaledKeys
 	}
 	return nil
 }
@@ -868,10 +876,11 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"sourceTime\x12\x18\n" +
 	"\achanges\x18\x04 \x01(\fR\achanges\x12\x1f\n" +
 	"\vtable_chunk\x18\x05 \x01(\fR\n" +
-	"tableChunk\"w\n" +
+	"tableChunk\"\x9e\x01\n" +
 	"\x15TransferDigestRequest\x12!\n" +
 	"\fstart_cursor\x18\x01 \x01(\fR\vstartCursor\x12;\n" +
-	"\bprogress\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\"u\n" +
+	"\bprogress\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12%\n" +
+	"\x0ejournaled_keys\x18\x03 \x01(\fR\rjournaledKeys\"u\n" +
 	"\x10TransferResponse\x12?\n" +
 	"\tcommitted\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressH\x00R\tcommitted\x12\x18\n" +
 	"\x06digest\x18\x02 \x01(\x06H\x00R\x06digestB\x06\n" +

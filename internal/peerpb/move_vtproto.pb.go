@@ -155,6 +155,11 @@ func (m *TransferDigestRequest) CloneVT() *TransferDigestRequest {
 		copy(tmpBytes, rhs)
 		r.StartCursor = tmpBytes
 	}
+	if rhs := m.JournaledKeys; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.JournaledKeys = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -513,6 +518,9 @@ func (this *TransferDigestRequest) EqualVT(that *TransferDigestRequest) bool {
 		return false
 	}
 	if !this.Progress.EqualVT(that.Progress) {
+		return false
+	}
+	if string(this.JournaledKeys) != string(that.JournaledKeys) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1057,6 +1065,13 @@ func (m *TransferDigestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.JournaledKeys) > 0 {
+		i -= len(m.JournaledKeys)
+		copy(dAtA[i:], m.JournaledKeys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.JournaledKeys)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Progress != nil {
 		size, err := m.Progress.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1545,6 +1560,10 @@ func (m *TransferDigestRequest) SizeVT() (n int) {
 	}
 	if m.Progress != nil {
 		l = m.Progress.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.JournaledKeys)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2513,6 +2532,40 @@ func (m *TransferDigestRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Progress.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JournaledKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.JournaledKeys = append(m.JournaledKeys[:0], dAtA[iNdEx:postIndex]...)
+			if m.JournaledKeys == nil {
+				m.JournaledKeys = []byte{}
 			}
 			iNdEx = postIndex
 		default:
