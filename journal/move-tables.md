@@ -87,6 +87,46 @@ for 80% of the time.
 
 No setting meets the goal of 1.5 times the p99. The log that neighbors wait for still carries the chunks.
 
+## The window on a slow network
+
+On `dense`, 50 million objects took 151 s. Loopback does not show why, so an uncommitted patch delayed each connection between
+nodes by 7 to 21 ms per round trip. 6 million objects under 20,000 calls/s then took 17 s, about the same rate. The delay was
+chosen to match that rate, so the match is no evidence. The two leaders had 2 and 3 cores, and the four followers shared 4.
+
+In a trace with a mean delay of 8 ms, the sender waited for its window for 1.8 of 3 s. Scanning and encoding took a third of a core each. One window
+of 12 batches covered both the hop between the cells and the commit, and each digest emptied it. Ingestion, another suspect, mostly took 2 to 10 ms per table.
+
+Exploratory, on a shared machine. The neighbors' p99 before the move was 40 to 43 ms.
+
+| Variant | Runs | Move | Neighbors' p99 during it |
+|---|---|---|---|
+| One window of 12 | 3 | 17.1 to 18.4 s | 45 to 47 ms |
+| 48 batches in flight, of which the destination proposes 8 | 3 | 12.9 to 13.6 s | 46 to 47 ms |
+| … **10** (kept) | 3 | 12.3 to 12.6 s | 46 to 48 ms |
+| … 12; 24 | 1 | 11.3; 9.3 s | 50; 85 ms |
+| … 10, and scans that yield to calls | 3 | 11.8 s | 46 to 48 ms |
+| … 12, and scans on threads with a lower priority | 1 | 11.1 s | 48 ms |
+| … 12, at least 2.2 ms apart | 3 | 11.6 to 12.3 s | 45 to 48 ms |
+
+All but the first row also let chunks pass a waiting digest. By itself that gained nothing: 12.0 s against 12.0 and 12.5 s at a delay of 8 ms.
+
+Spacing the proposals is a rate limit. Without the delay, on an idle machine, it cut the p99 from 22–28 ms to 8–12 ms, and took
+14.4 to 14.9 s instead of 7.6 to 8.9 s. `--rate-limit` already offers that trade. Yielding did not lower the p99.
+
+The result on an idle 32-core machine, three alternating runs. The newer build also verifies journaled writes.
+
+| | 0e8ea52 | Two windows |
+|---|---|---|
+| With the delay: move | 16.6, 15.5, 15.8 s | 10.0, 10.5, 11.3 s |
+| Neighbors' p99 during it, after 41 to 44 ms | 48, 42, 43 ms | 47, 49, 56 ms |
+| Fence to handoff | 69, 98, 69 ms | 76, 87, 83 ms |
+| `BenchmarkMoveUnderLoad`, 3 million objects: move | 7.4, 4.8, 4.8 s | 4.3, 4.6, 5.6 s |
+| Neighbors' p99 before | 5.3, 3.2, 2.8 ms | 3.3, 3.1, 3.2 ms |
+| Neighbors' p99 during it | 31.5, 8.5, 7.0 ms | 7.6, 11.0, 20.5 ms |
+
+With the delay, the p99 that rose is the source's. Its leader had the 2 cores in these runs, and used 1.6 to 1.7 of them instead of 1.3 to 1.5.
+The change has not run on `dense`.
+
 ## What the simulation found
 
 - Opening a store used its state after failing to load it.

@@ -67,7 +67,7 @@ func (v MoveView) ReadProgress() (ownership.Progress, error) {
 }
 
 // Export calls send with consecutive batches that bring the copy at from up to
-// this view, and then advance its cursor within one keyspace. It adds the index
+// this view, and advance its cursor within one keyspace. It adds the index
 // data that the cursor passes to digest. send may retain a batch.
 //
 // Alternating between the journal and the cursor keeps the copy current all the
@@ -77,11 +77,9 @@ func (v MoveView) Export(from ownership.Progress, limits ExportLimits, digest *D
 	if err != nil {
 		return err
 	}
-	e := &exporter{MoveView: v, limits: limits, digest: digest, send: send, batch: Batch{From: from, To: from, SourceTime: latest.time}}
-	if err := e.exportJournal(latest.sequence); err != nil {
-		return err
-	}
-	return e.advanceCursor()
+	e := &exporter{MoveView: v, limits: limits, digest: digest, send: send, sequence: latest.sequence}
+	e.batch = Batch{From: from, To: from, SourceTime: latest.time}
+	return e.exportRound()
 }
 
 // checkExportable returns the view's head if the journal covers all that follows from.

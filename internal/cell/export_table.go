@@ -42,6 +42,11 @@ func (e *exporter) exportTable(bounds kv.Range) error {
 	if err := errors.Join(e.encodeScan(scan, table), table.Close()); err != nil {
 		return err
 	}
+	// The journal comes as late as possible, because the destination cannot apply it
+	// before it has begun the digests of the previous round.
+	if err := e.exportJournal(); err != nil {
+		return err
+	}
 	e.batch.TableChunk, e.batch.To.Cursor = table.TakeOutput(), scan.cursor
 	e.batch.To.CopiedKeyCount += scan.keyCount
 	return e.flushBatch()

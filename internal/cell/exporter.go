@@ -12,6 +12,8 @@ type exporter struct {
 	limits ExportLimits
 	digest *Digest
 	send   func(Batch) error
+	// sequence is that of the view.
+	sequence ownership.Sequence
 	// batch is the next one to send.
 	batch Batch
 }
@@ -26,9 +28,10 @@ func (e *exporter) flushBatch() error {
 	return e.send(batch)
 }
 
-// exportJournal sends the writes below the cursor, through the entry at latest.
-func (e *exporter) exportJournal(latest ownership.Sequence) error {
-	copied := kv.Range{End: []byte(e.batch.From.Cursor)}
+// exportJournal sends the writes below the cursor, through the entry at e.sequence.
+// It must precede the batch that advances the cursor.
+func (e *exporter) exportJournal() error {
+	latest, copied := e.sequence, kv.Range{End: []byte(e.batch.From.Cursor)}
 	journaled := kv.Range{Start: encodeJournalKey(e.move, e.batch.From.Sequence+1), End: encodeJournalKey(e.move, latest+1)}
 	if copied.IsEmpty() || journaled.IsEmpty() {
 		e.batch.To.Sequence = latest
@@ -64,9 +67,9 @@ func appendChangesIn(output kv.Writer, changes kv.Batch, bounds kv.Range) error 
 	return nil
 }
 
-// advanceCursor sends keys of the first range that has any from the cursor onwards.
-// A table stays within one range, because other buckets' keys lie between two.
-func (e *exporter) advanceCursor() error {
+// exportRound sends the journal, and keys of the first range that has any from the cursor
+// onwards. A table stays within one range, because other buckets' keys lie between two.
+func (e *exporter) exportRound() error {
 	uncopied := getCursorRange(e.batch.To.Cursor, ownership.EndCursor)
 	for _, moved := range getMovedRanges(e.move) {
 		bounds := moved.Intersect(uncopied)
@@ -80,6 +83,9 @@ func (e *exporter) advanceCursor() error {
 		default:
 			return e.exportTable(bounds)
 		}
+	}
+	if err := e.exportJournal(); err != nil {
+		return err
 	}
 	e.batch.To.Cursor = ownership.EndCursor
 	return e.flushBatch()
@@ -105,6 +111,9 @@ func (v MoveView) scanKeys(bounds kv.Range, size int, visit func(key, value []by
 
 // exportResults sends retry results as changes, because the destination rewrites them.
 func (e *exporter) exportResults(bounds kv.Range) (err error) {
+	if err := e.exportJournal(); err != nil {
+		return err
+	}
 	e.batch.To.Cursor, err = e.scanKeys(bounds, min(e.limits.BatchSize, e.limits.TableSize), func(key, page []byte) error {
 		e.batch.CopiedSize += len(key) + len(page)
 		share, err := dedup.FilterPage(nil, page, e.move.Span)

@@ -231,6 +231,7 @@ func (m *transfer) exportObjects() (batches []cell.Batch) {
 	for m.progress.CopiedKeyCount == 0 {
 		require.NoError(m.t, m.sendRound())
 	}
+	m.source.requireSuccess(m.source.newPut(bucketKey, "journaled"))
 	view := m.source.leader.Load().OpenView(testMove)
 	defer view.Close()
 	require.NoError(m.t, view.Export(m.progress, cell.ExportLimits{BatchSize: 1, TableSize: 1 << 20}, cell.NewDigest(), func(batch cell.Batch) error {
@@ -257,6 +258,15 @@ func (m *transfer) importBatches(importer *cell.Importer, batches ...cell.Batch)
 		m.progress = batch.To
 	}
 	return nil
+}
+
+func TestExportSendsTheJournalAfterTheFirstChunks(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		batches := m.exportObjects()
+		require.NotEmpty(t, batches[0].TableChunk)
+		require.Equal(t, batches[0].From, batches[0].To)
+		require.NotEmpty(t, batches[len(batches)-2].Changes)
+	})
 }
 
 func TestSecondSenderReplacesAnIncompleteTable(t *testing.T) {

@@ -2,10 +2,8 @@ package move
 
 import (
 	"context"
-	"fmt"
 	"time"
 
-	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/ownership"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/wait"
@@ -70,111 +68,4 @@ func (s *Service) Transfer(stream peerpb.TransferService_TransferServer) error {
 		return nil, (&receiver{term: t, move: move, stream: stream, importer: t.leader.NewImporter(move)}).run(ctx, first)
 	})
 	return err
-}
-
-// receiver serves one Transfer stream.
-type receiver struct {
-	*term
-	move     ownership.Move
-	stream   peerpb.TransferService_TransferServer
-	importer *cell.Importer
-	// imports holds the unacknowledged batches, oldest first. The sender limits their number.
-	imports []pendingImport
-	// waitingDigest, unless nil, waits for imports. Later requests wait for it.
-	waitingDigest *peerpb.TransferDigestRequest
-	// digests holds those that are being computed, oldest first.
-	digests []<-chan digestResult
-}
-
-type pendingImport struct {
-	proposal *cell.Proposal
-	progress *peerpb.MoveProgress
-}
-
-func (r *receiver) run(ctx context.Context, first *peerpb.TransferRequest) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	requests := receiveAll(ctx, cancel, r.stream.Recv)
-	err := r.startRequest(first)
-	for err == nil {
-		var imported <-chan error
-		if len(r.imports) > 0 {
-			imported = r.imports[0].proposal.Result()
-		}
-		var digested <-chan digestResult
-		if len(r.digests) > 0 {
-			digested = r.digests[0]
-		}
-		accepted := requests
-		if r.waitingDigest != nil {
-			accepted = nil
-		}
-		select {
-		case request := <-accepted:
-			err = r.startRequest(request)
-		case result := <-imported:
-			err = r.acknowledgeImport(result)
-		case result := <-digested:
-			err = r.answerDigest(result)
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		}
-	}
-	return err
-}
-
-func (r *receiver) startRequest(request *peerpb.TransferRequest) error {
-	if r.waitingDigest = request.GetDigest(); r.waitingDigest != nil {
-		return r.startWaitingDigest()
-	}
-	batch := request.GetBatch()
-	proposal, err := r.importer.Import(cell.Batch{
-		From:       ownership.ParseProgress(batch.GetFrom()),
-		To:         ownership.ParseProgress(batch.GetTo()),
-		SourceTime: time.Duration(batch.GetSourceTime()),
-		Changes:    batch.GetChanges(),
-		TableChunk: batch.GetTableChunk(),
-	})
-	r.imports = append(r.imports, pendingImport{proposal, batch.GetTo()})
-	return err
-}
-
-func (r *receiver) startWaitingDigest() error {
-	if r.waitingDigest == nil || len(r.imports) > 0 {
-		return nil
-	}
-	expected := ownership.ParseProgress(r.waitingDigest.Progress)
-	scope := cell.DigestScope{StartCursor: string(r.waitingDigest.StartCursor), EndCursor: expected.Cursor, JournaledKeys: r.waitingDigest.JournaledKeys}
-	r.waitingDigest = nil
-	view := r.leader.OpenView(r.move)
-	actual, err := view.ReadProgress()
-	if err == nil && actual != expected {
-		err = fmt.Errorf("the copy is at %v, but the digest is requested at %v", actual, expected)
-	}
-	if err != nil {
-		view.Close()
-		return err
-	}
-	r.digests = append(r.digests, r.startDigest(view, scope))
-	return nil
-}
-
-func (r *receiver) acknowledgeImport(err error) error {
-	if err != nil {
-		return err
-	}
-	progress := r.imports[0].progress
-	r.imports = r.imports[1:]
-	if err := r.startWaitingDigest(); err != nil {
-		return err
-	}
-	return r.stream.Send(&peerpb.TransferResponse{Body: &peerpb.TransferResponse_Committed{Committed: progress}})
-}
-
-func (r *receiver) answerDigest(result digestResult) error {
-	if result.err != nil {
-		return result.err
-	}
-	r.digests = r.digests[1:]
-	return r.stream.Send(&peerpb.TransferResponse{Body: &peerpb.TransferResponse_Digest{Digest: result.digest.Sum()}})
 }

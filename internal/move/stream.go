@@ -13,11 +13,10 @@ import (
 )
 
 const (
-	// maxBatchesInFlight keeps the source's scan, the network and the
-	// destination's log busy at the same time. With maxBatchSize it bounds the
-	// memory of a move, and how long other writes queue behind it. See
-	// journal/move-tables.md.
-	maxBatchesInFlight = 12
+	// maxBatchesInFlight exceeds maxPendingImportCount, so that batches wait at the
+	// destination, and its log does not idle for a round trip to the source. With
+	// maxBatchSize it bounds the memory of a move.
+	maxBatchesInFlight = 48
 	// responseTimeout is how long a sender waits before it looks for another leader.
 	responseTimeout = 5 * time.Second
 )
@@ -100,10 +99,12 @@ func (s *stream) send(request *peerpb.TransferRequest) error {
 }
 
 func (s *stream) receiveUntil(isDone func() bool) error {
-	defer s.startTimeout().Stop()
+	timeout := s.startTimeout()
+	defer timeout.Stop()
 	for !isDone() {
 		select {
 		case response := <-s.responses:
+			timeout.Reset(responseTimeout)
 			s.handleResponse(response)
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)

@@ -76,20 +76,3 @@ func (t *term) getCopiedKeyCount(move ownership.Move) int64 {
 	}
 	return 0
 }
-
-// digestResult is the outcome of startDigest.
-type digestResult struct {
-	digest *cell.Digest
-	err    error
-}
-
-// startDigest hashes part of view in the background, and then closes view.
-func (t *term) startDigest(view cell.MoveView, scope cell.DigestScope) <-chan digestResult {
-	result := make(chan digestResult, 1)
-	t.leader.Go(&t.tasks, func() {
-		defer view.Close()
-		digest, err := view.ComputeDigest(scope)
-		result <- digestResult{digest, err}
-	})
-	return result
-}
