@@ -64,6 +64,9 @@ span.** In the four that were read, a stopped third cell returned with a record 
 Raising the source's epoch above that of a forgotten move should fix part of them. It is untried, because a `kept` move could then not
 start again under its order.
 
+A test on real processes was then refused once just after it had started the named nodes. The likely cause is that calls
+fail at once while a connection waits to reconnect. A survey now waits up to 1 s for that.
+
 ## A cell without replicas
 
 | Option | Decision |

@@ -6,14 +6,19 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/vokara/cellindex/internal/peer"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
-// inspectionTimeout allows for opening the log and store of a suspect replica.
-const inspectionTimeout = 10 * time.Second
+const (
+	// inspectionTimeout allows for opening the log and store of a suspect replica.
+	inspectionTimeout = 10 * time.Second
+	// reconnectTimeout exceeds the longest backoff of a transport.Pool.
+	reconnectTimeout = time.Second
+)
 
 // survey is what the reachable nodes hold of one cell.
 type survey struct {
@@ -52,6 +57,7 @@ func (r Region) surveyRegion(ctx context.Context, cell routing.CellID) survey {
 func (r Region) surveyNodes(ctx context.Context, cell routing.CellID, nodes []routing.Node) survey {
 	inspections := peer.CallAll(ctx, r.Pool, nodes, inspectionTimeout,
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.InspectReplicasResponse, error) {
+			waitUntilConnected(ctx, connection)
 			return peerpb.NewHostServiceClient(connection).InspectReplicas(ctx, r.newTarget(node, cell))
 		})
 	mapped, _ := r.Map.Cell(cell)
@@ -65,6 +71,13 @@ func (r Region) surveyNodes(ctx context.Context, cell routing.CellID, nodes []ro
 		}
 	}
 	return result
+}
+
+// waitUntilConnected keeps a node that has just restarted from counting as unreachable.
+func waitUntilConnected(ctx context.Context, connection *grpc.ClientConn) {
+	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)
+	defer cancel()
+	connection.WaitForStateChange(ctx, connectivity.TransientFailure)
 }
 
 func (r Region) newTarget(node routing.Node, cell routing.CellID) *peerpb.HostTarget {
