@@ -106,3 +106,26 @@ func BenchmarkCalls(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkScanRun times the work that the first ListBuckets of an account does for each run.
+func BenchmarkScanRun(b *testing.B) {
+	for _, format := range []string{"%d-bucket", "bucket-%d", "acme-production-eu-west-1-customer-uploads-%012d"} {
+		b.Run(format, func(b *testing.B) {
+			f := newPebbleFixture(b)
+			for _, number := range rand.Perm(1_000_000)[:maxRunRecordCount] {
+				request := addressRequest(&pb.CreateBucketRequest{Bucket: fmt.Sprintf(format, number)})
+				f.scope = f.buildScope(request)
+				require.NoError(b, f.executeBatch(request))
+			}
+			require.NoError(b, f.pebble.Flush())
+			view := f.pebble.NewView()
+			defer view.Close()
+			b.ReportAllocs()
+			for b.Loop() {
+				run, _, err := scanRun(view, 0, testAccount, f.scope.Span)
+				require.NoError(b, err)
+				require.Len(b, run.buckets, maxRunRecordCount)
+			}
+		})
+	}
+}

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"errors"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/routing"
@@ -59,20 +61,27 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 // decode overwrites r. The names alias encoded.
 func (r *bucketRecord) decode(encoded []byte) error {
 	d := decoder{remaining: encoded}
-	*r = bucketRecord{
-		account:        d.readField(),
-		name:           d.readField(),
-		exists:         d.readByte() != 0,
-		versioning:     cellindexv1.Bucket_Versioning(d.readByte()),
-		generation:     d.readUnsigned(),
-		creationTimeMs: d.readInteger(),
-		lastSequence:   d.readSequence(),
-		usage: usage{
-			current: d.readTally(), noncurrent: d.readTally(), parts: d.readTally(), garbage: d.readTally(),
-			deleteMarkerCount: d.readInteger(), uploadCount: d.readInteger(), completionCount: d.readInteger(),
-		},
+	r.readHeader(&d)
+	r.lastSequence = d.readSequence()
+	r.usage = usage{
+		current: d.readTally(), noncurrent: d.readTally(), parts: d.readTally(), garbage: d.readTally(),
+		deleteMarkerCount: d.readInteger(), uploadCount: d.readInteger(), completionCount: d.readInteger(),
 	}
 	return d.finish("bucket record", encoded)
+}
+
+// decodeHeader is like decode, but skips lastSequence and usage, which no listing returns.
+func (r *bucketRecord) decodeHeader(encoded []byte) error {
+	d := decoder{remaining: encoded}
+	r.readHeader(&d)
+	d.readRemainder()
+	return d.finish("bucket record", encoded)
+}
+
+func (r *bucketRecord) readHeader(d *decoder) {
+	r.account, r.name = d.readField(), d.readField()
+	r.exists, r.versioning = d.readByte() != 0, cellindexv1.Bucket_Versioning(d.readByte())
+	r.generation, r.creationTimeMs = d.readUnsigned(), d.readInteger()
 }
 
 // isStored reports whether the routing key has been bound to a name.
@@ -108,11 +117,15 @@ func (b *bucketReader) load(reader kv.Reader, routingKey routing.Key) error {
 
 // decodeScanned sets b from an entry of the bucket keyspace.
 func (b *bucketReader) decodeScanned(storageKey, value []byte) error {
+	return errors.Join(b.decodeKey(storageKey), b.decode(value))
+}
+
+func (b *bucketReader) decodeKey(storageKey []byte) error {
 	if len(storageKey) != keyPrefixSize {
 		return newCorruptionError("bucket key", storageKey)
 	}
 	b.routingKey = routing.Key(storageKey[1:])
-	return b.decode(value)
+	return nil
 }
 
 func (b *bucketReader) id() bucketID { return bucketID{b.routingKey, b.generation} }

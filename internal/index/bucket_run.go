@@ -1,9 +1,9 @@
 package index
 
 import (
+	"errors"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -28,11 +28,6 @@ func (b listedBucket) describe() *cellindexv1.Bucket {
 
 // sortedBuckets is in ascending order of names.
 type sortedBuckets []listedBucket
-
-func sortBuckets(buckets []listedBucket) sortedBuckets {
-	slices.SortFunc(buckets, func(a, b listedBucket) int { return strings.Compare(a.name, b.name) })
-	return buckets
-}
 
 // countBelow returns the number of buckets that sort before name.
 func (s sortedBuckets) countBelow(name string) int {
@@ -60,7 +55,7 @@ func scanRun(view kv.Reader, revision Revision, account string, span routing.Spa
 	buckets := buffer[:0]
 	var bucket bucketReader
 	err := kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
-		if err := bucket.decodeScanned(storageKey, value); err != nil {
+		if err := errors.Join(bucket.decodeKey(storageKey), bucket.decodeHeader(value)); err != nil {
 			return err
 		}
 		if bucket.existsIn(account) {
@@ -72,21 +67,7 @@ func scanRun(view kv.Reader, revision Revision, account string, span routing.Spa
 		}
 		return nil
 	})
-	run := &bucketRun{account, span, revision, sortBuckets(slices.Clone(buckets))}
-	run.buckets.packNames()
-	return run, recordCount, err
-}
-
-// packNames moves the names into one allocation, so that a page reads adjacent memory.
-func (s sortedBuckets) packNames() {
-	var joined []byte
-	for _, bucket := range s {
-		joined = append(joined, bucket.name...)
-	}
-	packed := string(joined)
-	for i, bucket := range s {
-		s[i].name, packed = packed[:len(bucket.name)], packed[len(bucket.name):]
-	}
+	return &bucketRun{account, span, revision, sortBuckets(buckets)}, recordCount, err
 }
 
 // reloadKeys returns r at the revision of view. changedKeys must list, in order,

@@ -2,6 +2,8 @@ package index
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -158,4 +160,18 @@ func TestBucketCacheIsBounded(t *testing.T) {
 		require.Len(t, cache.runs, expectedRunCount)
 		require.Equal(t, expectedRunCount*runLength, cache.bucketCount)
 	}
+}
+
+func TestSortBucketsOrdersByName(t *testing.T) {
+	// Long common prefixes make names differ and end at every offset of a digit.
+	names := rapid.SliceOfNDistinct(rapid.StringMatching(`a{0,20}[-az]{1,3}`), 0, 200, rapid.ID)
+	rapid.Check(t, func(t *rapid.T) {
+		buckets := sortedBuckets{}
+		for i, name := range names.Draw(t, "names") {
+			buckets = append(buckets, listedBucket{name: name, creationTimeMs: int64(i)})
+		}
+		actual := sortBuckets(buckets)
+		slices.SortFunc(buckets, func(a, b listedBucket) int { return strings.Compare(a.name, b.name) })
+		require.Equal(t, buckets, actual)
+	})
 }
