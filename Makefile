@@ -10,28 +10,36 @@ TEST_FLAGS := -count 1 -p $(shell expr 2 + `nproc 2>/dev/null || echo 1` / 8)
 # Go 1.26 runs all timers of a synctest bubble on one race detector context, and
 # crashes if two threads fire timers at once. These packages therefore get one thread.
 SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
+PROCESS_PACKAGES = $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./test/...))
+UNIT_PACKAGES = $(filter-out $(SYNCTEST_PACKAGES) $(PROCESS_PACKAGES),$(shell go list ./...))
+TEST_BINARY := $(CURDIR)/bin/test/cellindex
 
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build build-race test test-long test-s3gateway test-simulation test-synctest lint tidy generate
+.PHONY: bench-etcd build build-race test test-long test-s3gateway test-simulation test-synctest test-unit lint tidy generate
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
 
-# This only fills the build cache for the test target.
+# This only fills the build cache for the test target, on the cores that other jobs leave idle.
 build-race:
-	go build -race ./...
+	nice -n 19 go build -race ./...
 
-# The tests on real time come last, so that "make --jobs" adds no load to them.
-test: test-synctest test-simulation
-	go test $(TEST_FLAGS) -race -timeout 30m $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./...))
+# The tests on real processes come last, so that "make --jobs" adds no load to them.
+# They share one binary, which each package would otherwise link again.
+test: test-synctest test-simulation test-unit
+	go build -o $(TEST_BINARY) ./cmd/cellindex
+	DEVTEST_BINARY=$(TEST_BINARY) go test $(TEST_FLAGS) -race -timeout 30m $(PROCESS_PACKAGES)
+
+test-unit:
+	go test $(TEST_FLAGS) -race -timeout 30m $(UNIT_PACKAGES)
 
 test-synctest:
 	go test -race -timeout 30m -cpu 1 $(SYNCTEST_PACKAGES)
 
 test-simulation:
-	go test ./internal/simulation
+	GOGC=400 go test ./internal/simulation
 
 test-long:
 	go test $(TEST_FLAGS) -tags long -timeout 3h ./...

@@ -31,10 +31,14 @@ var buildBinary func() (path string, err error)
 
 // Main runs the tests. The first one to need the binary builds it from the
 // working tree, without the race detector unless GOFLAGS asks for it.
+// DEVTEST_BINARY, if it is set, is the absolute path of a binary to use instead.
 func Main(m *testing.M) {
 	directory, err := os.MkdirTemp("", "cellindex-test-")
 	defer os.RemoveAll(directory)
 	buildBinary = sync.OnceValues(func() (string, error) {
+		if path := os.Getenv("DEVTEST_BINARY"); path != "" {
+			return path, nil
+		}
 		if err != nil {
 			return "", err
 		}
