@@ -30,7 +30,6 @@ func (c *Client) startBucketListing(request *cellindexv1.ListBucketsRequest, tim
 type bucketListing struct {
 	client  *Client
 	request *cellindexv1.ListBucketsRequest
-	calls   *errgroup.Group
 
 	mutex  sync.Mutex
 	merged cellindexv1.ListBucketsResponse
@@ -44,54 +43,38 @@ func (c *Client) listAccountBuckets(ctx context.Context, request *cellindexv1.Li
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
-	calls, ctx := errgroup.WithContext(ctx)
-	listing := &bucketListing{client: c, request: request, calls: calls}
+	listing := &bucketListing{client: c, request: request}
+	group, ctx := errgroup.WithContext(ctx)
 	for _, shard := range c.routes.hasher.AccountSpans(request.Account) {
 		for route := range c.Map().RoutesIn(shard) {
 			span, _ := shard.Intersect(route.Span)
-			listing.startListing(ctx, span)
+			group.Go(func() error { return listing.handleFailure(listing.listSpan(ctx, span)) })
 		}
 	}
-	if err := calls.Wait(); err != nil {
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	return listing.merged.Envelope(), nil
 }
 
-// startListing continues until the owners' answers cover span, so a stale map
-// cannot make it omit a bucket. span is inside one shard.
-func (l *bucketListing) startListing(ctx context.Context, span routing.Span) {
-	l.calls.Go(func() error {
+// listSpan continues until the owners' answers cover span, so a stale map
+// cannot make it omit a bucket.
+func (l *bucketListing) listSpan(ctx context.Context, span routing.Span) error {
+	for {
 		page, err := l.client.ListBuckets(ctx, l.buildRequest(span))
 		if err != nil {
-			return l.handleFailure(err)
+			return err
 		}
 		covered, err := routing.ParseSpan(page.GetSpan())
 		if err != nil || covered.First != span.First || !span.Covers(covered) {
-			return l.handleFailure(cellindexv1.Errorf(cellindexv1.Error_INTERNAL, "ListBuckets covered span %v, expected a leading part of %v", covered, span))
+			return cellindexv1.Errorf(cellindexv1.Error_INTERNAL, "ListBuckets covered span %v, expected a leading part of %v", covered, span)
 		}
 		l.addPage(page)
-		for _, remaining := range span.Subtract(covered) {
-			for _, part := range splitAtQuarters(remaining) {
-				l.startListing(ctx, part)
-			}
+		if covered.Last == span.Last {
+			return nil
 		}
-		return nil
-	})
-}
-
-// splitAtQuarters lets a leader scan a large shard on several cores. The boundaries are
-// the same for each page, because a leader must rescan a cached run that one divides.
-func splitAtQuarters(span routing.Span) (parts []routing.Span) {
-	const shardHashSize = routing.KeySize / 2
-	var boundary routing.Key
-	copy(boundary[:], span.First[:shardHashSize])
-	for _, firstByte := range []byte{0x40, 0x80, 0xc0} {
-		if boundary[shardHashSize] = firstByte; boundary != span.First && span.Contains(boundary) {
-			parts, span.First = append(parts, routing.Span{First: span.First, Last: boundary.Previous()}), boundary
-		}
+		span.First = covered.Last.Next()
 	}
-	return append(parts, span)
 }
 
 func (l *bucketListing) buildRequest(span routing.Span) *cellindexv1.ListBucketsRequest {
