@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -89,12 +88,23 @@ func (l *bucketListing) addPage(page *cellindexv1.ListBucketsResponse) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	merged := &l.merged
-	merged.Buckets = append(merged.Buckets, page.Buckets...)
-	slices.SortFunc(merged.Buckets, cellindexv1.CompareBuckets)
+	merged.Buckets = mergeBuckets(merged.Buckets, page.Buckets)
 	if size := l.request.PageSize(); len(merged.Buckets) > size || page.NextContinuationToken != "" {
 		merged.Buckets = merged.Buckets[:size]
 		merged.NextContinuationToken = merged.Buckets[size-1].Name
 	}
+}
+
+// mergeBuckets merges two sorted lists.
+func mergeBuckets(first, second []*cellindexv1.Bucket) []*cellindexv1.Bucket {
+	merged := make([]*cellindexv1.Bucket, 0, len(first)+len(second))
+	for len(first) > 0 && len(second) > 0 {
+		if cellindexv1.CompareBuckets(first[0], second[0]) > 0 {
+			first, second = second, first
+		}
+		merged, first = append(merged, first[0]), first[1:]
+	}
+	return append(append(merged, first...), second...)
 }
 
 // handleFailure returns err unless the caller accepts a partial result in its place.

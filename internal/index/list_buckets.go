@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/kv"
@@ -27,7 +28,8 @@ type bucketListing struct {
 	request  *cellindexv1.ListBucketsRequest
 
 	cost int
-	// candidates holds the matching buckets of each run that has any.
+	// candidates holds the matching buckets of each run that has any, in descending
+	// order of their first names.
 	candidates []sortedBuckets
 }
 
@@ -79,8 +81,13 @@ func (l *bucketListing) addCandidates(buckets sortedBuckets) {
 	if l.request.LastName != "" {
 		buckets = buckets[:buckets.countBelow(l.request.LastName+"\x00")]
 	}
+	l.insertCandidates(buckets)
+}
+
+func (l *bucketListing) insertCandidates(buckets sortedBuckets) {
 	if len(buckets) > 0 {
-		l.candidates = append(l.candidates, buckets)
+		position := sort.Search(len(l.candidates), func(i int) bool { return l.candidates[i][0].name < buckets[0].name })
+		l.candidates = slices.Insert(l.candidates, position, buckets)
 	}
 }
 
@@ -95,17 +102,10 @@ func (l *bucketListing) buildPage(covered routing.Span) *cellindexv1.ListBuckets
 	return page
 }
 
-// popLowest searches linearly, since a million buckets are only 61 runs.
 func (l *bucketListing) popLowest() *listedBucket {
-	lowest := 0
-	for i, buckets := range l.candidates {
-		if buckets[0].name < l.candidates[lowest][0].name {
-			lowest = i
-		}
-	}
-	bucket := &l.candidates[lowest][0]
-	if l.candidates[lowest] = l.candidates[lowest][1:]; len(l.candidates[lowest]) == 0 {
-		l.candidates = slices.Delete(l.candidates, lowest, lowest+1)
-	}
-	return bucket
+	last := len(l.candidates) - 1
+	buckets := l.candidates[last]
+	l.candidates = l.candidates[:last]
+	l.insertCandidates(buckets[1:])
+	return &buckets[0]
 }
