@@ -28,7 +28,7 @@ behind the toolchain and skips generated code. The tests on real processes still
 Installing golangci-lint, on a machine that lacks it, adds 103 s. The `apt-get` branch was run in a minimal Debian 12 root file system,
 where it installed all four packages and `make check-alerts` then passed.
 
-## Result
+## First result
 
 | Run | Total | Lint | CPU |
 |---|---|---|---|
@@ -36,5 +36,57 @@ where it installed all four packages and `make check-alerts` then passed.
 | After, with more tests, one of which failed without ending the run early | 13 min 5 s | 311 s | 1,427 s |
 | After, on a later commit | 14 min 16 s | 352 s | 1,561 s |
 
-The aim of 12 minutes is missed. The cores are over 90% busy, so more overlap gains little. The largest remaining item outside the
-product is the lint of the gateway and the etcd benchmark, about 150 s, which includes compiling their dependencies.
+With the linter's installation, that is still over the limit.
+
+## Where the time goes
+
+A wrapper given to `-toolexec` and `-exec` recorded the CPU time of each process. This run at f3b3fae took 13 min 49 s and 1,503 s of CPU,
+and left 155 core-seconds idle. Compiling the linter would add about 170 s of CPU.
+
+| Work | CPU, s |
+|---|---|
+| Tests | 492 |
+| Compiling with the race detector | 251 |
+| Compiling the root module without it | 170 |
+| Compiling its tests without it, only for lint | 61 |
+| Compiling the dependencies of the gateway and the etcd benchmark | 182 |
+| Linking | 116 |
+| `go vet` | 66 |
+| golangci-lint, the C compiler and the `go` command, by subtraction | 165 |
+
+The most expensive tests are those of the gateway (73 s), the simulation (52 s), `storage` (52 s) and `test/faults` (40 s). The profiles
+of the gateway's tests and of the two slowest in `storage` showed little waste: 4 s in polling a directory.
+
+## Further changes
+
+| Change | Gain |
+|---|---|
+| The compiler, linker and vet collect garbage only at 1,500 MiB | 7% of a build, against `GOGC=400`. Through `-toolexec` it also reaches the builds inside `go test`, which ran with the default |
+| The race build runs at low priority beside lint, and the unit tests beside those on simulated time | Idle core-seconds fell from 231 to 65 in the pair below |
+| No optimization of the large dependencies of the two other modules | Their lint: 150 to 124 s, with the first row. The flags alone saved 17% of a build of `net/http` |
+| The tests on real processes share one binary | 7 links fewer, of about 3 s each |
+| `GOGC=400` for the simulation | 62 to 53 s of CPU |
+| `-ldflags=-s` | 4.1 to 3.2 s for one link with the first row, nothing alone |
+
+| Rejected | Reason |
+|---|---|
+| golangci-lint from conda-forge | It installs in 2 s instead of 114, but the newest build available was 2.12.2. Its `errcheck` misses an error that is received from a channel and dropped, and lint then fails on a `nolint` directive that 2.15.0 needs. Use it once 2.15.0 is available |
+| Compiling the linter without optimization | Saves only 10% of its build |
+| `GOMAXPROCS=1` for the compiler, or internal linking | Within the noise |
+| Lint with `-race`, to share the compiled tests | Not built. It skips files tagged `!race`, and packages with `long` tests would still be compiled twice |
+
+## Second result
+
+All caches were cold except the module cache. The first two runs started together, on separate pairs of cores.
+
+| Run | Compiles the linter | Total | CPU |
+|---|---|---|---|
+| Before | Yes, 125 s | 16 min 13 s | 1,715 s |
+| After | Yes, 114 s | 13 min 3 s | 1,501 s |
+| After, while the machine's load average was about 14 | No | 12 min 39 s | 1,452 s |
+| The same, ended by a failed test before the last stage of about 90 s | Yes, 137 s | 12 min 22 s | 1,448 s |
+
+The aim of 12 minutes with the linter is missed. The cores are 96% busy.
+
+The failed test was `TestStoreLargerThanTheCacheIsReadOneBlockAtATime`, with a mean read of 16,687 bytes against a limit of 16,384. It
+reads random keys, and also failed in 3 of 400 runs alone, without the race detector and the compiler flags of `.ci/run`.

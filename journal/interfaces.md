@@ -51,14 +51,56 @@ Bucket records are in hash order, because everything that moves with a bucket li
 | Cache only names, and look up each listed bucket | Not built. A page of 10,000 would be 10,000 random reads |
 | Cache sorted runs, and list the routing keys that changed | Chosen. No stored format changes, and the answer equals a scan of the call's own view |
 
-The costs: the first page after an election or a move takes about twice as long as before, because it sorts, and a leader holds up to
-120 MiB. An account with more than about 2 million buckets exceeds the caches of its two cells, and each page scans the excess.
+The costs: the first page after an election or a move took about twice as long as before (see the next section), and a leader holds up
+to 120 MiB. An account with more than about 2 million buckets exceeds the caches of its two cells, and each page scans the excess.
 
 - The first version applied changes by name. The property test found that a view older than the cached run has no record, and so no
   name, for a bucket created since. Changes now apply by routing key.
 - Names were allocated in hash order, so each listed name missed the CPU cache. One allocation per run cut a page of 10,000 from 24 to
   17 ms of CPU (one exploratory pair).
 - A pooled scan buffer cut the first page at 500,000 buckets from 342, 337, 501 ms to 318, 280, 300 ms (exploratory).
+
+### The first page of ListBuckets
+
+In a profile of `BenchmarkScanRun`, reading and decoding the records took only 36% of a run. Sorting 56-byte structs by name took 43%,
+and packing the names into a growing buffer 14%. A run is now sorted as 64-bit integers, each with six bytes of a name and an index.
+Ties are sorted again by the next six bytes. Exploratory, on 2 cores, ms for 16,384 names like `bucket-123456`:
+
+| Version | Time |
+|---|---|
+| Before | 11.9, 15.1, 11.9 |
+| Integer keys, and one allocation for the packed names | 9.1, 9.9, 11.1 |
+| The scan also skips the usage counters | 9.0, 9.1, 7.5 |
+
+The next table is from idle 32-core machines, one per comparison: the first page of 100, 3 s after a million buckets were created. There
+were three alternating runs, each with two regions. "Other calls" are sequential `GetBucket` calls of 32 other accounts during that page.
+
+| Comparison | Version | First page, ms | Other calls completed |
+|---|---|---|---|
+| 1 | c87c9ff, no cache | 590, 538, 640, 644, 413, 466 | |
+| | Both changes, and concurrent quarters | 217, 258, 202, 204, 241, 217 | |
+| 2 | f3b3fae, before | 568, 605, 579, 619, 522, 439 | 508, 639, 431, 342, 529, 352 |
+| | Both changes, and concurrent quarters | 206, 170, 290, 239, 196, 386 | 69, 56, 73, 34, 62, 90 |
+| 3 | **Both changes (fea2015), chosen** | 487, 469, 307, 322, 323, 305 | 426, 362, 236, 185, 296, 260 |
+| | Both changes, and concurrent quarters | 203, 308, 202, 245, 186, 203 | 45, 73, 59, 52, 30, 68 |
+
+The only direct comparison of f3b3fae with the chosen version ran on an overloaded host: 1,173, 804, 909 ms against 733, 401, 763 ms.
+
+- **Concurrent quarters** (c698afa, since removed): after an answer that covered only part of a shard, the client listed the shard's
+  quarters concurrently. That saves 120 ms on a rare call, but occupies both cores of the leader, and the other accounts' mean latency
+  rose from 1.2 to 4.1 ms. An account that exceeds the cache would cause that with every page.
+- The factor of two against c87c9ff did not appear on the idle machines, although comparisons 1 and 2 are not a direct pair.
+
+### A page of 10,000 buckets
+
+For each listed bucket the leader compared the first names of all 31 runs, and the client sorted the concatenation of sorted pages. The
+leader now keeps the runs ordered by first name, and the client merges. The two were measured only together. Exploratory:
+
+| Measure | Before | After |
+|---|---|---|
+| Latency, ms | 21.7, 24.1, 22.3 | 11.0, 16.3, 14.2 |
+| CPU, ms | 20.4, 19.3, 18.3 | 13.2, 15.8, 16.6 |
+| Latency of the first page, ms | 603, 775, 798 | 393, 520, 523 |
 
 ## Cost of the unary interfaces
 
