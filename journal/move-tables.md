@@ -101,8 +101,8 @@ Exploratory, on a shared machine. The neighbors' p99 before the move was 40 to 4
 | Variant | Runs | Move | Neighbors' p99 during it |
 |---|---|---|---|
 | One window of 12 | 3 | 17.1 to 18.4 s | 45 to 47 ms |
-| 48 batches in flight, of which the destination proposes 8 | 3 | 12.9 to 13.6 s | 46 to 47 ms |
-| … **10** (kept) | 3 | 12.3 to 12.6 s | 46 to 48 ms |
+| 48 batches in flight, of which the destination proposes **8** (kept) | 3 | 12.9 to 13.6 s | 46 to 47 ms |
+| … 10 | 3 | 12.3 to 12.6 s | 46 to 48 ms |
 | … 12; 24 | 1 | 11.3; 9.3 s | 50; 85 ms |
 | … 10, and scans that yield to calls | 3 | 11.8 s | 46 to 48 ms |
 | … 12, and scans on threads with a lower priority | 1 | 11.1 s | 48 ms |
@@ -115,7 +115,7 @@ Spacing the proposals is a rate limit. Without the delay, on an idle machine, it
 
 The result on an idle 32-core machine, three alternating runs. The newer build also verifies journaled writes.
 
-| | 0e8ea52 | Two windows |
+| | 0e8ea52 | 10 proposals (37b933c) |
 |---|---|---|
 | With the delay: move | 16.6, 15.5, 15.8 s | 10.0, 10.5, 11.3 s |
 | Neighbors' p99 during it, after 41 to 44 ms | 48, 42, 43 ms | 47, 49, 56 ms |
@@ -125,7 +125,18 @@ The result on an idle 32-core machine, three alternating runs. The newer build a
 | Neighbors' p99 during it | 31.5, 8.5, 7.0 ms | 7.6, 11.0, 20.5 ms |
 
 With the delay, the p99 that rose is the source's. Its leader had the 2 cores in these runs, and used 1.6 to 1.7 of them instead of 1.3 to 1.5.
-The change has not run on `dense`.
+So the comparison was repeated with 8 proposals. The bucket then fell in the other cell, whose leader had 3 cores, so the two tables do not isolate the count.
+
+| | 0e8ea52 | 8 proposals (kept) |
+|---|---|---|
+| With the delay: move | 17.9, 16.6, 15.5 s | 11.0, 12.5, 12.0 s |
+| Neighbors' p99 during it, after 40 to 42 ms | 65, 44, 44 ms | 43, 45, 44 ms |
+| Fence to handoff | 69, 89, 79 ms | 91, 79, 84 ms |
+| `BenchmarkMoveUnderLoad`: move | 7.4, 4.8, 4.6 s | 4.8, 4.6, 4.3 s |
+| Neighbors' p99 before | 4.5, 3.0, 2.8 ms | 3.5, 3.0, 3.0 ms |
+| Neighbors' p99 during it | 40.2, 8.1, 8.0 ms | 7.7, 10.6, 7.9 ms |
+
+In both tables the older build's first run, its worst, directly followed the build and the preload. The change has not run on `dense`.
 
 ## What the simulation found
 

@@ -13,7 +13,7 @@ import (
 
 // maxPendingImportCount bounds how long the destination's other writes queue
 // behind a move. See journal/move-tables.md.
-const maxPendingImportCount = 10
+const maxPendingImportCount = 8
 
 // receiver serves one Transfer stream.
 type receiver struct {
