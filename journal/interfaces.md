@@ -94,13 +94,14 @@ The only direct comparison of f3b3fae with the chosen version ran on an overload
 ### A page of 10,000 buckets
 
 For each listed bucket the leader compared the first names of all 31 runs, and the client sorted the concatenation of sorted pages. The
-leader now keeps the runs ordered by first name, and the client merges. The two were measured only together. Exploratory:
+leader now keeps the runs ordered by first name, and the client merges. The two were measured only together. Idle machine:
 
 | Measure | Before | After |
 |---|---|---|
-| Latency, ms | 21.7, 24.1, 22.3 | 11.0, 16.3, 14.2 |
-| CPU, ms | 20.4, 19.3, 18.3 | 13.2, 15.8, 16.6 |
-| Latency of the first page, ms | 603, 775, 798 | 393, 520, 523 |
+| Latency, ms | 20.6, 15.4, 17.0 | 11.1, 10.6, 11.3 |
+| CPU, ms | 15.6, 13.7, 15.1 | 12.0, 10.9, 10.4 |
+| Latency of the first page, ms | 515, 411, 497 | 337, 327, 442 |
+| Calls/s at saturation: within the noise | 125, 262, 243 | 244, 326, 184 |
 
 ## Cost of the unary interfaces
 
