@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	congestionPeriod = 100 * time.Millisecond
+	congestionPeriod   = 100 * time.Millisecond
+	congestionLifetime = time.Second
 	// A node is congested if its goroutines wait for a processor for longer, on average, than
 	// maxSchedulingDelay plus the frame interval divided by intervalToDelayRatio.
 	// The second term keeps a long interval for a node that would otherwise fall behind.
@@ -18,11 +19,16 @@ const (
 	// Up to cheapFrameRate per second and processor, frames are not the cause of congestion.
 	cheapFrameRate = 400
 
-	// The frame interval doubles in a congested period, because a node that falls
-	// behind gets slower, and otherwise shrinks by a sixteenth.
-	minFrameInterval   = time.Millisecond
-	maxFrameInterval   = 100 * time.Millisecond
-	frameIntervalDecay = 16
+	// The frame interval grows with the excess of the scheduling delay, so one
+	// preemption barely changes it, and an overload takes it to the maximum in a few
+	// periods. It shrinks slowly while the node is busy, because a node that falls
+	// behind gets slower.
+	minFrameInterval    = time.Millisecond
+	maxFrameInterval    = 100 * time.Millisecond
+	frameIntervalGain   = 2
+	busyDecayDivisor    = 64
+	idleDecayDivisor    = 16
+	idleSchedulingDelay = maxSchedulingDelay / 8
 )
 
 // congestionControl chooses the interval that clients leave between their frames.
@@ -49,6 +55,16 @@ func (c *congestionControl) getFrameInterval() time.Duration {
 	return time.Duration(c.frameInterval.Load())
 }
 
+// isCongested ignores a frame interval that no recent frame has confirmed.
+func (c *congestionControl) isCongested(now time.Time) bool {
+	if c.getFrameInterval() == 0 {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return now.Sub(c.period.startTime) < congestionLifetime
+}
+
 // recordFrame counts a frame of a connection whose previous one arrived at previousTime.
 func (c *congestionControl) recordFrame(previousTime, now time.Time) {
 	c.mutex.Lock()
@@ -68,10 +84,14 @@ func (c *congestionControl) recordFrame(previousTime, now time.Time) {
 func (p framePeriod) adjustInterval(interval, schedulingDelay time.Duration, processorCount int, now time.Time) time.Duration {
 	cheapSpacing := time.Second / time.Duration(cheapFrameRate*processorCount)
 	isCongested := schedulingDelay > maxSchedulingDelay+interval/intervalToDelayRatio
-	if isCongested && time.Duration(p.frameCount)*cheapSpacing > now.Sub(p.startTime) {
-		interval = 2 * max(interval, minFrameInterval)
-	} else {
-		interval -= interval / frameIntervalDecay
+	switch {
+	case isCongested && time.Duration(p.frameCount)*cheapSpacing > now.Sub(p.startTime):
+		interval = max(interval, minFrameInterval)
+		interval += min(frameIntervalGain*(schedulingDelay-maxSchedulingDelay), max(interval, schedulingDelay))
+	case schedulingDelay < idleSchedulingDelay:
+		interval -= interval / idleDecayDivisor
+	default:
+		interval -= interval / busyDecayDivisor
 	}
 	interval = min(interval, time.Duration(p.connectionCount)*cheapSpacing, maxFrameInterval)
 	if interval < minFrameInterval {

@@ -14,8 +14,8 @@ import (
 
 // connection is the transport.Receiver of one client.
 type connection struct {
-	server *Server
-	replySender
+	server        *Server
+	stream        *transport.Stream
 	caller        caller
 	lastFrameTime time.Time
 	// frame is reused by each Receive, and replaced when one stalls.
@@ -29,13 +29,14 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		c.frame = &frame{connection: c}
 	}
 	now := time.Now()
-	c.congestion.recordFrame(c.lastFrameTime, now)
+	c.server.congestion.recordFrame(c.lastFrameTime, now)
 	c.lastFrameTime = now
+	sender := &replySender{stream: c.stream, congestion: &c.server.congestion}
 	for _, message := range messages {
 		if len(message) > callpb.MaxCallSize {
 			return fmt.Errorf("call has %d bytes, expected at most %d", len(message), callpb.MaxCallSize)
 		}
-		received := newCall(&c.replySender)
+		received := newCall(sender)
 		if err := received.message.UnmarshalVT(message); err != nil {
 			return fmt.Errorf("decode call: %w", err)
 		}

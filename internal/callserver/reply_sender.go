@@ -7,8 +7,8 @@ import (
 	"github.com/vokara/cellindex/internal/transport"
 )
 
-// replySender sends the replies of one connection. While the node is congested, a
-// reply waits up to one frame interval for those of the connection's other calls.
+// replySender sends the replies to the calls of one frame. While the node is congested, a
+// reply waits up to one frame interval for the others, so that they share a packet.
 type replySender struct {
 	stream           *transport.Stream
 	congestion       *congestionControl

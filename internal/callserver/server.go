@@ -72,7 +72,7 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 	if err := identity.Authorize(security.Discover); err != nil {
 		return nil, err
 	}
-	return &connection{server: s, replySender: replySender{stream: stream, congestion: &s.congestion}, caller: newCaller(identity)}, nil
+	return &connection{server: s, stream: stream, caller: newCaller(identity)}, nil
 }
 
 // Do serves a unary gRPC call for a bucket of any cell. It authorizes the
@@ -100,6 +100,9 @@ func (s *Server) getForwarder(ctx context.Context) (_ *client.Client, err error)
 	}
 	return s.forwarder, err
 }
+
+// IsCongested reports whether the node is asking its clients to delay their frames.
+func (s *Server) IsCongested() bool { return s.congestion.isCongested(time.Now()) }
 
 // Stats returns the admission statistics of each cell that has received a call.
 func (s *Server) Stats() map[routing.CellID]admission.Stats {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,6 +21,8 @@ type compactionPool struct {
 	freeSlotCount, withholdCount int
 	// requests has at most one element per store.
 	requests []compactionRequest
+	// waitingBacklogPercent is the highest backlogPercent among requests.
+	waitingBacklogPercent atomic.Int64
 }
 
 type compactionRequest struct {
@@ -40,11 +43,16 @@ func (p *compactionPool) update(change func()) {
 	for ; p.freeSlotCount > 0; p.freeSlotCount-- {
 		index := slices.IndexFunc(p.requests, func(r compactionRequest) bool { return p.withholdCount == 0 || r.scheduler.hasBacklog() })
 		if index < 0 {
-			return
+			break
 		}
 		p.requests[index].scheduler.grants <- p.newGrant()
 		p.requests = slices.Delete(p.requests, index, index+1)
 	}
+	var percent int64
+	for _, request := range p.requests {
+		percent = max(percent, request.scheduler.backlogPercent.Load())
+	}
+	p.waitingBacklogPercent.Store(percent)
 }
 
 // submitRequest replaces any earlier request of the store.
@@ -95,7 +103,9 @@ func (g *compactionGrant) Done() {
 // nothing until start, because pebble.Open waits for the compactions that it begins.
 type storeScheduler struct {
 	pool  *compactionPool
-	store pebble.DBForCompaction
+	store *pebble.DB
+	// backlogPercent is 0 while compactions keep up, and 100 or more with a backlog.
+	backlogPercent atomic.Int64
 	// grants is empty while the pool has a request of the store, so a send never blocks.
 	grants        chan *compactionGrant
 	wake, closing chan struct{}
@@ -106,12 +116,16 @@ func newStoreScheduler(pool *compactionPool) *storeScheduler {
 	return &storeScheduler{pool: pool, grants: make(chan *compactionGrant, 1), wake: make(chan struct{}, 1), closing: make(chan struct{})}
 }
 
-func (s *storeScheduler) Register(_ int, store pebble.DBForCompaction) { s.store = store }
+func (*storeScheduler) Register(int, pebble.DBForCompaction) {}
 
-func (s *storeScheduler) start() { s.running.Go(s.run) }
+func (s *storeScheduler) start(store *pebble.DB) {
+	s.store = store
+	s.running.Go(s.run)
+}
 
 func (s *storeScheduler) run() {
 	for {
+		s.backlogPercent.Store(computeBacklogPercent(s.store.Metrics()))
 		if isWaiting, waiting := s.store.GetWaitingCompaction(); isWaiting {
 			s.pool.submitRequest(compactionRequest{s, waiting})
 		}
@@ -136,17 +150,31 @@ func (s *storeScheduler) Unregister() {
 	}
 }
 
-// hasBacklog uses the concurrency that Pebble asks for, which it raises with the
-// depth of L0 and the compaction debt. It takes no lock.
-func (s *storeScheduler) hasBacklog() bool { return s.store.GetAllowedWithoutPermission() > 1 }
+// computeBacklogPercent does not use the concurrency that Pebble asks for, because
+// a waiting manual compaction raises that too.
+func computeBacklogPercent(metrics *pebble.Metrics) int64 {
+	depthPercent := 100 * (metrics.Levels[0].Sublevels - compactedSublevelCount) / (backlogSublevelCount - compactedSublevelCount)
+	debtPercent := 100 * (int64(metrics.Compact.EstimatedDebt) - ordinaryDebtSize) / (backlogDebtSize - ordinaryDebtSize)
+	return max(int64(depthPercent), debtPercent, 0)
+}
+
+func (s *storeScheduler) hasBacklog() bool { return s.backlogPercent.Load() >= 100 }
+
+// getInheritedUrgency is the urgency of the store's running compactions. It
+// includes that of the stores which wait for their slots.
+func (s *storeScheduler) getInheritedUrgency() float64 {
+	return float64(max(s.backlogPercent.Load(), s.pool.waitingBacklogPercent.Load())) / 100
+}
 
 // TrySchedule leaves every grant to the scheduler's goroutine.
 func (s *storeScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	s.UpdateGetAllowedWithoutPermission()
+	s.signalChange()
 	return false, nil
 }
 
-func (s *storeScheduler) UpdateGetAllowedWithoutPermission() {
+func (s *storeScheduler) UpdateGetAllowedWithoutPermission() { s.signalChange() }
+
+func (s *storeScheduler) signalChange() {
 	select {
 	case s.wake <- struct{}{}:
 	default:

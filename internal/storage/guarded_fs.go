@@ -18,10 +18,9 @@ import (
 // cannot be misled, because each operation of a Store checks its health.
 type guardedFS struct {
 	vfs.FS
-	health    *health
-	scheduler *storeScheduler
-	warmup    *warmup
-	store     *Store
+	health *health
+	warmup *warmup
+	store  *Store
 }
 
 // guardChange runs change unless the store has failed, and never returns an error.
@@ -56,7 +55,7 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	case isTable && err != nil:
 		return nil, err
 	case isTable:
-		return fs.newPacedFile(file), nil
+		return fs.store.newPacedFile(file, category), nil
 	case err != nil:
 		fs.health.fail(err)
 		return vfs.NewMem().Create("discarded", category)

@@ -17,17 +17,21 @@ const (
 	// memtableSize holds maxStoreUnflushedSize of typical effects. A store's
 	// first memtable has 256 KiB, and each full one doubles that.
 	memtableSize = 48 << 20
-	// backlogSublevelCount is twice the depth of L0 at which a compaction starts.
-	backlogSublevelCount = 8
+	// A compaction starts when L0 is compactedSublevelCount deep. The store has a backlog
+	// at twice that depth, or when the bytes that remain to be compacted are twice the ordinary.
+	compactedSublevelCount = 4
+	backlogSublevelCount   = 2 * compactedSublevelCount
+	ordinaryDebtSize       = 512 << 20
+	backlogDebtSize        = 2 * ordinaryDebtSize
 	// firstBulkKeyspace follows the keyspaces of a cell's own, short-lived state.
 	firstBulkKeyspace = 0x10
 )
 
 // newOptions returns the Pebble options of s. journal/storage.md has the
 // measurements behind them.
-func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
+func (s *Store) newOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 guardedFS{s.engine.config.FS, s.health, scheduler, s.engine.warmup, s},
+		FS:                 guardedFS{s.engine.config.FS, s.health, s.engine.warmup, s},
 		Cache:              s.engine.blocks,
 		FileCache:          s.engine.files,
 		Logger:             pebbleLogger{s.logger, s.health},
@@ -36,13 +40,17 @@ func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 		MemTableSize:       memtableSize,
 		// Store.limitUnflushedSize waits first, because Pebble's wait cannot fail.
 		MemTableStopWritesThreshold: 64,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble counts each sublevel twice.
 		CompactionConcurrencyRange:  func() (usual, withBacklog int) { return 1, 2 },
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               128 << 20,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
-			FlushEnd:       func(info pebble.FlushInfo) { s.health.recordFlush(info.Err) },
+			FlushEnd: func(info pebble.FlushInfo) {
+				s.health.recordFlush(info.Err)
+				s.scheduler.signalChange()
+			},
+			CompactionEnd: func(pebble.CompactionInfo) { s.scheduler.signalChange() },
 			BackgroundError: func(err error) {
 				if pebble.IsCorruptionError(err) {
 					// Pebble reports damage only here if it finds it while loading a table's statistics.
@@ -66,7 +74,8 @@ func (s *Store) newOptions(scheduler *storeScheduler) *pebble.Options {
 	// An ingested table reaches the last level, and so needs no compaction, even if a table there spans its range.
 	options.Experimental.IngestSplit = func() bool { return true }
 	options.Experimental.L0CompactionConcurrency = backlogSublevelCount
-	options.Experimental.CompactionScheduler = scheduler
+	options.Experimental.CompactionDebtConcurrency = backlogDebtSize
+	options.Experimental.CompactionScheduler = s.scheduler
 	options.EnsureDefaults()
 	return options
 }

@@ -15,13 +15,15 @@ const (
 	tableBufferSize = 128 << 10
 	// pacedStepCount is the number of iterator steps between two reads of the clock.
 	pacedStepCount = 16
+	// flushCategory is how Pebble labels the tables of a flush.
+	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
 
 // NewBackgroundView is NewView for long scans that no call waits for. Its
 // iterators yield the processor to other work.
 func (s *Store) NewBackgroundView() *View {
 	view := s.NewView()
-	view.pacer = scheduling.NewPacer(&s.engine.idle, func() bool { return false })
+	view.pacer = scheduling.NewPacer(&s.engine.idle, func() scheduling.Priority { return scheduling.Priority{} })
 	return view
 }
 
@@ -51,10 +53,26 @@ type pacedFile struct {
 	pacer  *scheduling.Pacer
 }
 
-func (fs guardedFS) newPacedFile(file vfs.File) *pacedFile {
-	isUrgent := func() bool { return fs.scheduler.hasBacklog() || fs.store.unflushed.isFlushOverdue() }
-	pacer := scheduling.NewPacer(&fs.store.engine.idle, isUrgent)
+func (s *Store) newPacedFile(file vfs.File, category vfs.DiskWriteCategory) *pacedFile {
+	pacer := scheduling.NewPacer(&s.engine.idle, func() scheduling.Priority { return s.getTablePriority(category) })
 	return &pacedFile{file, bufio.NewWriterSize(file, tableBufferSize), pacer}
+}
+
+// getTablePriority throttles flushes and compactions on a congested node. Such a
+// node has idle time only because calls wait at its clients, and the kernel needs
+// that time for packets. See journal/hot-cell.md.
+func (s *Store) getTablePriority(category vfs.DiskWriteCategory) scheduling.Priority {
+	isThrottled := s.unthrottledCount.Load() == 0 && s.engine.config.IsCongested != nil && s.engine.config.IsCongested()
+	if category == flushCategory {
+		return scheduling.Priority{Urgency: s.unflushed.getFlushUrgency(), IsThrottled: isThrottled}
+	}
+	return scheduling.Priority{Urgency: s.scheduler.getInheritedUrgency(), IsThrottled: isThrottled}
+}
+
+// suspendThrottling is for callers that may wait for a flush or compaction.
+func (s *Store) suspendThrottling() (resume func()) {
+	s.unthrottledCount.Add(1)
+	return func() { s.unthrottledCount.Add(-1) }
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {

@@ -20,11 +20,14 @@ type Store struct {
 	health    *health
 	options   *pebble.Options
 	db        *pebble.DB
+	scheduler *storeScheduler
 	sweeper   *sweeper
 	reclaimer *reclaimer
 
 	state     atomic.Pointer[storeState]
 	unflushed unflushedCounter
+	// unthrottledCount is the number of callers within suspendThrottling.
+	unthrottledCount atomic.Int32
 
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	sizeUntilFlush int
@@ -59,8 +62,8 @@ func (e *Engine) Open(directory string) (*Store, error) {
 
 func (s *Store) open() (err error) {
 	s.engine.warmup.addStore(s.directory)
-	scheduler := newStoreScheduler(s.engine.compactions)
-	s.options = s.newOptions(scheduler)
+	s.scheduler = newStoreScheduler(s.engine.compactions)
+	s.options = s.newOptions()
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}
@@ -68,7 +71,7 @@ func (s *Store) open() (err error) {
 		return errors.Join(err, s.db.Close())
 	}
 	s.sweeper, s.reclaimer = newSweeper(s), &reclaimer{store: s}
-	scheduler.start()
+	s.scheduler.start(s.db)
 	return nil
 }
 
@@ -92,6 +95,7 @@ func (s *Store) readApplied(options *pebble.IterOptions) (position, error) {
 // Close discards unflushed writes. Close every View first.
 func (s *Store) Close() error {
 	defer s.engine.addToStoreCount(-1)
+	defer s.suspendThrottling()()
 	s.health.beginClose()
 	s.sweeper.wait()
 	s.reclaimer.wait()
@@ -107,6 +111,7 @@ func (s *Store) Applied() (index, term uint64) {
 
 // Flush makes every applied entry durable.
 func (s *Store) Flush() error {
+	defer s.suspendThrottling()()
 	flushed, err := s.startFlush()
 	if err != nil {
 		return err

@@ -29,11 +29,13 @@ func (c *unflushedCounter) getFlushedSize() uint64 {
 	}
 }
 
-// isFlushOverdue reports whether the next flush is half due while the last still runs.
-func (c *unflushedCounter) isFlushOverdue() bool {
+// getFlushUrgency reaches 1 when the next flush is half due while the last still runs.
+func (c *unflushedCounter) getFlushUrgency() float64 {
 	mark := c.lastFlush.Load()
-	return mark != nil && c.getFlushedSize() < mark.sizeAfter &&
-		c.appliedSize.Load()-mark.sizeAfter > (mark.sizeAfter-mark.sizeBefore)/2
+	if mark == nil || c.getFlushedSize() >= mark.sizeAfter {
+		return 0
+	}
+	return 2 * float64(c.appliedSize.Load()-mark.sizeAfter) / float64(max(mark.sizeAfter-mark.sizeBefore, 1))
 }
 
 // startFlush returns a channel that is closed once every applied entry is durable.
