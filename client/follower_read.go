@@ -15,6 +15,9 @@ const (
 	// Reads stay on one replica until it has switchMargin more calls in flight than
 	// another, so that they share frames.
 	switchMargin = 16
+	// A congested follower's frame interval adds to the calls in flight. A client that
+	// alternated between two such followers would send twice as many frames.
+	congestedSwitchMargin = 48
 )
 
 // readBalancer is the part of a session that spreads reads over the replicas
@@ -78,7 +81,11 @@ func (s *session) updateReadTargetLocked() {
 			leastLoaded = m
 		}
 	}
-	if !isTargetUsable || s.getLoadLocked(s.readTarget) >= s.getLoadLocked(leastLoaded)+switchMargin {
+	margin := switchMargin
+	if s.readTarget != nil && s.readTarget.isCongested {
+		margin = congestedSwitchMargin
+	}
+	if !isTargetUsable || s.getLoadLocked(s.readTarget) >= s.getLoadLocked(leastLoaded)+margin {
 		s.readTarget = leastLoaded
 	}
 }
@@ -109,6 +116,7 @@ func (s *session) takeUnreportedReadCountLocked(c *call) (count uint32) {
 }
 
 func (s *session) handleFollowerReplyLocked(c *call, reply *callpb.Reply) {
+	c.follower.isCongested = reply.FrameIntervalMicroseconds > 0
 	switch failure := reply.Error; {
 	case failure == nil || failure.Outcome == cellindexv1.Error_REJECTED:
 		c.follower.lastResultTime = s.now

@@ -82,16 +82,19 @@ func TestSession_UpdateReadTarget(t *testing.T) {
 	for _, test := range []struct {
 		name              string
 		callCounts        [3]int
+		isCongested       bool
 		current, expected int
 	}{
-		{"leaves an idle leader", [3]int{0, 0, 0}, leader, 1},
-		{"stays within the margin", [3]int{0, switchMargin - 1, 0}, 1, 1},
-		{"switches at the margin", [3]int{0, switchMargin, 0}, 1, 2},
-		{"returns to the leader", [3]int{10, 100, 100}, 2, leader},
+		{"leaves an idle leader", [3]int{0, 0, 0}, false, leader, 1},
+		{"stays within the margin", [3]int{0, switchMargin - 1, 0}, false, 1, 1},
+		{"switches at the margin", [3]int{0, switchMargin, 0}, false, 1, 2},
+		{"stays longer on a congested follower", [3]int{0, congestedSwitchMargin - 1, 0}, true, 1, 1},
+		{"leaves a congested follower", [3]int{0, congestedSwitchMargin, 0}, true, 1, 2},
+		{"returns to the leader", [3]int{10, 100, 100}, false, 2, leader},
 	} {
 		s := newSession(nil, 1)
 		for _, count := range test.callCounts {
-			s.members = append(s.members, &member{address: "follower", state: &callpb.ReplicaState{}, readCount: count})
+			s.members = append(s.members, &member{address: "follower", state: &callpb.ReplicaState{}, readCount: count, isCongested: test.isCongested})
 			for range count {
 				s.inFlight[uint64(len(s.inFlight))] = &call{}
 			}

@@ -52,6 +52,8 @@ type member struct {
 	// readCount counts the follower reads in flight. lastResultTime is when one last succeeded.
 	readCount      int
 	lastResultTime time.Duration
+	// isCongested is true if the reply to the latest follower read had a frame interval.
+	isCongested bool
 }
 
 // leaderSearch is the part of a session that finds the cell's leader.
