@@ -153,6 +153,8 @@ type attempt struct {
 	termCheck *termCheck
 	// follower is nil if the call was sent to the leader.
 	follower *member
+	// queueDelay is the wait in the cell's queue that the reply reports.
+	queueDelay time.Duration
 }
 
 func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {

@@ -35,6 +35,7 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 	if c == nil {
 		return
 	}
+	c.queueDelay = time.Duration(reply.QueueDelayMilliseconds) * time.Millisecond
 	if c.follower != nil {
 		s.handleFollowerReplyLocked(c, reply)
 		return

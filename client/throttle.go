@@ -14,11 +14,12 @@ const (
 	// refused in the client, where it costs the cell nothing. Per round trip it grows
 	// by windowGrowthFactor times its square root, which is relatively more for a
 	// small window, so the clients of an account converge to equal shares. It
-	// doubles instead while the latency shows that the cell's queue has drained.
+	// doubles instead while the cell reports that its queue has drained. The latency
+	// would not show that, because it includes replication and the pacing of frames.
 	maxAccountWindow   = 2048
 	minAccountWindow   = 2
 	windowGrowthFactor = 0.5
-	uncongestedLatency = 50 * time.Millisecond
+	drainedQueueDelay  = 50 * time.Millisecond
 	windowLifetime     = 30 * time.Second
 
 	// A refusal also pauses the account. The cell has more of its calls queued than
@@ -83,7 +84,7 @@ func (s *session) recordAdmissionLocked(c *call) {
 		return
 	}
 	window.pauseDuration = minPauseDuration
-	if s.now-c.stateTime < uncongestedLatency || rand.Float64()*math.Sqrt(float64(window.size)) < windowGrowthFactor {
+	if c.queueDelay < drainedQueueDelay || rand.Float64()*math.Sqrt(float64(window.size)) < windowGrowthFactor {
 		window.size++
 		s.applyWindowLocked(c.account, window)
 	}

@@ -247,6 +247,8 @@ type Reply struct {
 	Busy bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
 	// From a congested node: the time to leave between two frames to it.
 	FrameIntervalMicroseconds uint32 `protobuf:"varint,10,opt,name=frame_interval_microseconds,json=frameIntervalMicroseconds,proto3" json:"frame_interval_microseconds,omitempty"`
+	// How long the call waited in the cell's queue before it was executed.
+	QueueDelayMilliseconds uint32 `protobuf:"varint,11,opt,name=queue_delay_milliseconds,json=queueDelayMilliseconds,proto3" json:"queue_delay_milliseconds,omitempty"`
 	// Set in every reply to PROBE. It is empty if error is set.
 	Replica       *ReplicaState `protobuf:"bytes,8,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -342,6 +344,13 @@ func (x *Reply) GetBusy() bool {
 func (x *Reply) GetFrameIntervalMicroseconds() uint32 {
 	if x != nil {
 		return x.FrameIntervalMicroseconds
+	}
+	return 0
+}
+
+func (x *Reply) GetQueueDelayMilliseconds() uint32 {
+	if x != nil {
+		return x.QueueDelayMilliseconds
 	}
 	return 0
 }
@@ -525,7 +534,7 @@ const file_internal_callpb_call_proto_rawDesc = "" +
 	"\x04Kind\x12\v\n" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +
-	"\x04PING\x10\x02\"\x9f\x03\n" +
+	"\x04PING\x10\x02\"\xd9\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
@@ -536,7 +545,8 @@ const file_internal_callpb_call_proto_rawDesc = "" +
 	"\vunconfirmed\x18\a \x01(\v2\x1d.cellindex.call.v1.LeadershipR\vunconfirmed\x12\x12\n" +
 	"\x04busy\x18\t \x01(\bR\x04busy\x12>\n" +
 	"\x1bframe_interval_microseconds\x18\n" +
-	" \x01(\rR\x19frameIntervalMicroseconds\x129\n" +
+	" \x01(\rR\x19frameIntervalMicroseconds\x128\n" +
+	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x129\n" +
 	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplica\"r\n" +
 	"\n" +
 	"Leadership\x12 \n" +

@@ -70,6 +70,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Unconfirmed = m.Unconfirmed.CloneVT()
 	r.Busy = m.Busy
 	r.FrameIntervalMicroseconds = m.FrameIntervalMicroseconds
+	r.QueueDelayMilliseconds = m.QueueDelayMilliseconds
 	r.Replica = m.Replica.CloneVT()
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Response }); ok {
@@ -253,6 +254,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.FrameIntervalMicroseconds != that.FrameIntervalMicroseconds {
+		return false
+	}
+	if this.QueueDelayMilliseconds != that.QueueDelayMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -495,6 +499,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueueDelayMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMilliseconds))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.FrameIntervalMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameIntervalMicroseconds))
@@ -865,6 +874,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.FrameIntervalMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FrameIntervalMicroseconds))
+	}
+	if m.QueueDelayMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1614,6 +1626,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FrameIntervalMicroseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMilliseconds", wireType)
+			}
+			m.QueueDelayMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayMilliseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

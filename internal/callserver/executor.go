@@ -35,6 +35,7 @@ func (e *executor) Execute(calls []*call) {
 	cellCalls := make([]*cell.Call, 0, len(calls))
 	batch := demandSample{startTime: time.Now(), callCount: len(calls)}
 	for _, c := range calls {
+		c.reply.QueueDelayMilliseconds = uint32(batch.startTime.Sub(c.ticket.ArrivalTime).Milliseconds())
 		batch.cost += c.ticket.Cost
 		batch.followerReadCount += c.cellCall.FollowerReadCount
 		switch {

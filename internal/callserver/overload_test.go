@@ -67,3 +67,51 @@ func TestOverloadedCellStaysBusyAndRefusesFewCalls(t *testing.T) {
 		})
 	}
 }
+
+// delayedCompleter represents replication, which takes time but no capacity.
+type delayedCompleter struct {
+	cell.Completer
+	delay time.Duration
+}
+
+func (d delayedCompleter) CompleteCall(result *cell.Result) {
+	time.AfterFunc(d.delay, func() { d.Completer.CompleteCall(result) })
+}
+
+func TestClientRecoversFromOverloadOfACellWithSlowReplication(t *testing.T) {
+	const (
+		callInterval, callCount        = time.Millisecond, 4000
+		callDuration, slowCallDuration = callInterval / 4, 20 * callInterval
+		overloadDuration               = 1500 * time.Millisecond
+		replicationDuration            = 150 * time.Millisecond
+	)
+	synctest.Test(t, func(t *testing.T) {
+		disk, recoveryTime := make(chan struct{}, 1), time.Now().Add(overloadDuration)
+		node := startTestNodeOn(t, transporttest.NewNetwork(), func(c *cell.Call) {
+			c.Completer = delayedCompleter{c.Completer, replicationDuration}
+			disk <- struct{}{}
+			time.Sleep(callDuration)
+			if time.Now().Before(recoveryTime) {
+				time.Sleep(slowCallDuration)
+			}
+			<-disk
+		})
+		connected, request := node.connect(node.newClientConfig(security.RoleFrontend)), newGet(node.findAccount(1)).Envelope()
+
+		var timelyCount atomic.Int64
+		for range callCount {
+			startTime := time.Now()
+			connected.Start(request, client.DefaultCallTimeout, func(_ *cellindexv1.Response, err error) {
+				if err == nil && time.Since(startTime) < 2*replicationDuration {
+					timelyCount.Add(1)
+				}
+			})
+			time.Sleep(callInterval)
+		}
+		time.Sleep(client.DefaultCallTimeout)
+
+		require.NotZero(t, node.server.Stats()[1].RefusedCalls)
+		impairedDuration := time.Duration(callCount-timelyCount.Load()) * callInterval
+		require.Less(t, impairedDuration, overloadDuration+time.Second)
+	})
+}
