@@ -91,3 +91,17 @@ func TestClient_RetriesSlowlyWhenBudgetIsSpent(t *testing.T) {
 		requireFailure(t, <-results, cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
 	})
 }
+
+func TestSession_GrowsWindowByQueueDelayAndNotByLatency(t *testing.T) {
+	const initialSize = 100
+	growWindow := func(queueDelay time.Duration) int {
+		s, window := newSession(nil, 1), &accountWindow{size: initialSize}
+		s.now, s.windows["account"] = time.Second, window
+		for range initialSize {
+			s.recordAdmissionLocked(&call{account: "account", attempt: attempt{queueDelay: queueDelay}})
+		}
+		return window.size
+	}
+	require.Equal(t, 2*initialSize, growWindow(drainedQueueDelay/2))
+	require.Less(t, growWindow(drainedQueueDelay), initialSize*3/2)
+}

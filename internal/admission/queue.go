@@ -11,12 +11,6 @@ import (
 )
 
 const (
-	// A call is refused if it would wait this long behind those of its own account.
-	maxQueueDelay = 250 * time.Millisecond
-	// The calls that waited for an election arrive together, at a leader with cold
-	// caches. Refusing them would shrink the clients' windows and prolong the outage.
-	// So for catchUpDuration, a call may wait for half of its timeout instead.
-	catchUpDuration = 5 * time.Second
 	// A shorter backlog means that the cell is slow, not that the account is busy.
 	minRefusedBacklog = 8
 
@@ -62,11 +56,9 @@ type Ticket[C any] struct {
 	flow     *fairqueue.Flow[*Ticket[C]]
 }
 
-// estimateDelay returns the wait of oldest, scaled down if the queue has become
-// shorter since it arrived. Unscaled, it would stay above the limit, and every
-// call would be refused, until a long queue had drained completely.
-func (t *Ticket[C]) estimateDelay(oldest *Ticket[C]) time.Duration {
-	return t.ArrivalTime.Sub(oldest.ArrivalTime) * time.Duration(min(t.position, oldest.position)) / time.Duration(oldest.position)
+// describeBacklog returns what t finds in the queue of its account, which begins with oldest.
+func (t *Ticket[C]) describeBacklog(oldest *Ticket[C]) backlog {
+	return backlog{t.ArrivalTime.Sub(oldest.ArrivalTime), float64(t.position) / float64(oldest.position)}
 }
 
 // Executor runs the calls of one cell.
@@ -76,8 +68,6 @@ type Executor[C any] interface {
 	Execute(calls []C)
 	// Refuse answers a call that is never executed. It must not block or modify reason.
 	Refuse(call C, reason *cellindexv1.Error)
-	// LeadershipStartTime is zero unless the replica leads. It must not block.
-	LeadershipStartTime() time.Time
 }
 
 // Stats describes one Queue. The last four fields count events since its creation.
@@ -96,9 +86,10 @@ type Queue[C any] struct {
 	waiting                          *fairqueue.Queue[*Ticket[C]]
 	heldSize, activeSize, activeCost int
 	// refusals are delivered by unlock.
-	refusals []refusal[C]
-	closed   bool
-	stats    Stats
+	refusals   []refusal[C]
+	closed     bool
+	stats      Stats
+	delayLimit delayLimit
 
 	// unitDuration is the moving average of the execution time per unit of cost.
 	unitDuration time.Duration
@@ -188,23 +179,16 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 		switch {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)
-		case queuedCount >= minRefusedBacklog && !q.admitsDelay(ticket, ticket.estimateDelay(oldest)):
+		case queuedCount >= minRefusedBacklog && !q.delayLimit.admitCall(ticket.describeBacklog(oldest), ticket.ArrivalTime, ticket.ExpiryTime):
 			q.refuseLocked(ticket, errAccountBacklog)
 		case q.heldSize >= maxHeldSize, hasBacklog && q.heldSize >= maxBacklogSize:
+			q.delayLimit.recordOverload(ticket.ArrivalTime)
 			q.refuseLocked(ticket, errQueueFull)
 		default:
 			q.heldSize += ticket.Size + callOverhead
 			q.waiting.Push(ticket.Account, ticket)
 		}
 	}
-}
-
-func (q *Queue[C]) admitsDelay(ticket *Ticket[C], delay time.Duration) bool {
-	if delay <= maxQueueDelay {
-		return true
-	}
-	isCatchingUp := ticket.ArrivalTime.Sub(q.executor.LeadershipStartTime()) < catchUpDuration
-	return isCatchingUp && delay < ticket.ExpiryTime.Sub(ticket.ArrivalTime)/2
 }
 
 func (q *Queue[C]) refuseLocked(ticket *Ticket[C], reason *cellindexv1.Error) {

@@ -20,7 +20,6 @@ type testCall struct {
 // testCell is an Executor and a StallHandler. Its recorded fields are stable after synctest.Wait.
 type testCell struct {
 	*Queue[*testCall]
-	leadershipStartTime time.Time
 	// callDuration is the simulated disk time of one call.
 	callDuration time.Duration
 
@@ -62,8 +61,6 @@ func (c *testCell) HandleStall() {
 	defer c.mutex.Unlock()
 	c.stallCount++
 }
-
-func (c *testCell) LeadershipStartTime() time.Time { return c.leadershipStartTime }
 
 func newReads(account string, count int) (tickets []*Ticket[*testCall]) {
 	for range count {
@@ -120,7 +117,7 @@ func TestQueue_AddsBoundedWorkersForBlockedCalls(t *testing.T) {
 
 func TestQueue_RefusesOnlyTheOverloadingAccount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const roundCount = 100
+		const roundCount = 150
 		cell := newTestCell(t)
 		cell.callDuration = 10 * time.Millisecond
 		cell.unitDuration = cell.callDuration
@@ -133,19 +130,6 @@ func TestQueue_RefusesOnlyTheOverloadingAccount(t *testing.T) {
 		require.Zero(t, len(cell.refusals["quiet"]))
 		require.Contains(t, cell.refusals["busy"], errAccountBacklog)
 		require.Greater(t, len(cell.executed), roundCount*maxWorkers*9/10)
-	})
-}
-
-func TestQueue_AdmitsBacklogOnlyAfterElection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cell := newTestCell(t)
-		cell.leadershipStartTime = time.Now()
-		ticket := newReads("a", 1)[0]
-		ticket.ExpiryTime = ticket.ArrivalTime.Add(4 * time.Second)
-		require.True(t, cell.admitsDelay(ticket, time.Second))
-		require.False(t, cell.admitsDelay(ticket, 3*time.Second))
-		cell.leadershipStartTime = time.Now().Add(-catchUpDuration)
-		require.False(t, cell.admitsDelay(ticket, time.Second))
 	})
 }
 

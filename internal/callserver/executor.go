@@ -55,10 +55,3 @@ func (e *executor) Execute(calls []*call) {
 }
 
 func (e *executor) Refuse(c *call, reason *cellindexv1.Error) { c.fail(reason) }
-
-func (e *executor) LeadershipStartTime() time.Time {
-	if hosted := e.findCell(e.id); hosted != nil {
-		return hosted.LeadershipStartTime()
-	}
-	return time.Time{}
-}

@@ -36,8 +36,6 @@ type fakeCell struct {
 
 func (f *fakeCell) PrepareFollowerReads(_ []*cell.Call, submit func()) { submit() }
 
-func (f *fakeCell) LeadershipStartTime() time.Time { return time.Time{} }
-
 func (f *fakeCell) TermState() *replica.TermState {
 	return &replica.TermState{Incarnation: 1, Term: 1, ReplicaID: 1, Serving: true, Voters: []uint64{1}}
 }

@@ -78,40 +78,41 @@ func (d delayedCompleter) CompleteCall(result *cell.Result) {
 	time.AfterFunc(d.delay, func() { d.Completer.CompleteCall(result) })
 }
 
-func TestClientRecoversFromOverloadOfACellWithSlowReplication(t *testing.T) {
+func TestCellWithColdCachesFailsNoCall(t *testing.T) {
 	const (
-		callInterval, callCount        = time.Millisecond, 4000
-		callDuration, slowCallDuration = callInterval / 4, 20 * callInterval
-		overloadDuration               = 1500 * time.Millisecond
-		replicationDuration            = 150 * time.Millisecond
+		clientCount, callCount, callInterval = 40, 7000, time.Millisecond
+		coldCallDuration, warmCallDuration   = callInterval * 2, callInterval * 2 / 3
+		coldDuration, replicationDuration    = 4 * time.Second, 150 * time.Millisecond
 	)
 	synctest.Test(t, func(t *testing.T) {
-		disk, recoveryTime := make(chan struct{}, 1), time.Now().Add(overloadDuration)
+		disk, warmTime := make(chan struct{}, 1), time.Now().Add(coldDuration)
 		node := startTestNodeOn(t, transporttest.NewNetwork(), func(c *cell.Call) {
 			c.Completer = delayedCompleter{c.Completer, replicationDuration}
 			disk <- struct{}{}
-			time.Sleep(callDuration)
-			if time.Now().Before(recoveryTime) {
-				time.Sleep(slowCallDuration)
+			if time.Now().Before(warmTime) {
+				time.Sleep(coldCallDuration)
+			} else {
+				time.Sleep(warmCallDuration)
 			}
 			<-disk
 		})
-		connected, request := node.connect(node.newClientConfig(security.RoleFrontend)), newGet(node.findAccount(1)).Envelope()
+		config, request := node.newClientConfig(security.RoleFrontend), newGet(node.findAccount(1)).Envelope()
+		var clients [clientCount]*client.Client
+		for i := range clients {
+			clients[i] = node.connect(config)
+		}
 
-		var timelyCount atomic.Int64
-		for range callCount {
-			startTime := time.Now()
-			connected.Start(request, client.DefaultCallTimeout, func(_ *cellindexv1.Response, err error) {
-				if err == nil && time.Since(startTime) < 2*replicationDuration {
-					timelyCount.Add(1)
+		var successCount atomic.Int64
+		for i := range callCount {
+			clients[i%clientCount].Start(request, client.DefaultCallTimeout, func(_ *cellindexv1.Response, err error) {
+				if err == nil {
+					successCount.Add(1)
 				}
 			})
 			time.Sleep(callInterval)
 		}
 		time.Sleep(client.DefaultCallTimeout)
 
-		require.NotZero(t, node.server.Stats()[1].RefusedCalls)
-		impairedDuration := time.Duration(callCount-timelyCount.Load()) * callInterval
-		require.Less(t, impairedDuration, overloadDuration+time.Second)
+		require.EqualValues(t, callCount, successCount.Load())
 	})
 }

@@ -29,9 +29,8 @@ type Cell interface {
 	Submit(calls ...*cell.Call)
 	// PrepareFollowerReads must not block; see cell.Cell.
 	PrepareFollowerReads(calls []*cell.Call, submit func())
-	// TermState and LeadershipStartTime must not block.
+	// TermState must not block.
 	TermState() *replica.TermState
-	LeadershipStartTime() time.Time
 }
 
 // Config configures a Server.

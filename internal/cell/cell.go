@@ -50,15 +50,6 @@ func New(config Config) *Cell {
 	return &Cell{config: config, termBegan: make(chan struct{}, 1)}
 }
 
-// LeadershipStartTime returns when the replica began to serve as the leader, or
-// the zero time if it does not.
-func (c *Cell) LeadershipStartTime() time.Time {
-	if leader := c.leader.Load(); leader != nil {
-		return leader.startTime
-	}
-	return time.Time{}
-}
-
 // Serve lets the cell answer calls through running, until ctx ends. When it
 // returns, the cell no longer uses its store.
 func (c *Cell) Serve(ctx context.Context, running *replica.Replica) {

@@ -1,0 +1,57 @@
+package admission
+
+import "time"
+
+const (
+	// In a lasting overload, a call may wait for maxQueueDelay behind those of its own account.
+	maxQueueDelay = 250 * time.Millisecond
+	// When a backlog begins, the limit is initialQueueDelay. It falls linearly over catchUpDuration.
+	initialQueueDelay = 2500 * time.Millisecond
+	catchUpDuration   = 15 * time.Second
+	// A backlog has ended once no wait has exceeded maxQueueDelay for backlogLifetime.
+	backlogLifetime = 5 * time.Second
+	// A queue grows arbitrarily fast during a stall, which says nothing about the later wait.
+	maxGrowthFactor = 4
+)
+
+// backlog describes the queued calls of one account.
+type backlog struct {
+	oldestWait time.Duration
+	// growthFactor is the length of the queue, relative to that when the oldest call entered it.
+	growthFactor float64
+}
+
+// estimateDelay returns the wait of a new call. oldestWait alone would stay above the
+// limit until a long queue had drained completely, and would notice a flood late.
+func (b backlog) estimateDelay(growthLimit float64) time.Duration {
+	return time.Duration(float64(b.oldestWait) * min(b.growthFactor, growthLimit))
+}
+
+// delayLimit decides how long a call may wait in the queue of a cell.
+//
+// A stall, an election or cold caches leave a backlog that drains by itself.
+// Refusing it would shrink the clients' windows and prolong the outage. At first
+// it looks the same as an overload, so the limit depends on the age of the backlog.
+// See journal/admission.md.
+type delayLimit struct {
+	backlogStartTime, backlogEndTime time.Time
+}
+
+// admitCall reports whether a call that arrives now may wait behind queued.
+func (l *delayLimit) admitCall(queued backlog, now, expiryTime time.Time) bool {
+	if queued.estimateDelay(1) <= maxQueueDelay {
+		return true
+	}
+	if now.After(l.backlogEndTime) {
+		l.backlogStartTime = now
+	}
+	l.backlogEndTime = now.Add(backlogLifetime)
+	remainingFraction := 1 - now.Sub(l.backlogStartTime).Seconds()/catchUpDuration.Seconds()
+	limit := min(time.Duration(remainingFraction*float64(initialQueueDelay)), expiryTime.Sub(now)/2)
+	return queued.estimateDelay(maxGrowthFactor) < limit
+}
+
+// recordOverload lowers the limit to maxQueueDelay at once.
+func (l *delayLimit) recordOverload(now time.Time) {
+	l.backlogStartTime, l.backlogEndTime = now.Add(-catchUpDuration), now.Add(backlogLifetime)
+}

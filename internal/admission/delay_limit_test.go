@@ -1,0 +1,40 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDelayLimit_AdmitCall(t *testing.T) {
+	const timeout = 5 * time.Second
+	for _, test := range []struct {
+		name string
+		// An earlier backlog lasted for earlierDuration, and was followed by none for idleDuration.
+		earlierDuration, idleDuration time.Duration
+		queued                        backlog
+		timeout                       time.Duration
+		expected                      bool
+	}{
+		{"new backlog", 0, 0, backlog{2 * time.Second, 1}, timeout, true},
+		{"over half of the timeout", 0, 0, backlog{2 * time.Second, 1}, 3 * time.Second, false},
+		{"over the initial limit", 0, 0, backlog{3 * time.Second, 1}, time.Hour, false},
+		{"draining backlog", 0, 0, backlog{3 * time.Second, 0.5}, timeout, true},
+		{"flood", 0, 0, backlog{time.Second, 3}, timeout, false},
+		{"short stall", 0, 0, backlog{2 * maxQueueDelay, 1000}, timeout, true},
+		{"older backlog", catchUpDuration / 2, 0, backlog{2 * time.Second, 1}, timeout, false},
+		{"long wait in a lasting overload", 2 * catchUpDuration, 0, backlog{2 * maxQueueDelay, 1}, timeout, false},
+		{"short wait in a lasting overload", 2 * catchUpDuration, 0, backlog{maxQueueDelay, 3}, timeout, true},
+		{"new backlog after an overload", catchUpDuration, backlogLifetime, backlog{2 * time.Second, 1}, timeout, true},
+	} {
+		var limit delayLimit
+		now := time.Now()
+		for range test.earlierDuration / time.Second {
+			limit.admitCall(backlog{time.Second, 1}, now, now.Add(timeout))
+			now = now.Add(time.Second)
+		}
+		now = now.Add(test.idleDuration)
+		require.Equal(t, test.expected, limit.admitCall(test.queued, now, now.Add(test.timeout)), test.name)
+	}
+}
