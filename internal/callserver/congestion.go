@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	congestionPeriod   = 100 * time.Millisecond
-	congestionLifetime = time.Second
+	congestionPeriod = 100 * time.Millisecond
 	// A node is congested if its goroutines wait for a processor for longer, on average, than
 	// maxSchedulingDelay plus the frame interval divided by intervalToDelayRatio.
 	// The second term keeps a long interval for a node that would otherwise fall behind.
@@ -53,16 +52,6 @@ type framePeriod struct {
 
 func (c *congestionControl) getFrameInterval() time.Duration {
 	return time.Duration(c.frameInterval.Load())
-}
-
-// isCongested ignores a frame interval that no recent frame has confirmed.
-func (c *congestionControl) isCongested(now time.Time) bool {
-	if c.getFrameInterval() == 0 {
-		return false
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return now.Sub(c.period.startTime) < congestionLifetime
 }
 
 // recordFrame counts a frame of a connection whose previous one arrived at previousTime.

@@ -9,7 +9,6 @@ package callserver
 import (
 	"context"
 	"sync"
-	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
@@ -99,9 +98,6 @@ func (s *Server) getForwarder(ctx context.Context) (_ *client.Client, err error)
 	}
 	return s.forwarder, err
 }
-
-// IsCongested reports whether the node is asking its clients to delay their frames.
-func (s *Server) IsCongested() bool { return s.congestion.isCongested(time.Now()) }
 
 // Stats returns the admission statistics of each cell that has received a call.
 func (s *Server) Stats() map[routing.CellID]admission.Stats {

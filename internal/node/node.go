@@ -192,10 +192,7 @@ func (n *Node) openAuditOutput() (io.Writer, error) {
 }
 
 func (n *Node) openHost() (err error) {
-	n.calls = callserver.New(callserver.Config{Maps: n.maps, FindCell: n.findCell, Dialer: n.dialer, Address: n.self.Address})
-	n.engine = storage.NewEngine(storage.EngineConfig{
-		FS: n.config.FS, CacheSize: n.config.CacheSizeBytes, Logger: n.config.Logger, IsCongested: n.calls.IsCongested,
-	})
+	n.engine = storage.NewEngine(storage.EngineConfig{FS: n.config.FS, CacheSize: n.config.CacheSizeBytes, Logger: n.config.Logger})
 	n.runOnExit(n.engine.Close)
 	peers := gossip.NewPeerTable()
 	n.host, err = host.Open(host.Config{

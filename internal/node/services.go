@@ -8,6 +8,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/bootstrap"
 	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/callserver"
 	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/host"
 	"github.com/vokara/cellindex/internal/indexservice"
@@ -21,6 +22,7 @@ import (
 // registerServices lists everything that the node serves on its main port.
 // Package security decides who may call what.
 func (n *Node) registerServices() error {
+	n.calls = callserver.New(callserver.Config{Maps: n.maps, FindCell: n.findCell, Dialer: n.dialer, Address: n.self.Address})
 	n.runOnExit(n.calls.Close)
 	// Moves have their own connections, so that their bulk data delays no other call.
 	movePool := transport.NewPool(n.dialer)

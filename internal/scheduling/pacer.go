@@ -6,49 +6,29 @@ import (
 )
 
 const (
-	// The guaranteed share of a core grows geometrically with the urgency, from
-	// minShare to maxShare. It is at least ordinaryShare unless the work is throttled.
-	minShare      = 0.1
-	ordinaryShare = 0.2
-	maxShare      = 0.8
+	// The share of a core grows geometrically with the urgency.
+	minShare = 0.2
+	maxShare = 0.8
 
 	minSliceDuration = 250 * time.Microsecond
 	maxSliceDuration = 10 * time.Millisecond
-	// A sleep lasts about a millisecond or more.
-	throttledSliceDuration = 500 * time.Microsecond
 	// A shorter yield shows that nothing else was ready to run.
 	idleYieldDuration = 30 * time.Microsecond
 )
 
-// Priority determines the processor time of background work. With the zero value,
-// the work gets all idle time, and a fifth of a core on a saturated node.
-type Priority struct {
-	// Urgency is 0 for work that can wait, and 1 or more for work that is falling behind.
-	Urgency float64
-	// IsThrottled limits the work to its guaranteed share, even if a processor is
-	// idle. It does not apply to work that is falling behind.
-	IsThrottled bool
-}
-
-func (p Priority) getShare() float64 {
-	share := minShare * math.Pow(maxShare/minShare, min(p.Urgency, 1))
-	if p.IsThrottled {
-		return share
-	}
-	return max(share, ordinaryShare)
-}
-
-// Pacer divides background work into short slices, between which other goroutines
-// run. It is not safe for concurrent use.
+// Pacer runs background work in the time that other goroutines leave unused. On
+// a saturated node the work keeps between a fifth and four fifths of a core. A
+// Pacer is not safe for concurrent use.
 type Pacer struct {
 	// yield reports false, without waiting, if a processor is idle.
-	yield                        func() bool
-	getPriority                  func() Priority
-	sliceStartTime, sliceEndTime time.Time
+	yield        func() bool
+	getUrgency   func() float64
+	sliceEndTime time.Time
 }
 
-// NewPacer returns a pacer whose first slice starts now.
-func NewPacer(idle *IdleWaiter, getPriority func() Priority) *Pacer {
+// NewPacer returns a pacer whose first slice starts now. The urgency is 0 for work
+// that can wait, and 1 or more for work that has fallen behind.
+func NewPacer(idle *IdleWaiter, getUrgency func() float64) *Pacer {
 	var processors ProcessorGauge
 	yield := func() bool {
 		if activeCount, processorCount := processors.Read(); activeCount < processorCount {
@@ -57,14 +37,7 @@ func NewPacer(idle *IdleWaiter, getPriority func() Priority) *Pacer {
 		idle.Wait()
 		return true
 	}
-	pacer := &Pacer{yield: yield, getPriority: getPriority}
-	pacer.startSlice(minSliceDuration)
-	return pacer
-}
-
-func (p *Pacer) startSlice(duration time.Duration) {
-	p.sliceStartTime = time.Now()
-	p.sliceEndTime = p.sliceStartTime.Add(min(max(duration, minSliceDuration), maxSliceDuration))
+	return &Pacer{yield: yield, getUrgency: getUrgency, sliceEndTime: time.Now().Add(minSliceDuration)}
 }
 
 // YieldIfDue yields if the current slice has ended. Call it about every 100 µs of
@@ -74,17 +47,11 @@ func (p *Pacer) YieldIfDue() {
 	if startTime.Before(p.sliceEndTime) {
 		return
 	}
-	priority := p.getPriority()
-	pauseToSliceRatio := 1/priority.getShare() - 1
-	if priority.IsThrottled && priority.Urgency < 1 {
-		// One step of the work can be several times as long as a slice.
-		workDuration := min(startTime.Sub(p.sliceStartTime), maxSliceDuration)
-		time.Sleep(time.Duration(float64(workDuration) * pauseToSliceRatio))
-		p.startSlice(throttledSliceDuration)
-		return
-	}
-	p.yieldWhileBusy(startTime.Add(time.Duration(float64(minSliceDuration) * pauseToSliceRatio)))
-	p.startSlice(time.Duration(float64(time.Since(startTime)) / pauseToSliceRatio))
+	share := minShare * math.Pow(maxShare/minShare, min(p.getUrgency(), 1))
+	yieldToSliceRatio := 1/share - 1
+	p.yieldWhileBusy(startTime.Add(time.Duration(float64(minSliceDuration) * yieldToSliceRatio)))
+	sliceDuration := time.Duration(float64(time.Since(startTime)) / yieldToSliceRatio)
+	p.sliceEndTime = time.Now().Add(min(max(sliceDuration, minSliceDuration), maxSliceDuration))
 }
 
 func (p *Pacer) yieldWhileBusy(deadline time.Time) {

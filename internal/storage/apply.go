@@ -75,7 +75,6 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 	if s.sizeUntilFlush -= addedSize; s.sizeUntilFlush >= 0 {
 		return nil
 	}
-	defer s.suspendThrottling()()
 	if s.lastFlush != nil {
 		if err := s.health.waitForFlush(s.lastFlush); err != nil {
 			return err
@@ -134,7 +133,6 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 		state.caches.recordDeletion(operation.Key, state.applied.index)
 		return batch.Delete(operation.Key, nil)
 	case kv.OperationTableChunk:
-		defer s.suspendThrottling()()
 		return s.applyTableChunk(state, operation)
 	default:
 		s.sizeUntilFlush -= rangeDeletionCost

@@ -50,8 +50,6 @@ type EngineConfig struct {
 	// CacheSize is the size in bytes of the block, row and range caches, without memtables.
 	CacheSize int64
 	Logger    *slog.Logger
-	// IsCongested reports whether the node is delaying calls for lack of processor time. It must not block.
-	IsCongested func() bool
 }
 
 // Engine holds what the stores of one node share. It is safe for concurrent use.

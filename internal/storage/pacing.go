@@ -23,7 +23,7 @@ const (
 // iterators yield the processor to other work.
 func (s *Store) NewBackgroundView() *View {
 	view := s.NewView()
-	view.pacer = scheduling.NewPacer(&s.engine.idle, func() scheduling.Priority { return scheduling.Priority{} })
+	view.pacer = scheduling.NewPacer(&s.engine.idle, func() float64 { return 0 })
 	return view
 }
 
@@ -54,25 +54,15 @@ type pacedFile struct {
 }
 
 func (s *Store) newPacedFile(file vfs.File, category vfs.DiskWriteCategory) *pacedFile {
-	pacer := scheduling.NewPacer(&s.engine.idle, func() scheduling.Priority { return s.getTablePriority(category) })
+	pacer := scheduling.NewPacer(&s.engine.idle, func() float64 { return s.getTableUrgency(category) })
 	return &pacedFile{file, bufio.NewWriterSize(file, tableBufferSize), pacer}
 }
 
-// getTablePriority throttles flushes and compactions on a congested node. Such a
-// node has idle time only because calls wait at its clients, and the kernel needs
-// that time for packets. See journal/hot-cell.md.
-func (s *Store) getTablePriority(category vfs.DiskWriteCategory) scheduling.Priority {
-	isThrottled := s.unthrottledCount.Load() == 0 && s.engine.config.IsCongested != nil && s.engine.config.IsCongested()
+func (s *Store) getTableUrgency(category vfs.DiskWriteCategory) float64 {
 	if category == flushCategory {
-		return scheduling.Priority{Urgency: s.unflushed.getFlushUrgency(), IsThrottled: isThrottled}
+		return s.unflushed.getFlushUrgency()
 	}
-	return scheduling.Priority{Urgency: s.scheduler.getInheritedUrgency(), IsThrottled: isThrottled}
-}
-
-// suspendThrottling is for callers that may wait for a flush or compaction.
-func (s *Store) suspendThrottling() (resume func()) {
-	s.unthrottledCount.Add(1)
-	return func() { s.unthrottledCount.Add(-1) }
+	return s.scheduler.getInheritedUrgency()
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {

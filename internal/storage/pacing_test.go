@@ -2,7 +2,6 @@ package storage
 
 import (
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/scheduling"
 )
 
 // tableObserverFS calls observe before it creates a table.
@@ -26,37 +24,13 @@ func (fs tableObserverFS) Create(path string, category vfs.DiskWriteCategory) (v
 	return fs.FS.Create(path, category)
 }
 
-func TestFlushIsThrottledOnACongestedNodeUnlessACallerWaits(t *testing.T) {
-	var store *Store
-	priorities := make(chan scheduling.Priority, 1)
-	engine := newEngine(t, tableObserverFS{vfs.NewMem(), func(category vfs.DiskWriteCategory) {
-		if category == flushCategory {
-			priorities <- store.getTablePriority(category)
-		}
-	}})
-	var isCongested atomic.Bool
-	engine.config.IsCongested = isCongested.Load
-	store = openStoreIn(t, engine, storeDirectory)
-
-	for _, expected := range []bool{false, true} {
-		isCongested.Store(expected)
-		applyNext(t, store, func(*kv.Batch) {})
-		flushed, err := store.startFlush()
-		require.NoError(t, err)
-		<-flushed
-		require.Len(t, priorities, 1)
-		require.Equal(t, expected, (<-priorities).IsThrottled)
-	}
-
-	applyNext(t, store, func(*kv.Batch) {})
-	require.NoError(t, store.Flush())
-	require.False(t, (<-priorities).IsThrottled)
-}
-
 func TestFlushUrgencyGrowsWithLaterWrites(t *testing.T) {
-	resumed := make(chan struct{})
+	resumed, categories := make(chan struct{}), make(chan vfs.DiskWriteCategory, 2)
 	defer close(resumed)
-	store := openStore(t, tableObserverFS{vfs.NewMem(), func(vfs.DiskWriteCategory) { <-resumed }})
+	store := openStore(t, tableObserverFS{vfs.NewMem(), func(category vfs.DiskWriteCategory) {
+		categories <- category
+		<-resumed
+	}})
 	applyValue := func(size int) {
 		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), make([]byte, size)) })
 	}
@@ -64,15 +38,16 @@ func TestFlushUrgencyGrowsWithLaterWrites(t *testing.T) {
 	_, err := store.startFlush()
 	require.NoError(t, err)
 
+	category := <-categories
 	for _, expected := range []float64{0, 0.5, 1} {
-		require.InDelta(t, expected, store.getTablePriority(flushCategory).Urgency, 0.01)
+		require.InDelta(t, expected, store.getTableUrgency(category), 0.01)
 		applyValue(10_000)
 	}
 }
 
 func getCompactionUrgency(store *Store) float64 {
 	synctest.Wait()
-	return store.getTablePriority(vfs.WriteCategoryUnspecified).Urgency
+	return store.getTableUrgency(vfs.WriteCategoryUnspecified)
 }
 
 func TestCompactionUrgencyFollowsTheDeepestWaitingStore(t *testing.T) {

@@ -26,8 +26,6 @@ type Store struct {
 
 	state     atomic.Pointer[storeState]
 	unflushed unflushedCounter
-	// unthrottledCount is the number of callers within suspendThrottling.
-	unthrottledCount atomic.Int32
 
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	sizeUntilFlush int
@@ -95,7 +93,6 @@ func (s *Store) readApplied(options *pebble.IterOptions) (position, error) {
 // Close discards unflushed writes. Close every View first.
 func (s *Store) Close() error {
 	defer s.engine.addToStoreCount(-1)
-	defer s.suspendThrottling()()
 	s.health.beginClose()
 	s.sweeper.wait()
 	s.reclaimer.wait()
@@ -111,7 +108,6 @@ func (s *Store) Applied() (index, term uint64) {
 
 // Flush makes every applied entry durable.
 func (s *Store) Flush() error {
-	defer s.suspendThrottling()()
 	flushed, err := s.startFlush()
 	if err != nil {
 		return err

@@ -78,7 +78,6 @@ func (s *sweeper) requestSweep(bounds kv.Range) {
 	}
 	s.done.Go(func() {
 		defer s.running.Unlock()
-		defer s.store.suspendThrottling()()
 		s.store.compactRange(bounds)
 		s.limiter.Charge(startTime, time.Now())
 	})
