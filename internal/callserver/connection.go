@@ -75,6 +75,7 @@ func (c *connection) addToFrame(received *call, size int, now time.Time) *cellin
 		return newNotHostedError(cellID)
 	}
 	received.prepare(executor, routingMap.Hasher(), size, now)
+	executor.demand.arrivedCost.Add(int64(received.ticket.Cost))
 	if received.message.AllowFollower {
 		c.followerReads = append(c.followerReads, received)
 	} else {

@@ -25,6 +25,9 @@ const (
 // that followers answer. The decision therefore does not change its own input.
 type demandMeter struct {
 	busy atomic.Bool
+	// arrivedCost sums estimateCost over the calls that arrived in the interval. The
+	// executed calls would understate the demand on a leader that is falling behind.
+	arrivedCost atomic.Int64
 
 	mutex    sync.Mutex
 	interval demandSample
@@ -34,9 +37,8 @@ type demandMeter struct {
 type demandSample struct {
 	startTime time.Time
 	// executionDuration includes waiting for the disk and for a processor.
-	executionDuration time.Duration
-	// cost is in the units of estimateCost.
-	cost, callCount, followerReadCount int
+	executionDuration            time.Duration
+	callCount, followerReadCount int
 }
 
 // record adds a batch that has at least one call.
@@ -45,7 +47,6 @@ func (m *demandMeter) record(batch demandSample) {
 	defer m.mutex.Unlock()
 	sum := &m.interval
 	sum.executionDuration += batch.executionDuration
-	sum.cost += batch.cost
 	sum.callCount += batch.callCount
 	sum.followerReadCount += batch.followerReadCount
 	endTime := batch.startTime.Add(batch.executionDuration)
@@ -54,7 +55,7 @@ func (m *demandMeter) record(batch demandSample) {
 		return
 	}
 	scale := float64(sum.callCount+sum.followerReadCount) / float64(sum.callCount) / elapsed.Seconds() / float64(runtime.GOMAXPROCS(0))
-	relativeDemand := scale * min(sum.executionDuration.Seconds()/busyShare, float64(sum.cost)/busyCostRate)
+	relativeDemand := scale * min(sum.executionDuration.Seconds()/busyShare, float64(m.arrivedCost.Swap(0))/busyCostRate)
 	m.busy.Store(relativeDemand > 1 || relativeDemand > hysteresisFactor && m.busy.Load())
 	*sum = demandSample{startTime: endTime}
 }

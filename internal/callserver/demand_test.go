@@ -27,7 +27,8 @@ func TestDemandMeter(t *testing.T) {
 	} {
 		duration := time.Duration(step.processorShare * float64(demandInterval))
 		for range runtime.GOMAXPROCS(0) {
-			meter.record(demandSample{now, duration, step.cost, 1000, 1000 * step.followerReadsPerCall})
+			meter.arrivedCost.Add(int64(step.cost))
+			meter.record(demandSample{now, duration, 1000, 1000 * step.followerReadsPerCall})
 		}
 		now = now.Add(demandInterval)
 		meter.record(demandSample{startTime: now, callCount: 1})

@@ -36,7 +36,6 @@ func (e *executor) Execute(calls []*call) {
 	batch := demandSample{startTime: time.Now(), callCount: len(calls)}
 	for _, c := range calls {
 		c.reply.QueueDelayMilliseconds = uint32(batch.startTime.Sub(c.ticket.ArrivalTime).Milliseconds())
-		batch.cost += c.ticket.Cost
 		batch.followerReadCount += c.cellCall.FollowerReadCount
 		switch {
 		case hosted == nil:

@@ -2,6 +2,7 @@ package callserver
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -114,5 +115,23 @@ func TestCellWithColdCachesFailsNoCall(t *testing.T) {
 		time.Sleep(client.DefaultCallTimeout)
 
 		require.EqualValues(t, callCount, successCount.Load())
+	})
+}
+
+func TestLeaderThatCannotKeepUpAsksForFollowerReads(t *testing.T) {
+	// The threshold grows with the processors, and would exceed the window of one client.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		listing := &cellindexv1.ListObjectsRequest{Bucket: testBucket, MaxKeys: new(int32(100))}
+		callInterval := time.Second * time.Duration(estimateCost(listing.Envelope())) / (2 * busyCostRate)
+		node := startSlowNode(t, 4*callInterval)
+		listing.Account = node.findAccount(1)
+		connected := node.connect(node.newClientConfig(security.RoleFrontend))
+		for range 2 * demandInterval / callInterval {
+			connected.Start(listing.Envelope(), client.DefaultCallTimeout, func(*cellindexv1.Response, error) {})
+			time.Sleep(callInterval)
+		}
+
+		require.True(t, node.server.getExecutor(1).demand.busy.Load())
 	})
 }
