@@ -76,3 +76,18 @@ waited for the election exceeded the 250 ms limit at the new leader, the clients
 | … without pacing while frames are full (dropped) | 5.9; 23.9 | 61,000 |
 
 No call of a neighbour failed, but the miss has grown, and pacing is not its cause. At 3 times a peak of 129,300 calls/s, 141,200 succeeded.
+
+## Any new backlog
+
+Cold caches and stalls leave the same backlog as an election ([hot-cell.md](hot-cell.md)), so the rule for elections was replaced. The simulated 3x overload has a
+capacity of 5,000 calls, and its test allows 1,000 refusals. Before, 100 accounts had about 600.
+
+| Version | Successes of one account | Refusals of 100 accounts |
+|---|---|---|
+| 2 s until the first refusal, then 250 ms | 4,500–4,540 | 1,140–1,160 |
+| 2.5 s, falling to 250 ms over 15 s; from 1 s | 4,460–4,520; 5,000 | 1,230–1,240; 960 |
+| From 2.5 s, with the wait scaled up by the queue's growth, at most 4 times (chosen) | 5,000 | 755–830 |
+
+The last version first starved late clients, at 10 to 18% of an equal share, because early ones filled the queue's memory. A full queue now
+lowers the limit at once: 37 to 44%. A cell at half speed for 4 s, with 40 clients, failed 11 to 58 of 7,000 calls before, and none now.
+At a quarter of its speed for 3 s it still fails some.

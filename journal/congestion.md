@@ -51,3 +51,5 @@ Process CPU of A's busiest node with one feature changed at run time, three alte
 | 132, 133, 129 | 142, 140, 136 | 127, 133, 128 | 129, 130, 125 |
 
 At 2,300 calls/s per cell the row cache saves 6%, and the other two make no measurable difference.
+
+[hot-cell.md](hot-cell.md) later replaced the doubling by a proportional step.

@@ -107,6 +107,5 @@ four must meet the same criterion against the three nearest windows without a fa
 | All other cells | 85.5, 82.9, 80.4, **99.3** | 90.6, 80.9, 86.0, 86.5, 81.9, 79.9, 81.9, 75.3 |
 | Without the hottest cell | 72.7, 67.1, 66.1, 68.1 | 72.7, 65.0, 64.5, 65.0, 65.5, 64.3, 68.1, 64.0 |
 
-The fourth loss fails, so the step is not passed. The excess is in the hottest cell, whose slowest call also exceeded 1 s in three windows without a
-fault. That points to a lack of headroom in that cell and not to the lost one, but those stalls were not traced. They should reproduce on rig B of
-[congestion.md](congestion.md), and need fixing before `wide` is worth another run.
+The fourth loss fails, so the step is not passed. The excess is one stall of 2 s in the hottest cell. We first reported such stalls in three
+windows without a fault too, which was a misreading. [hot-cell.md](hot-cell.md) has the correction and the search for the cause.
