@@ -117,8 +117,11 @@ func TestStoreLargerThanTheCacheIsReadOneBlockAtATime(t *testing.T) {
 		disk := newThrottledFS(written, 50<<20, 500)
 		store := openColdStores(t, disk, directories, int64(*coldStoreMiB<<20)/2)[0]
 		store.engine.WarmPageCache(t.Context())
-		_, err := readRandomKeys(store, 50)
-		require.NoError(t, err)
+		// Within one view, random keys of a small table can ascend like a scan, which reads ahead.
+		for range 50 {
+			_, err := readRandomKeys(store, 1)
+			require.NoError(t, err)
+		}
 		usage := disk.getUsage()
 		require.LessOrEqual(t, usage.byteCount/usage.operationCount, int64(4*pageSize))
 	})
