@@ -86,3 +86,9 @@ would also stop replicas that cannot reach the new ones. It was rejected because
 `control recover` resumed a paused automation and refilled drained nodes. Storing the settings in every cell would take one log entry
 per cell for each change. The routing map is already versioned, persisted on every node and spread by gossip, so it now carries them
 as opaque bytes. Progress is left out, so only an operator's command or the end of an operation adds a map version.
+
+## Review of the second loss
+
+An independent review found two faults that the model passes, because it checks owners and not data. A stopped source's outdated dispute made a recovered
+destination give up a span that it had activated. And a replica that started between two surveys counted as destroyed, which gave its span a second owner.
+Both are fixed and have tests. The model still lacks an invariant on data.

@@ -101,7 +101,7 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 			t.update(dispute.Span, func(f *fragment) {
 				// A stopped replica can lack an offer that its cell has made or accepted.
 				canBeOffered := (dispute.Cell == state.Cell && !dispute.HasData) || (dispute.Cell == self && !f.HasData)
-				if f.isRelevant = true; canBeOffered && f.Peer == noCell {
+				if f.isRelevant = true; canBeOffered && f.Peer == noCell && f.survivorEpoch <= dispute.Epoch {
 					f.Peer = state.Cell
 				}
 			})

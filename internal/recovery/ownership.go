@@ -80,13 +80,16 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 // readStoppedCell returns the state of the most complete replica. If there is none
 // that it can read, it returns an empty state, and whether a replica can still return.
 func (r Region) readStoppedCell(ctx context.Context, stopped *status.Cell) (_ ownership.ReplicaState, isUnreachable bool) {
-	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool { return stopped.Replicas[node.Name] == nil })
-	if source, found := r.surveyNodes(ctx, stopped.ID, nodes).findMostCompleteCopy(""); found {
+	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool {
+		return stopped.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(stopped.ID), node)
+	})
+	survey := r.surveyNodes(ctx, stopped.ID, nodes)
+	if source, found := survey.findMostCompleteCopy(""); found {
 		if state, err := source.parseState(stopped.ID); err == nil {
 			return state, false
 		}
 	}
-	return newEmptyState(stopped.ID), r.surveyNodes(ctx, stopped.ID, r.Map.CellNodes(stopped.ID)).canReplicaReturn()
+	return newEmptyState(stopped.ID), survey.canReplicaReturn()
 }
 
 func (c replicaCopy) parseState(expected routing.CellID) (ownership.ReplicaState, error) {
