@@ -143,3 +143,6 @@ In both tables the older build's first run, its worst, directly followed the bui
 - Opening a store used its state after failing to load it.
 - Pebble retries the statistics of a damaged table in a busy loop, and reports that only as a background error. The
   simulation hung when it corrupted a table's metadata. The store now fails as corrupt.
+
+Skipping the digest request for a range without keys kept the journal from being trimmed: 11,999 entries in a slow move, against 140 without the skip.
+A review found that, and the skip was removed. The move times were measured with it.

@@ -47,8 +47,7 @@ func (v *verifier) beginDigest(view cell.MoveView) (*cell.Digest, error) {
 // requestDigests follows the export of view, which has completed copied.
 func (v *verifier) requestDigests(view cell.MoveView, copied *cell.Digest) error {
 	sent := v.stream.sent
-	// A request stalls the destination's pipeline, so a range without keys waits for the next.
-	if sent == v.requested || (sent.CopiedKeyCount == v.requested.CopiedKeyCount && sent.Cursor != ownership.EndCursor) {
+	if sent == v.requested {
 		return nil
 	}
 	err := view.ScanJournaledKeys(v.requested, maxBatchSize, func(keys kv.Batch) error {
