@@ -72,3 +72,9 @@ The other scenarios, except the first, ran `verify record` on 12 nodes and 8 cel
 | 3 moves of 1 million objects at 15,000 calls/s, two with a leader's power loss | The slowest write takes 545 ms; the audit passes |
 | Two disks of a cell are wiped; `cell recover` | The cell stays down until the command; this run lost no write |
 | `cell recreate`, after which the old nodes return | The old replicas are archived. All 1,756 violations are in that cell's two lost buckets, as expected |
+
+## An open failure
+
+`cellindex verify --tls --duration 8m` with seed 12188852729929930492 failed at e144b7f, at its fault 211, and was not repeated. A corrupt block outlasted the scrub
+that follows that fault. It was read during the rollback of a second replica, so the cell lost its majority and stopped. The likely cause is that a scrub
+skips the blocks of a moved span. Verifying the checksums of whole tables would cover them. The audit was impossible, and the run therefore saved no history.

@@ -66,3 +66,11 @@ Slowed rig, all nodes restarted, then 3 s of warm-up and 20 s measured, alternat
 | Plus 3 (e144b7f) | 0, 92, 0, 0, 0 | 0, 11,255, 6,859, 0, 213 |
 
 The first row is worse than before, although the simulation showed a gain: it has no followers. In the second series the p50 was 59 to 78 ms against 74 to 150.
+
+## Cost elsewhere
+
+Three 4-core machines with 8 cells, 42 clients and 18,750 calls/s had a p99 of 36, 38, 34 and 35 ms, against 39, 38, 35 and 36 for f3b3fae, in alternating
+runs. The generators' own p99 delay was 16 to 21 ms, so a small difference would not show.
+
+One saturated cell on 3 × 2 cores made 129,700, 119,900 and 130,500 calls/s, against 103,900, 144,200 and 143,900. The rates follow the host's
+contention, but the loss may be real. The suspects are the atomic counter of arrivals and the wider margin between followers.
