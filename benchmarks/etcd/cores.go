@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/vokara/cellindex/internal/devcluster"
@@ -58,26 +57,10 @@ func (a coreAssignment) restartPinned(members []*devcluster.Process) error {
 		member.Kill()
 	}
 	for i, member := range members {
-		member.Command = append([]string{"taskset", "--cpu-list", a.members[i]}, member.Command...)
+		member.PinToCores(a.members[i])
 		if err := member.Start(); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// sumCPUSeconds returns the user and system time of members since they started.
-func sumCPUSeconds(members []*devcluster.Process) (seconds float64, err error) {
-	for _, member := range members {
-		process, err := procfs.NewProc(member.PID())
-		if err != nil {
-			return 0, err
-		}
-		stat, err := process.Stat()
-		if err != nil {
-			return 0, err
-		}
-		seconds += stat.CPUTime()
-	}
-	return seconds, nil
 }

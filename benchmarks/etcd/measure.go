@@ -10,6 +10,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/bench"
 	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/devcluster"
 )
 
 const (
@@ -110,9 +111,9 @@ func (e *experiment) runLoad(ctx context.Context, measured *system, config bench
 
 func (s *system) measureUsage(ctx context.Context, start, end time.Time) *bench.ServerUsage {
 	wait.Sleep(ctx, time.Until(start))
-	before, startErr := sumCPUSeconds(s.members)
+	before, startErr := devcluster.SumCPUSeconds(s.members)
 	wait.Sleep(ctx, time.Until(end))
-	after, endErr := sumCPUSeconds(s.members)
+	after, endErr := devcluster.SumCPUSeconds(s.members)
 	if startErr != nil || endErr != nil {
 		return nil
 	}

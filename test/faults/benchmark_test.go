@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -23,12 +22,12 @@ import (
 var largeCellObjectCount = flag.Int("large-cell-objects", 50_000_000, "objects in the large cell of BenchmarkRestartBySize")
 
 const (
-	warmup = 2 * time.Second
+	probeSetupDuration = 2 * time.Second
+	warmup             = 2 * time.Second
 	// phaseSeconds is the length of the measurement before a fault, and during it.
 	phaseSeconds  = 4
 	phaseDuration = phaseSeconds * time.Second
 	callTimeout   = 5 * time.Second
-	callRate      = 10_000
 )
 
 // loadedRegion is a region with TLS that holds the standard data set.
@@ -36,11 +35,16 @@ type loadedRegion struct {
 	*devtest.Region
 	b       *testing.B
 	dataset *workload.Dataset
+
+	// The fields below configure startLoad. callRate is the total of all clients.
+	clientCount, windowSeconds int
+	callRate                   float64
 }
 
 func startLoadedRegion(b *testing.B, layout devcluster.Layout, objectCount int) *loadedRegion {
 	layout.GarbageGracePeriod = time.Hour
-	r := &loadedRegion{Region: devtest.Start(b, devcluster.Config{Layout: layout, TLS: true}), b: b}
+	r := &loadedRegion{b: b, clientCount: 1, windowSeconds: phaseSeconds, callRate: 10_000}
+	r.Region = devtest.Start(b, devcluster.Config{Layout: layout, TLS: true})
 	spec, err := workload.LoadSpec(workload.StandardName)
 	require.NoError(b, err)
 	r.dataset, err = workload.NewDataset(spec, objectCount)
@@ -50,30 +54,34 @@ func startLoadedRegion(b *testing.B, layout devcluster.Layout, objectCount int) 
 	return r
 }
 
-// startLoad runs the standard workload on a new client, and returns when its warm-up has ended.
+// startLoad runs the standard workload on new clients, and returns when its warm-up has ended.
 func (r *loadedRegion) startLoad(duration time.Duration) (waitForSummary func() bench.Summary) {
-	config := bench.RunConfig{
-		Dataset: r.dataset, Seed: rand.Uint64(), Rate: callRate, Warmup: warmup, Duration: duration, Timeout: callTimeout,
-		WatchedCells: []routing.CellID{faultedCell}, ProbeCells: true,
+	targets := make([]bench.RegionTarget, r.clientCount)
+	for i := range targets {
+		targets[i].Client = r.NewClient()
 	}
-	target := bench.RegionTarget{Client: r.NewClient()}
-	measuring, startMeasuring := context.WithCancel(r.b.Context())
-	config.MeasureUsage = func(_ context.Context, start, _ time.Time) *bench.ServerUsage {
-		time.AfterFunc(time.Until(start), startMeasuring)
-		return nil
+	startTime := time.Now().Add(probeSetupDuration + warmup)
+	results := make([]*bench.Result, r.clientCount)
+	var runs errgroup.Group
+	for i, target := range targets {
+		runs.Go(func() (err error) {
+			results[i], err = bench.Run(r.b.Context(), target, bench.RunConfig{
+				Dataset: r.dataset, Seed: rand.Uint64(), Rate: r.callRate / float64(r.clientCount),
+				StartTime: startTime, Warmup: warmup, Duration: duration, Timeout: callTimeout,
+				WatchedCells: []routing.CellID{faultedCell}, ProbeCells: i == 0,
+			})
+			return err
+		})
 	}
-	var result *bench.Result
-	var run errgroup.Group
-	run.Go(func() (err error) {
-		defer startMeasuring()
-		result, err = bench.Run(r.b.Context(), target, config)
-		return err
-	})
-	<-measuring.Done()
+	time.Sleep(time.Until(startTime))
 	return func() bench.Summary {
-		require.NoError(r.b, run.Wait())
-		require.Zero(r.b, result.WrongAnswerCount, result.ErrorSamples)
-		return result.Summarize(phaseSeconds)
+		require.NoError(r.b, runs.Wait())
+		merged := results[0]
+		for _, result := range results[1:] {
+			require.NoError(r.b, merged.Merge(result))
+		}
+		require.Zero(r.b, merged.WrongAnswerCount, merged.ErrorSamples)
+		return merged.Summarize(r.windowSeconds)
 	}
 }
 

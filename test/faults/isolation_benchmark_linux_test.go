@@ -1,0 +1,89 @@
+package faults
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vokara/cellindex/internal/devcluster"
+)
+
+// BenchmarkCellIsolation loses one cell repeatedly, with one replica per 1-core node. It logs the
+// other cells' p99 and CPU use before and during each loss. It needs 24 cores.
+func BenchmarkCellIsolation(b *testing.B) {
+	// These are the wide layout's number of clients and mean rate per cell.
+	b.Run("clients=40", func(b *testing.B) { measureIsolation(b, 40, 300_000/128) })
+	// The lost cell's calls nearly fill the client's queue for it.
+	b.Run("clients=1", func(b *testing.B) { measureIsolation(b, 1, 10_000) })
+}
+
+func measureIsolation(b *testing.B, clientCount int, ratePerCell float64) {
+	const (
+		cellCount                = 6
+		lossCount, windowSeconds = 4, 8
+		// Each loss has a window before it, one during it, and one for the restart.
+		windowsPerLoss = 3
+		windowDuration = windowSeconds * time.Second
+	)
+	region := startLoadedRegion(b, devcluster.Layout{NodeCount: 3 * cellCount, RackCount: 3, CellCount: cellCount}, 1_000_000)
+	region.clientCount, region.callRate, region.windowSeconds = clientCount, cellCount*ratePerCell, windowSeconds
+	nodes := findDataNodes(region.Region)
+	killAll(nodes...)
+	for i, node := range nodes {
+		node.PinToCores(strconv.Itoa(i))
+	}
+	startAll(b, nodes...)
+	region.WaitUntil(devcluster.IsFullyReplicated)
+	lostNodes := findVoters(region.Region, faultedCell)
+	otherNodes := slices.DeleteFunc(nodes, func(node *devcluster.Process) bool { return slices.Contains(lostNodes, node) })
+
+	waitForSummary := region.startLoad(lossCount * windowsPerLoss * windowDuration)
+	ticker := time.NewTicker(windowDuration)
+	defer ticker.Stop()
+	samples := []cpuSample{sampleCPU(b, otherNodes)}
+	finishWindow := func() {
+		<-ticker.C
+		samples = append(samples, sampleCPU(b, otherNodes))
+	}
+	for range lossCount {
+		finishWindow()
+		killAll(lostNodes...)
+		finishWindow()
+		startAll(b, lostNodes...)
+		finishWindow()
+	}
+
+	windows := waitForSummary().Windows
+	var p99Ratio, nodeRatio, clientRatio float64
+	for i := 0; i < len(windows); i += windowsPerLoss {
+		before, during := samples[i+1].subtract(samples[i]), samples[i+2].subtract(samples[i+1])
+		b.Logf("p99 %v, %v ms; other nodes %.2f, %.2f CPU s; clients %.2f, %.2f CPU s", windows[i].Other.P99, windows[i+1].Other.P99,
+			before.nodeSeconds, during.nodeSeconds, before.clientSeconds, during.clientSeconds)
+		require.Zero(b, windows[i+1].Other.ErrorCount)
+		p99Ratio += float64(windows[i+1].Other.P99/windows[i].Other.P99) / lossCount
+		nodeRatio += during.nodeSeconds / before.nodeSeconds / lossCount
+		clientRatio += during.clientSeconds / before.clientSeconds / lossCount
+	}
+	b.ReportMetric(p99Ratio, "p99-ratio")
+	b.ReportMetric(nodeRatio, "node-cpu-ratio")
+	b.ReportMetric(clientRatio, "client-cpu-ratio")
+}
+
+// cpuSample holds the CPU time of some nodes, and of this process, which runs the clients.
+type cpuSample struct{ nodeSeconds, clientSeconds float64 }
+
+func sampleCPU(b *testing.B, nodes []*devcluster.Process) cpuSample {
+	nodeSeconds, err := devcluster.SumCPUSeconds(nodes)
+	require.NoError(b, err)
+	var clientTime unix.Timespec
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &clientTime))
+	return cpuSample{nodeSeconds, time.Duration(clientTime.Nano()).Seconds()}
+}
+
+func (s cpuSample) subtract(earlier cpuSample) cpuSample {
+	return cpuSample{s.nodeSeconds - earlier.nodeSeconds, s.clientSeconds - earlier.clientSeconds}
+}
