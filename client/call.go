@@ -128,12 +128,16 @@ type call struct {
 	owner         *spanOwner
 	redirectEpoch uint64
 	handoffProof  []byte
+	// trialOrigin is the cell whose ownerSearch made the call a trial, or routing.ControlCell.
+	trialOrigin CellID
 
 	attemptCount int
 	// stateTime is when the call was last queued or sent; retryTime is when its
 	// backoff ends; arrivalTime is when it entered its session.
 	stateTime, retryTime, arrivalTime time.Duration
 	attempt
+	isQueued   bool
+	tableIndex int
 
 	finished, expired bool
 	response          *cellindexv1.Response
@@ -190,6 +194,8 @@ func (c *call) cancel() {
 		s.cancel(c)
 	}
 }
+
+func (c *call) isBackingOff() bool { return !c.isQueued && c.id == 0 }
 
 func (c *call) canChangeDeadline() bool { return c.commitDeadline != 0 && !c.mayCommit }
 

@@ -123,7 +123,7 @@ func (s *session) handleFollowerReplyLocked(c *call, reply *callpb.Reply) {
 		// A follower's answer does not show that the session's leader still leads.
 		waitStartTime := s.waitStartTime
 		s.handleResultLocked(c, reply.Response, failure)
-		if s.callCount > 0 {
+		if s.calls.len() > 0 {
 			s.waitStartTime = waitStartTime
 		}
 		s.client.counters.followerReads.Add(1)

@@ -16,8 +16,6 @@ const (
 	// leaves its leader only for one with a later term, so a leader that is merely
 	// slow causes no retries.
 	silenceTimeout = 200 * time.Millisecond
-	// After rerouteTimeout without a result, calls that another cell might own go there.
-	rerouteTimeout = 250 * time.Millisecond
 
 	// The interval between probe rounds is the length of the outage so far divided
 	// by probeIntervalDivisor, which bounds the share that the client adds to it.
@@ -83,7 +81,7 @@ func (s *session) expectProgressLocked() {
 
 func (s *session) recordProgressLocked() {
 	s.waitStartTime = 0
-	if s.callCount > 0 {
+	if s.calls.len() > 0 {
 		s.waitStartTime = s.now
 	}
 }
@@ -98,7 +96,7 @@ func (s *session) isServingLocked() bool {
 
 // checkProgressLocked looks for another leader, and then for another cell, while no results arrive.
 func (s *session) checkProgressLocked() {
-	if s.callCount == 0 || s.now < s.nextProbeTime || s.getWaitDurationLocked() < silenceTimeout {
+	if s.calls.len() == 0 || s.now < s.nextProbeTime || s.getWaitDurationLocked() < silenceTimeout {
 		return
 	}
 	s.searchLocked()
@@ -106,19 +104,7 @@ func (s *session) checkProgressLocked() {
 		return
 	}
 	s.outageTime = s.now
-	s.client.maps.requestPoll()
-	hasAlternative := func(c *call) bool {
-		if s.now-c.arrivalTime >= rerouteTimeout {
-			c.cell, c.arrivalTime = s.client.routes.findAlternative(c.key, s.cell), s.now
-		}
-		return c.cell != s.cell
-	}
-	// A leader that answers probes will also answer or redirect the calls.
-	if s.leader == nil || s.now-s.leaderContactTime >= rerouteTimeout+maxProbeInterval {
-		for _, c := range s.extractLocked(hasAlternative) {
-			s.releaseLocked(c)
-		}
-	}
+	s.advanceOwnerSearchLocked()
 }
 
 // searchLocked probes every node that may host a replica, unless it did so recently.

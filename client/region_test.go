@@ -2,10 +2,12 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,7 +34,7 @@ const (
 type fakeRegion struct {
 	t       *testing.T
 	network *transporttest.Network
-	maps    *mapstore.Store
+	maps    *countedMapStore
 
 	// mutex guards the fields below, and those of the cells and nodes.
 	mutex    sync.Mutex
@@ -47,6 +49,16 @@ type fakeRegion struct {
 	attempts []*callpb.Call
 	// refuse, if set, can fail a call before it is executed.
 	refuse func(*callpb.Call) *cellindexv1.Error
+}
+
+type countedMapStore struct {
+	*mapstore.Store
+	pollCount atomic.Int64
+}
+
+func (s *countedMapStore) GetRoutingMap(ctx context.Context, request *cellindexv1.GetRoutingMapRequest) (*cellindexv1.RoutingMapUpdate, error) {
+	s.pollCount.Add(1)
+	return s.Store.GetRoutingMap(ctx, request)
 }
 
 type fakeCell struct {
@@ -77,7 +89,7 @@ func newFakeRegion(t *testing.T) *fakeRegion {
 	r := &fakeRegion{
 		t:              t,
 		network:        transporttest.NewNetwork(),
-		maps:           mapstore.Open(mapstore.Config{}),
+		maps:           &countedMapStore{Store: mapstore.Open(mapstore.Config{})},
 		cells:          make(map[CellID]*fakeCell),
 		moved:          make(map[routing.Key]*cellindexv1.Redirect),
 		counters:       make(map[string]int),

@@ -2,7 +2,6 @@ package client
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -128,7 +127,7 @@ func (s *session) redirectLocked(c *call, redirect *cellindexv1.Redirect) {
 	if cell := CellID(redirect.GetCell()); cell != routing.ControlCell && redirect.Epoch >= c.redirectEpoch {
 		c.cell, c.redirectEpoch, c.handoffProof = cell, redirect.Epoch, redirect.Proof
 	} else {
-		c.cell = s.client.routes.findAlternative(c.key, s.cell)
+		c.cell = s.client.routes.findAlternative(c.key, s.cell).cell
 		s.client.maps.requestPoll()
 	}
 	if c.attemptCount >= immediateAttempts {
@@ -137,18 +136,11 @@ func (s *session) redirectLocked(c *call, redirect *cellindexv1.Redirect) {
 	s.releaseLocked(c)
 }
 
-func (s *session) backOffLocked(c *call) {
-	c.retryTime = s.now + computeBackoff(c.attemptCount)
-	s.backingOff = append(s.backingOff, c)
-}
+func (s *session) backOffLocked(c *call) { s.delayRetryLocked(c, computeBackoff(c.attemptCount)) }
 
-func (s *session) endBackoffsLocked() {
-	s.backingOff = slices.DeleteFunc(s.backingOff, func(c *call) bool {
-		if c.retryTime <= s.now {
-			s.enqueueLocked(c)
-		}
-		return c.retryTime <= s.now
-	})
+func (s *session) delayRetryLocked(c *call, delay time.Duration) {
+	c.retryTime = s.now + delay
+	s.scheduleCheckLocked(c)
 }
 
 func computeBackoff(attemptCount int) time.Duration {

@@ -33,6 +33,12 @@ type confirmedRoute struct {
 	owner *spanOwner
 }
 
+// alternativeRoute is a cell that may own keys in a span of the routing map.
+type alternativeRoute struct {
+	span routing.Span
+	cell CellID
+}
+
 // routeTable chooses the cell for a routing key.
 //
 // A route that a cell has confirmed is replaced only by another cell's
@@ -90,9 +96,9 @@ func (t *routeTable) confirm(span routing.Span, cell CellID, spanTime int64, now
 	return owner
 }
 
-// findAlternative returns the cell to try for key after failedCell. Repeated
-// calls cycle through all candidates. It returns failedCell if there is no other.
-func (t *routeTable) findAlternative(key routing.Key, failedCell CellID) CellID {
+// findAlternative returns the route to try for key after failedCell. Repeated
+// calls cycle through all candidates. The cell is failedCell if there is no other.
+func (t *routeTable) findAlternative(key routing.Key, failedCell CellID) alternativeRoute {
 	likelyCell, _ := t.lookup(key)
 	mapped := t.maps.Current().Lookup(key)
 	candidates := make([]CellID, 0, 4)
@@ -101,5 +107,5 @@ func (t *routeTable) findAlternative(key routing.Key, failedCell CellID) CellID 
 			candidates = append(candidates, cell)
 		}
 	}
-	return candidates[(slices.Index(candidates, failedCell)+1)%len(candidates)]
+	return alternativeRoute{mapped.Span, candidates[(slices.Index(candidates, failedCell)+1)%len(candidates)]}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,21 +27,16 @@ type session struct {
 	// now is the time at which the mutex was acquired.
 	now time.Duration
 
-	// Each call of the session is in exactly one of queued, inFlight and
-	// backingOff. A canceled call stays in queued or backingOff, marked as
-	// finished, until it is next visited. callCount does not include it.
-	queued     *fairqueue.Queue[*call]
-	inFlight   map[uint64]*call
-	backingOff []*call
-	callCount  int
+	// calls holds every call of the session. One that is neither queued nor in flight is backing off.
+	calls    callTable
+	queued   *fairqueue.Queue[*call]
+	inFlight map[uint64]*call
 	// released lists the calls that left the session while the mutex was held.
 	released *call
 
 	// lastID numbers the attempts. No ID is reused, so a late reply matches no call.
-	lastID uint64
-	// earliestExpiry is at most the expiryTime of every call.
-	earliestExpiry time.Duration
-	monitored      bool
+	lastID    uint64
+	monitored bool
 	// message is reused to encode outgoing calls.
 	message callpb.Call
 
@@ -52,17 +46,19 @@ type session struct {
 	mayHoldReads bool
 
 	leaderSearch
+	ownerSearch
 	readBalancer
 	throttle
 }
 
 func newSession(client *Client, cell CellID) *session {
 	return &session{
-		client:   client,
-		cell:     cell,
-		queued:   fairqueue.New[*call](maxAccountWindow),
-		inFlight: make(map[uint64]*call),
-		throttle: throttle{retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
+		client:      client,
+		cell:        cell,
+		queued:      fairqueue.New[*call](maxAccountWindow),
+		inFlight:    make(map[uint64]*call),
+		ownerSearch: ownerSearch{triedRoutes: make(map[alternativeRoute]bool)},
+		throttle:    throttle{retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
 	}
 }
 
@@ -98,7 +94,7 @@ func (c *Client) deliverReleased(next *call, now time.Duration) {
 }
 
 func (s *session) enqueueLocked(c *call) {
-	c.stateTime = s.now
+	c.stateTime, c.isQueued = s.now, true
 	s.queued.Push(c.account, c)
 	// The queue forgets the limit of a flow whenever all its calls are backing off.
 	if window := s.windows[c.account]; window != nil {
@@ -110,9 +106,9 @@ func (s *session) enqueueLocked(c *call) {
 // probes go out, so an outage causes no retry traffic.
 func (s *session) dispatchLocked() {
 	for s.leader != nil && s.queued.Ready() {
-		switch c, flow := s.queued.Pop(); {
-		case c.finished:
-			s.queued.Release(flow)
+		c, flow := s.queued.Pop()
+		c.isQueued = false
+		switch {
 		case c.expiryTime <= s.now:
 			s.queued.Release(flow)
 			s.expireLocked(c)
@@ -202,10 +198,20 @@ func (s *session) abandonAttemptLocked(c *call) {
 	s.endAttemptLocked(c)
 }
 
+// withdrawLocked removes c from the queue or from flight. The caller must finish or forward it.
+func (s *session) withdrawLocked(c *call) {
+	if c.isQueued {
+		c.isQueued = false
+		s.queued.Remove(c.account, c)
+	} else if c.id != 0 {
+		s.abandonAttemptLocked(c)
+	}
+}
+
 // releaseLocked makes unlock complete c if it is finished, and otherwise forward it to c.cell.
 func (s *session) releaseLocked(c *call) {
 	c.session.Store(nil)
-	s.callCount--
+	s.calls.remove(c)
 	c.next, s.released = s.released, c
 }
 
@@ -245,68 +251,15 @@ func (s *session) cancel(c *call) {
 	if c.session.Load() != s {
 		return
 	}
-	if c.id != 0 {
-		s.abandonAttemptLocked(c)
-	} else {
-		s.earliestExpiry = 0 // The next tick removes the call from its queue.
-	}
+	s.withdrawLocked(c)
 	s.expireLocked(c)
 }
 
 func (s *session) close() {
 	s.lock()
 	defer s.unlock()
-	for _, c := range s.extractLocked(func(*call) bool { return true }) {
+	for _, c := range s.calls.listDue(math.MaxInt64) {
+		s.withdrawLocked(c)
 		s.failLocked(c, newClosedError())
-	}
-}
-
-// extractLocked removes the unfinished calls that match from the queues and
-// from flight, and returns them. It drops finished calls.
-func (s *session) extractLocked(match func(*call) bool) (extracted []*call) {
-	remove := func(c *call) bool {
-		if c.finished || !match(c) {
-			return c.finished
-		}
-		extracted = append(extracted, c)
-		return true
-	}
-	s.queued.RemoveFunc(remove)
-	s.backingOff = slices.DeleteFunc(s.backingOff, remove)
-	for _, c := range s.inFlight {
-		if remove(c) {
-			s.abandonAttemptLocked(c)
-		}
-	}
-	return extracted
-}
-
-// tick does the work that is due, and reports whether the session needs further ticks.
-func (s *session) tick() bool {
-	s.lock()
-	defer s.unlock()
-	s.expireCallsLocked()
-	s.relaxThrottleLocked()
-	s.endBackoffsLocked()
-	s.expireTermChecksLocked()
-	s.expireFollowerReadsLocked()
-	s.checkProgressLocked()
-	s.monitored = s.callCount > 0
-	return s.monitored
-}
-
-func (s *session) expireCallsLocked() {
-	if s.now < s.earliestExpiry {
-		return
-	}
-	s.earliestExpiry = math.MaxInt64
-	isExpired := func(c *call) bool {
-		if c.expiryTime > s.now {
-			s.earliestExpiry = min(s.earliestExpiry, c.expiryTime)
-		}
-		return c.expiryTime <= s.now
-	}
-	for _, c := range s.extractLocked(isExpired) {
-		s.expireLocked(c)
 	}
 }

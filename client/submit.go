@@ -58,7 +58,7 @@ func (s *session) acceptSubmissionsLocked() {
 }
 
 func (s *session) updateSubmissionModeLocked() {
-	enabled := s.queued.Len() == 0 && s.callCount+submissionHeadroom < s.client.config.MaxCallsPerCell && !s.client.closed.Load()
+	enabled := s.queued.Len() == 0 && s.calls.len()+submissionHeadroom < s.client.config.MaxCallsPerCell && !s.client.closed.Load()
 	if s.submissions.enabled.Load() != enabled {
 		s.submissions.enabled.Store(enabled)
 	}
@@ -67,7 +67,7 @@ func (s *session) updateSubmissionModeLocked() {
 func (s *session) acceptLocked(c *call) {
 	s.now = max(s.now, c.arrivalTime)
 	c.session.Store(s)
-	s.callCount++
+	s.calls.add(c)
 	if s.client.closed.Load() {
 		s.failLocked(c, newClosedError())
 		return
@@ -81,13 +81,11 @@ func (s *session) acceptLocked(c *call) {
 		s.failLocked(c, refusal)
 		return
 	}
-	s.earliestExpiry = min(s.earliestExpiry, c.expiryTime)
 	s.expectProgressLocked()
-	if c.retryTime > s.now {
-		s.backingOff = append(s.backingOff, c)
-	} else {
+	if c.retryTime <= s.now {
 		s.enqueueLocked(c)
 	}
+	s.scheduleCheckLocked(c)
 	if !s.monitored {
 		s.monitored = true
 		s.client.monitor.add(s)

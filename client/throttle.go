@@ -59,9 +59,9 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 		callLimit -= callLimit / 8
 	}
 	switch {
-	case s.callCount > callLimit && !s.isServingLocked():
-		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%d calls already wait for the cell to answer", s.callCount-1)
-	case s.callCount > callLimit:
+	case s.calls.len() > callLimit && !s.isServingLocked():
+		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%d calls already wait for the cell to answer", s.calls.len()-1)
+	case s.calls.len() > callLimit:
 		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "the client has reached its limit of %d incomplete calls", callLimit)
 	case hasBacklog && s.isServingLocked() && s.now-max(oldest.stateTime, s.outageTime) > (c.expiryTime-s.now)/2:
 		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "calls of account %q have waited for %v, over half of the timeout",
@@ -126,10 +126,10 @@ func (s *session) relaxThrottleLocked() {
 
 // retryRefusedLocked never gives up, so that a stall fails no call before its timeout.
 func (s *session) retryRefusedLocked(c *call) {
-	s.backOffLocked(c)
 	if s.retryBudget >= retryCost {
 		s.retryBudget -= retryCost
+		s.backOffLocked(c)
 	} else {
-		c.retryTime = s.now + addJitter(unbudgetedBackoff)
+		s.delayRetryLocked(c, addJitter(unbudgetedBackoff))
 	}
 }

@@ -10,7 +10,7 @@ const maxRecycledCapacity = 1024
 
 // Flow is the FIFO queue of one key. It exists while it has waiting or active
 // items; an item is active from Pop until Release.
-type Flow[T any] struct {
+type Flow[T comparable] struct {
 	key string
 	// items[head:] are waiting.
 	items        []T
@@ -32,8 +32,18 @@ func (f *Flow[T]) ActiveCount() int { return f.activeCount }
 // flows. It charges the flow for an item that costs more than one turn.
 func (f *Flow[T]) SkipTurns(count int) { f.skippedTurns = count }
 
+func (f *Flow[T]) takeFirst() T {
+	item := f.items[f.head]
+	clear(f.items[f.head : f.head+1])
+	f.head++
+	if f.head > f.Len() {
+		f.items, f.head = slices.Delete(f.items, 0, f.head), 0
+	}
+	return item
+}
+
 // Queue holds items of type T in flows identified by keys.
-type Queue[T any] struct {
+type Queue[T comparable] struct {
 	initialLimit int
 	flows        map[string]*Flow[T]
 	// ready is the flow that Pop serves next.
@@ -47,7 +57,7 @@ type Queue[T any] struct {
 }
 
 // New returns an empty queue whose flows start with the given limit.
-func New[T any](flowLimit int) *Queue[T] {
+func New[T comparable](flowLimit int) *Queue[T] {
 	return &Queue[T]{initialLimit: flowLimit, flows: make(map[string]*Flow[T])}
 }
 
@@ -92,12 +102,7 @@ func (q *Queue[T]) Pop() (T, *Flow[T]) {
 		flow.skippedTurns--
 	}
 	flow.skippedTurns = 0
-	item := flow.items[flow.head]
-	clear(flow.items[flow.head : flow.head+1])
-	flow.head++
-	if flow.head > flow.Len() {
-		flow.items, flow.head = slices.Delete(flow.items, 0, flow.head), 0
-	}
+	item := flow.takeFirst()
 	flow.activeCount++
 	q.waitingCount--
 	q.ready = flow.next
@@ -117,6 +122,17 @@ func (q *Queue[T]) SetLimit(key string, limit int) {
 		flow.limit = limit
 		q.update(flow)
 	}
+}
+
+// Remove removes item, which must be waiting in the flow of key. Its cost is
+// proportional to the number of items that wait before it.
+func (q *Queue[T]) Remove(key string, item T) {
+	flow := q.flows[key]
+	waiting := flow.items[flow.head:]
+	copy(waiting[1:], waiting[:slices.Index(waiting, item)])
+	flow.takeFirst()
+	q.waitingCount--
+	q.update(flow)
 }
 
 // RemoveFunc removes the waiting items for which remove returns true. It visits

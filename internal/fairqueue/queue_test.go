@@ -86,6 +86,16 @@ func TestQueue_MatchesModel(t *testing.T) {
 				flow.limit = rapid.IntRange(1, 4).Draw(t, "limit")
 				queue.SetLimit(flow.actual.key, flow.limit)
 			},
+			"remove one": func(t *rapid.T) {
+				key := rapid.IntRange(0, flowCount-1).Draw(t, "key")
+				flow := &model[key]
+				if len(flow.waiting) == 0 {
+					t.Skip("flow has no waiting item")
+				}
+				index := rapid.IntRange(0, len(flow.waiting)-1).Draw(t, "index")
+				queue.Remove(strconv.Itoa(key), flow.waiting[index])
+				flow.waiting = slices.Delete(flow.waiting, index, index+1)
+			},
 			"remove": func(*rapid.T) {
 				isEven := func(item int) bool { return item%2 == 0 }
 				queue.RemoveFunc(isEven)

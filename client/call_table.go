@@ -1,0 +1,61 @@
+package client
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// callTable holds the calls of a session, each with the time at which a tick must
+// next check it. Unlike in a heap, adding and removing take constant time, which is
+// all that most calls need. A search reads only the table and the calls that are due.
+type callTable struct {
+	// Invariant: entries[c.tableIndex].call == c.
+	entries []callEntry
+	// earliestDueTime is at most the dueTime of every entry.
+	earliestDueTime time.Duration
+}
+
+type callEntry struct {
+	call    *call
+	dueTime time.Duration
+}
+
+func (t *callTable) len() int { return len(t.entries) }
+
+func (t *callTable) add(c *call) {
+	c.tableIndex = len(t.entries)
+	t.entries = append(t.entries, callEntry{c, math.MaxInt64})
+}
+
+func (t *callTable) remove(c *call) {
+	lastIndex := len(t.entries) - 1
+	last := t.entries[lastIndex]
+	t.entries[c.tableIndex], last.call.tableIndex = last, c.tableIndex
+	t.entries = slices.Delete(t.entries, lastIndex, lastIndex+1)
+}
+
+func (t *callTable) setDueTime(c *call, dueTime time.Duration) {
+	t.entries[c.tableIndex].dueTime = dueTime
+	t.earliestDueTime = min(t.earliestDueTime, dueTime)
+}
+
+// listDue returns the calls that are due at now, oldest first. The caller must
+// remove each or set its next due time.
+func (t *callTable) listDue(now time.Duration) (due []*call) {
+	if now < t.earliestDueTime {
+		return nil
+	}
+	earliest := time.Duration(math.MaxInt64)
+	for _, entry := range t.entries {
+		if entry.dueTime <= now {
+			due = append(due, entry.call)
+		} else {
+			earliest = min(earliest, entry.dueTime)
+		}
+	}
+	t.earliestDueTime = earliest
+	slices.SortFunc(due, func(a, b *call) int { return cmp.Compare(a.startTime, b.startTime) })
+	return due
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/routing"
+)
+
+func (r *fakeRegion) stopCell(id CellID) {
+	for _, node := range r.cells[id].nodes {
+		node.server.Stop()
+	}
+}
+
+// offerPuts starts 100 calls per second, and ignores their results.
+func offerPuts(c *Client, account string, duration time.Duration) {
+	const interval = 10 * time.Millisecond
+	for range duration / interval {
+		startPuts(c, account, 1)
+		time.Sleep(interval)
+	}
+}
+
+// connectAndMove returns a client that has written to a bucket in cell 1, and again after its move to cell 2.
+func connectAndMove(t *testing.T, region *fakeRegion) (_ *Client, account string) {
+	c, account := connectAndWrite(t, region, Config{})
+	region.moveBucket(account, 2)
+	region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 2, Epoch: 2}}})
+	require.NoError(t, c.RefreshMap(t.Context()))
+	requirePut(t, c, account, 2)
+	region.takeAttempts()
+	return c, account
+}
+
+func TestClient_SendsFewCallsOfALostCellToTheFormerOwner(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndMove(t, region)
+		region.stopCell(2)
+		offerPuts(c, account, 20*time.Second)
+		require.LessOrEqual(t, len(region.takeAttempts()), 30)
+	})
+}
+
+func TestClient_PollsLessOftenAsAnOutageLasts(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.update(func() {
+			for _, node := range region.cells[1].nodes {
+				node.silent = true
+			}
+		})
+		offerPuts(c, account, time.Minute)
+		require.LessOrEqual(t, region.maps.pollCount.Load(), int64(55))
+	})
+}
+
+func TestClient_ForwardsAllWaitingCallsOnceAnotherCellAnswersOne(t *testing.T) {
+	const callCount = 1000
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.stopCell(1)
+		offerPuts(c, region.findAccount(1, account), 20*time.Second)
+
+		results := startPuts(c, account, callCount)
+		region.moveBucket(account, 2)
+		region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 2, Epoch: 2}}})
+		require.NoError(t, c.maps.store.Set(region.maps.Current()))
+		for range callCount {
+			require.NoError(t, <-results)
+		}
+		requireGet(t, c, account, 1+callCount)
+	})
+}
+
+func TestClient_FailsNoCallInAnElectionWhileTheFormerOwnerIsLost(t *testing.T) {
+	const callCount = 100
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndMove(t, region)
+		region.stopCell(1)
+		offerPuts(c, region.findAccount(1, account), 20*time.Second)
+
+		nodes := region.cells[2].nodes
+		nodes[0].server.Stop()
+		results := startPuts(c, account, callCount)
+		time.Sleep(3 * time.Second)
+		region.elect(nodes[1], nodes[2])
+		for range callCount {
+			require.NoError(t, <-results)
+		}
+		requireGet(t, c, account, 2+callCount)
+	})
+}
+
+func TestClient_FailsEachWaitingCallAtItsOwnTimeout(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.stopCell(1)
+		timeouts := []time.Duration{time.Minute, 30 * time.Millisecond, 3 * time.Second, 400 * time.Millisecond}
+		startTime, delays := time.Now(), make(chan time.Duration, len(timeouts))
+		for _, timeout := range timeouts {
+			c.Start(newGet(account).Envelope(), timeout, func(*cellindexv1.Response, error) { delays <- time.Since(startTime) - timeout })
+		}
+		for range timeouts {
+			require.InDelta(t, tickInterval/2, <-delays, float64(tickInterval/2))
+		}
+	})
+}
+
+func TestClient_NeverRetriesCallThatWasCanceledInItsBackoff(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		ctx, cancel := context.WithCancel(t.Context())
+		region.update(func() {
+			region.refuse = func(*callpb.Call) *cellindexv1.Error {
+				region.refuse = nil
+				time.AfterFunc(time.Microsecond, cancel)
+				return cellindexv1.NewError(cellindexv1.Error_MOVING, "moving")
+			}
+		})
+		_, err := c.PutObject(ctx, newPut(account))
+		require.ErrorIs(t, err, context.Canceled)
+		time.Sleep(time.Second)
+		requireGet(t, c, account, 1)
+	})
+}
