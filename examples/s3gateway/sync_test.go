@@ -158,6 +158,7 @@ func (h *harness) newRcloneCommand(arguments ...string) *exec.Cmd {
 
 func TestSyncTreeWithRcloneDuringMoveAndFailover(t *testing.T) {
 	if _, err := exec.LookPath("rclone"); err != nil {
+		require.Empty(t, os.Getenv("CI"), "CI requires rclone: %v", err)
 		t.Skip("rclone is not on the PATH")
 	}
 	h, tree := startHarness(t), buildTree()
