@@ -73,7 +73,11 @@ func (r *recorder) recordCall(call workload.Call, scheduledAt time.Time, sendLag
 	if second == nil {
 		return
 	}
-	r.result.SendLag.record(sendLag, nil)
+	if errors.Is(err, errUnsent) {
+		r.result.SendLag.FailureCount++
+	} else {
+		r.result.SendLag.record(sendLag, nil)
+	}
 	r.result.ensureCell(cell)[call.Operation].record(latency, err)
 	if slices.Contains(r.watchedCells, cell) {
 		second.Watched.record(latency, err)

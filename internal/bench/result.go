@@ -21,7 +21,8 @@ type Result struct {
 	// Cells attributes each call to the cell that owned its bucket at the start.
 	Cells    map[routing.CellID]*OperationLatencies `json:"cells"`
 	Timeline []Second                               `json:"timeline"`
-	// SendLag is the time by which calls were sent after their scheduled time.
+	// SendLag is the time by which calls were sent after their scheduled time. Its
+	// failures are the calls that were not sent, any of which makes the run void.
 	SendLag          Latencies `json:"send_lag"`
 	WrongAnswerCount int64     `json:"wrong_answer_count"`
 	// ErrorSamples holds wrong answers in preference to other errors.

@@ -3,12 +3,9 @@ package bench
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/bench/workload"
 	"github.com/vokara/cellindex/internal/routing"
 )
@@ -105,73 +102,4 @@ func Run(ctx context.Context, target Target, config RunConfig) (*Result, error) 
 	}
 	workers.Wait()
 	return &recorder.result, ctx.Err()
-}
-
-// sender is one of the goroutines that share a generator's load.
-type sender struct {
-	target    Target
-	recorder  *recorder
-	config    *RunConfig
-	share     Share
-	generator *workload.Generator
-	random    *rand.Rand
-}
-
-func newSenders(target Target, recorder *recorder, config *RunConfig) []*sender {
-	// One sender sustains several times this rate; more senders add wake-ups.
-	const ratePerSender, maxSenderCount = 50_000, 8
-	count := 1 + int(max(config.Rate, config.FinalRate)*config.Dataset.Spec.Burst.Multiplier/ratePerSender)
-	if config.Rate == 0 {
-		count = min(config.Concurrency, (runtime.GOMAXPROCS(0)+1)/2)
-	}
-	senders := make([]*sender, min(count, maxSenderCount))
-	for i := range senders {
-		random := rand.New(rand.NewPCG(config.Seed, uint64(i)))
-		generator := workload.NewGenerator(config.Dataset, random.Uint64())
-		senders[i] = &sender{target, recorder, config, Share{i, len(senders)}, generator, random}
-	}
-	return senders
-}
-
-func (s *sender) run(ctx context.Context, start, end time.Time) {
-	if s.config.Rate == 0 {
-		s.runClosedLoop(ctx, end)
-	} else {
-		s.runOpenLoop(ctx, start, end)
-	}
-}
-
-func (s *sender) runClosedLoop(ctx context.Context, end time.Time) {
-	limiter := make(callLimiter, (s.config.Concurrency+s.share.Index)/s.share.Count)
-	defer limiter.waitUntilIdle()
-	release := limiter.release
-	for now := time.Now(); now.Before(end) && ctx.Err() == nil; {
-		limiter.acquire()
-		now = time.Now()
-		s.sendCall(now, 0, release)
-	}
-}
-
-func (s *sender) runOpenLoop(ctx context.Context, start, end time.Time) {
-	var pending sync.WaitGroup
-	defer pending.Wait()
-	done := pending.Done
-	for scheduledAt := time.Now(); ctx.Err() == nil; {
-		rate := s.config.getRate(scheduledAt.Sub(start)) / float64(s.share.Count)
-		scheduledAt = scheduledAt.Add(time.Duration(s.random.ExpFloat64() / rate * float64(time.Second)))
-		if !scheduledAt.Before(end) {
-			return
-		}
-		time.Sleep(time.Until(scheduledAt))
-		pending.Add(1)
-		s.sendCall(scheduledAt, time.Since(scheduledAt), done)
-	}
-}
-
-func (s *sender) sendCall(scheduledAt time.Time, sendLag time.Duration, done func()) {
-	call := s.generator.Next()
-	s.target.Submit(call.Request, scheduledAt.Add(s.config.Timeout), func(response *cellindexv1.Response, err error) {
-		s.recorder.recordCall(call, scheduledAt, sendLag, call.Check(response, err))
-		done()
-	})
 }

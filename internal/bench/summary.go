@@ -88,7 +88,7 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 		DurationSeconds:  len(r.Timeline),
 		WrongAnswerCount: r.WrongAnswerCount,
 		ErrorSamples:     r.ErrorSamples,
-		IsVoid:           r.SendLag.Percentile(99) > MaxSendLag,
+		IsVoid:           r.SendLag.Percentile(99) > MaxSendLag || r.SendLag.FailureCount > 0,
 		Total:            r.summarizeCells("ALL", (*OperationLatencies).total),
 		SendLag:          r.SendLag.summarize(),
 		EchoBefore:       r.EchoBefore.summarize(),

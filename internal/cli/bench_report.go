@@ -62,13 +62,16 @@ func reportSummary(env *environment, summary bench.Summary) error {
 	if err := printResult(env, summary, func(output io.Writer) error { return printBenchSummary(output, summary) }); err != nil {
 		return err
 	}
+	var problems []error
 	if summary.ErrorCount+summary.WrongAnswerCount > 0 {
-		return fmt.Errorf("run had %d failed calls and %d wrong answers", summary.ErrorCount, summary.WrongAnswerCount)
+		problems = append(problems, fmt.Errorf("run had %d failed calls and %d wrong answers", summary.ErrorCount, summary.WrongAnswerCount))
 	}
-	if summary.IsVoid {
-		return fmt.Errorf("run is void: p99 send lag is %s ms, expected at most %s ms", summary.SendLag.P99, bench.MaxSendLag)
+	if unsentCount := summary.SendLag.ErrorCount; unsentCount > 0 {
+		problems = append(problems, fmt.Errorf("run is void: the generator fell behind and did not send %d calls; lower --rate or add generators", unsentCount))
+	} else if summary.IsVoid {
+		problems = append(problems, fmt.Errorf("run is void: p99 send lag is %s ms, expected at most %s ms", summary.SendLag.P99, bench.MaxSendLag))
 	}
-	return nil
+	return errors.Join(problems...)
 }
 
 func printBenchSummary(output io.Writer, summary bench.Summary) error {

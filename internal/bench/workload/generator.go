@@ -62,22 +62,36 @@ func NewGenerator(dataset *Dataset, seed uint64) *Generator {
 
 // Next returns the next call.
 func (g *Generator) Next() Call {
-	spec := &g.dataset.Spec
-	bucketIndex := int(sampleZipf(g.random, uint64(len(g.dataset.Buckets)), spec.BucketPopularitySkew))
-	switch draw, mix := g.random.Float64()*spec.Mix.total(), spec.Mix; {
-	case draw < mix.Get*spec.AbsentGetFraction:
-		return g.newAbsentGet(bucketIndex)
-	case draw < mix.Get:
-		return g.newGet(g.drawPopularObject(bucketIndex))
-	case draw < mix.Get+mix.Put*spec.NewKeyPutFraction:
-		return g.newCreate(bucketIndex)
-	case draw < mix.Get+mix.Put:
-		return g.newOverwrite(g.drawPopularObject(bucketIndex))
-	case draw < mix.Get+mix.Put+mix.Delete:
-		return g.newDelete(bucketIndex)
+	spec, call := &g.dataset.Spec, g.NextUnsent()
+	switch draw := g.random.Float64(); {
+	case call.Operation == Get && draw < spec.AbsentGetFraction:
+		return g.newAbsentGet(call.BucketIndex)
+	case call.Operation == Get:
+		return g.newGet(g.drawPopularObject(call.BucketIndex))
+	case call.Operation == Put && draw < spec.NewKeyPutFraction:
+		return g.newCreate(call.BucketIndex)
+	case call.Operation == Put:
+		return g.newOverwrite(g.drawPopularObject(call.BucketIndex))
+	case call.Operation == Delete:
+		return g.newDelete(call.BucketIndex)
 	default:
-		return g.newList(bucketIndex)
+		return g.newList(call.BucketIndex)
 	}
+}
+
+// NextUnsent returns the next call without its Request and Check.
+func (g *Generator) NextUnsent() Call {
+	spec := &g.dataset.Spec
+	call := Call{Operation: List, BucketIndex: int(sampleZipf(g.random, uint64(len(g.dataset.Buckets)), spec.BucketPopularitySkew))}
+	switch draw, mix := g.random.Float64()*spec.Mix.total(), spec.Mix; {
+	case draw < mix.Get:
+		call.Operation = Get
+	case draw < mix.Get+mix.Put:
+		call.Operation = Put
+	case draw < mix.Get+mix.Put+mix.Delete:
+		call.Operation = Delete
+	}
+	return call
 }
 
 // drawPopularObject scatters the popularity ranks over the bucket by
