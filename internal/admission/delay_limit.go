@@ -27,7 +27,7 @@ func (b backlog) estimateDelay(growthLimit float64) time.Duration {
 	return time.Duration(float64(b.oldestWait) * min(b.growthFactor, growthLimit))
 }
 
-// delayLimit decides how long a call may wait in the queue of a cell.
+// delayLimit decides how long a call may wait in the queue of a cell. All accounts share it.
 //
 // A stall, an election or cold caches leave a backlog that drains by itself.
 // Refusing it would shrink the clients' windows and prolong the outage. At first

@@ -38,3 +38,22 @@ func TestDelayLimit_AdmitCall(t *testing.T) {
 		require.Equal(t, test.expected, limit.admitCall(test.queued, now, now.Add(test.timeout)), test.name)
 	}
 }
+
+func TestDelayLimit_RecordOverload(t *testing.T) {
+	for _, test := range []struct {
+		name                string
+		elapsed, oldestWait time.Duration
+		expected            bool
+	}{
+		{"short wait", 0, maxQueueDelay, true},
+		{"long wait", 0, maxQueueDelay + 1, false},
+		{"long wait at the end of the backlog", backlogLifetime, maxQueueDelay + 1, false},
+		{"new backlog", backlogLifetime + 1, initialQueueDelay - 1, true},
+	} {
+		var limit delayLimit
+		overloadTime := time.Now()
+		limit.recordOverload(overloadTime)
+		now := overloadTime.Add(test.elapsed)
+		require.Equal(t, test.expected, limit.admitCall(backlog{test.oldestWait, 1}, now, now.Add(time.Hour)), test.name)
+	}
+}

@@ -155,6 +155,22 @@ func TestQueue_BoundsMemoryAndReservesSomeForOtherAccounts(t *testing.T) {
 	})
 }
 
+func TestQueue_LowersDelayLimitOnceFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := newTestCell(t)
+		cell.Enqueue(newMutations("large", 1, maxActiveSize))
+		synctest.Wait()
+		cell.Enqueue(newReads("delayed", minRefusedBacklog))
+		time.Sleep(2 * maxQueueDelay)
+		cell.Enqueue(newReads("delayed", 1))
+		require.Empty(t, cell.refusals)
+
+		cell.Enqueue(newMutations("large", 2, maxBacklogSize-maxActiveSize))
+		cell.Enqueue(newReads("delayed", 1))
+		require.Equal(t, map[string][]*cellindexv1.Error{"large": {errQueueFull}, "delayed": {errAccountBacklog}}, cell.refusals)
+	})
+}
+
 func TestQueue_DropsCallThatExpiredWhileQueued(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cell := newTestCell(t)
