@@ -22,6 +22,7 @@ func TestOperations(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness){
 		"Accounts": testAccounts, "Objects": testObjects, "Conditions": testConditions, "Listings": testListings,
 		"Versions": testVersions, "Multipart": testMultipart, "CrashBeforeKnownOutcome": testCrashBeforeKnownOutcome,
+		"UnknownLocation": testUnknownLocation,
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := *shared
@@ -132,6 +133,13 @@ func testMultipart(t *testing.T, h *harness) {
 	abort := &s3.AbortMultipartUploadInput{Bucket: testBucket, Key: key, UploadId: uploadID}
 	requireResult(h.s3.AbortMultipartUpload(ctx, abort))(t)
 	require.Equal(t, "NoSuchUpload", getErrorCode(h.s3.AbortMultipartUpload(ctx, abort)))
+}
+
+func testUnknownLocation(t *testing.T, h *harness) {
+	for _, location := range []string{"volume-7/123", strings.Repeat("A", 26)} {
+		h.runCLI("object", "put", testAccount+"/"+*testBucket+"/k", "--size", "5", "--location", location)
+		require.Equal(t, "InvalidObjectState", getErrorCode(h.readObject("k", s3.GetObjectInput{})))
+	}
 }
 
 // testCrashBeforeKnownOutcome ends one write before its index call and one after it.

@@ -3,10 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -100,66 +97,4 @@ func (s selection) buildHeaders() *s3.GetObjectOutput {
 		output.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", s.offset, s.offset+s.length-1, s.Size))
 	}
 	return output
-}
-
-func (g *gateway) openContent(ctx context.Context, version objectVersion, offset, length int64) (io.ReadCloser, error) {
-	reader := &contentReader{blobs: g.blobs, offset: offset, end: offset + length}
-	if version.PartCount == 0 {
-		reader.parts = []*cellindexv1.Part{{Location: version.Location, Size: version.Size}}
-		return reader, nil
-	}
-	for offset < reader.end {
-		response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
-			Account: g.getAccount(ctx), Bucket: version.bucket, Key: version.Key, VersionId: version.VersionId,
-			IfMatch: version.Etag, Range: &cellindexv1.ByteRange{Offset: offset, Length: reader.end - offset},
-		})
-		if len(response.GetParts()) == 0 {
-			// The version may have been replaced since it was read, which a retry resolves.
-			return nil, convertError(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "read parts at offset %d: %v", offset, err))
-		}
-		reader.parts = append(reader.parts, response.Parts...)
-		last := reader.parts[len(reader.parts)-1]
-		offset = last.Offset + last.Size
-	}
-	return reader, nil
-}
-
-// contentReader reads the bytes [offset, end) of an object, with one file open
-// at a time. Locations are never reused, so a download that outlasts the garbage
-// grace period can fail but cannot return another object's bytes.
-type contentReader struct {
-	blobs       blobStore
-	parts       []*cellindexv1.Part
-	offset, end int64
-	// file belongs to parts[0], or is nil.
-	file *os.File
-}
-
-func (r *contentReader) Read(buffer []byte) (count int, err error) {
-	if r.offset == r.end {
-		return 0, io.EOF
-	}
-	part := r.parts[0]
-	if r.file == nil {
-		if r.file, err = r.blobs.open(string(part.Location)); err != nil {
-			return 0, err
-		}
-	}
-	partEnd := min(part.Offset+part.Size, r.end)
-	count, err = r.file.ReadAt(buffer[:min(int64(len(buffer)), partEnd-r.offset)], r.offset-part.Offset)
-	if r.offset += int64(count); r.offset == partEnd {
-		r.parts = r.parts[1:]
-		return count, r.Close()
-	}
-	if errors.Is(err, io.EOF) {
-		err = fmt.Errorf("blob %s has fewer than %d bytes", part.Location, part.Size)
-	}
-	return count, err
-}
-
-func (r *contentReader) Close() (err error) {
-	if r.file != nil {
-		r.file, err = nil, r.file.Close()
-	}
-	return err
 }
