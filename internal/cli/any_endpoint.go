@@ -33,7 +33,7 @@ func callAnyEndpoint[Response any](ctx context.Context, env *environment, call f
 			return response, simplifyRPCError(err)
 		}
 	}
-	return response, fmt.Errorf("no endpoint is usable: %w", err)
+	return response, fmt.Errorf("no endpoint is usable: %w", explainEndpointError(err))
 }
 
 func findRespondingEndpoint(ctx context.Context, pool *transport.Pool, addresses []string) (*grpc.ClientConn, error) {

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/bench"
 	"github.com/vokara/cellindex/internal/bench/workload"
 )
@@ -53,7 +52,7 @@ func (o *datasetOptions) connectGenerator(ctx context.Context, env *environment)
 	}
 	config := env.clientConfig()
 	config.FollowerReads = o.followerReads
-	regionClient, err := client.New(ctx, config)
+	regionClient, err := connectClient(ctx, config)
 	return bench.RegionTarget{Client: regionClient}, err
 }
 

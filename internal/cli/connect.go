@@ -2,6 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/transport"
@@ -14,7 +18,20 @@ func (e *environment) clientConfig() client.Config {
 
 // newClient connects to the region. The caller closes the client.
 func (e *environment) newClient(ctx context.Context) (*client.Client, error) {
-	return client.New(ctx, e.clientConfig())
+	return connectClient(ctx, e.clientConfig())
+}
+
+func connectClient(ctx context.Context, config client.Config) (*client.Client, error) {
+	connected, err := client.New(ctx, config)
+	return connected, explainEndpointError(err)
+}
+
+// explainEndpointError recognizes a request for the routing map that reached a router.
+func explainEndpointError(err error) error {
+	if status.Code(err) == codes.Unimplemented {
+		return fmt.Errorf("%w\n--endpoints takes the addresses of nodes, not of routers", err)
+	}
+	return err
 }
 
 // newPool returns a pool of gRPC connections to nodes. The caller closes it.

@@ -3,6 +3,8 @@ package cli
 import (
 	"io"
 	"log/slog"
+	"net"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -39,6 +41,11 @@ func (e *environment) addFlags(flags *pflag.FlagSet) {
 }
 
 func (e *environment) initialize() (err error) {
+	for _, endpoint := range e.endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil || strings.Contains(endpoint, "/") {
+			return newUsageError("an element of --endpoints", endpoint, "HOST:PORT")
+		}
+	}
 	options := &slog.HandlerOptions{Level: e.logLevel}
 	e.logger = slog.New(slog.NewTextHandler(e.stderr, options))
 	if e.logFormat == "json" {

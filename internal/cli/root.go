@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -82,8 +83,24 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
+	for _, subcommand := range subcommands {
+		addUsageToArgumentErrors(subcommand)
+	}
 	command.AddCommand(subcommands...)
 	return command
+}
+
+// addUsageToArgumentErrors names the expected arguments, of which cobra gives only the number.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	validate := command.Args
+	if _, expected, hasArguments := strings.Cut(command.Use, " "); hasArguments && validate != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := validate(command, arguments); err != nil {
+				return fmt.Errorf("%w; expected %s", err, expected)
+			}
+			return nil
+		}
+	}
 }
 
 // requireFlags marks flags that command defines as required.

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+)
+
+func TestCommandLineErrorsNameTheExpectedValue(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	router := grpc.NewServer()
+	defer router.Stop()
+	go func() { _ = router.Serve(listener) }()
+
+	for _, test := range []struct {
+		commandLine, expected string
+		expectedCode          exitCode
+	}{
+		{"bucket list", "received 0; expected ACCOUNT\n", exitUsage},
+		{"version --endpoints http://127.0.0.1:7001", "expected HOST:PORT", exitUsage},
+		{"version --endpoints http://127.0.0.1", "expected HOST:PORT", exitUsage},
+		{"version --endpoints 127.0.0.1", "expected HOST:PORT", exitUsage},
+		{"status --endpoints " + listener.Addr().String(), "addresses of nodes, not of routers", exitFailure},
+	} {
+		var stderr bytes.Buffer
+		require.Equal(t, int(test.expectedCode), Run(t.Context(), strings.Fields(test.commandLine), io.Discard, &stderr), test.commandLine)
+		require.Contains(t, stderr.String(), test.expected)
+	}
+}
