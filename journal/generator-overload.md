@@ -32,3 +32,7 @@ arrivals, with their operations and buckets, after the run. Dropping therefore c
 | Closed loop with 1,024 calls, twice; with 8,192 | 64,600; 59,900; 77,500 | 0.3 to 0.4 |
 
 Recording the 59 million dropped calls of the third row delayed the report by about 18 s.
+
+Calls that complete after the end raise the rates of such short runs. One run of 90 s, with the `standard` workload on 8 cells and 4 cores,
+without TLS, achieved 57,900 of 350,000 calls/s, against 46,200 in a closed loop of 1,024 calls. Its peak memory stayed at 3.1 GB from the 40th
+second, because the client limits its incomplete calls per cell.
