@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/wait"
 	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/wait"
 )
 
 const (
