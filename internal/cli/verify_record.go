@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -72,10 +73,7 @@ func recordHistory(ctx context.Context, env *environment, config load.Config, du
 	auditContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), verify.AuditTimeout)
 	defer cancel()
 	recorded, err := recorder.Finish(auditContext)
-	if err == nil {
-		err = recorded.Save(path)
-	}
-	if err != nil {
+	if err := errors.Join(err, recorded.Save(path)); err != nil {
 		return err
 	}
 	callCount := len(recorded.Calls)

@@ -4,7 +4,6 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -48,8 +47,8 @@ type Result struct {
 }
 
 // Run starts a region, injects faults under load, and checks the history. It fails
-// if the region does not recover from a fault. It then still returns a result,
-// if the audit is possible.
+// if the region does not recover from a fault or the audit is impossible. It then
+// still saves the history and returns a result.
 func Run(ctx context.Context, config Config) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -69,8 +68,14 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	defer recorder.Stop()
 
+	dialer := transport.Dialer{TLS: region.Credentials.ClientConfig}
 	injector := faults.Injector{
 		Region: region, RuleFile: ruleFile, Buckets: recorder.Buckets(), Random: rand.New(rand.NewPCG(config.Seed, 0)), Logger: config.Region.Logger,
+		CompareDigests: func(ctx context.Context, cell routing.CellID) error {
+			pool := transport.NewPool(dialer)
+			defer pool.Close()
+			return compareDigests(ctx, pool, cell, routes.Nodes())
+		},
 	}
 	faultCounts, faultErr := injector.Run(ctx, config.Faults, config.Duration)
 
@@ -80,15 +85,13 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	auditContext, cancelAudit := context.WithTimeout(ctx, auditTimeout)
 	defer cancelAudit()
-	recorded, err := recorder.Finish(auditContext)
-	if err != nil {
-		return nil, cmp.Or(faultErr, err)
-	}
+	recorded, auditErr := recorder.Finish(auditContext)
+	saveErr := recorded.Save(filepath.Join(config.Region.DataDirectory, HistoryFile))
 	result := &Result{check.Histories(check.DefaultTimeout, recorded), faultCounts}
-	if faultErr == nil {
-		result.Violations = append(result.Violations, CheckReplicas(auditContext, routes, transport.Dialer{TLS: region.Credentials.ClientConfig})...)
+	if faultErr == nil && auditErr == nil {
+		result.Violations = append(result.Violations, CheckReplicas(auditContext, routes, dialer)...)
 	}
-	return result, errors.Join(faultErr, recorded.Save(filepath.Join(config.Region.DataDirectory, HistoryFile)))
+	return result, errors.Join(faultErr, auditErr, saveErr)
 }
 
 // startLoad connects clients that are closed when ctx ends.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/routing"
 )
 
 func (i *Injector) wipeDisk(_ context.Context, target *devcluster.Process) error {
@@ -44,12 +46,23 @@ func (i *Injector) corruptDisk(ctx context.Context, target *devcluster.Process) 
 		return err
 	}
 	for _, cell := range append(status.Cells, status.Control) {
-		if slices.Contains(cell.Voters, target.Name) {
-			// The command fails if it finds the corruption.
-			i.Logger.Debug("scrubbed cell", "cell", cell.Id, "error", i.runCommand(ctx, "cell", "scrub", cell.Id))
+		if slices.Contains(slices.Concat(cell.Voters, cell.Learners), target.Name) {
+			if err := i.scrubCell(ctx, cell.Id); err != nil {
+				return fmt.Errorf("scrub %s: %w", cell.Id, err)
+			}
 		}
 	}
 	return nil
+}
+
+func (i *Injector) scrubCell(ctx context.Context, name string) error {
+	cell, err := routing.ParseCellID(name)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return i.CompareDigests(ctx, cell)
 }
 
 func (i *Injector) corruptFile(directory string) error {

@@ -22,6 +22,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/routing"
 	"github.com/vokara/cellindex/internal/wait"
 )
 
@@ -85,8 +86,12 @@ type Injector struct {
 	RuleFile string
 	// Buckets are the candidates for moves, as ACCOUNT/BUCKET.
 	Buckets []string
-	Random  *rand.Rand
-	Logger  *slog.Logger
+	// CompareDigests scrubs cell until every replica reports a digest, which a
+	// corrupt one does only after its rebuild. It fails if any two digests differ.
+	CompareDigests func(ctx context.Context, cell routing.CellID) error
+
+	Random *rand.Rand
+	Logger *slog.Logger
 }
 
 // Run injects kinds in random order, each equally often, until duration has passed

@@ -34,6 +34,8 @@ type bucket struct {
 	lastETags [keysPerGroup]atomic.Pointer[string]
 	// result belongs to the collector until the load stops.
 	result history.Bucket
+	// isAudited is set once result is complete.
+	isAudited bool
 }
 
 func (r *Recorder) chooseBuckets() (buckets []*bucket) {

@@ -150,15 +150,23 @@ func (r *Recorder) Stop() {
 	r.workers.Wait()
 }
 
-// Finish stops the load and audits the buckets. It waits for unavailable cells until ctx ends.
+// Finish stops the load and audits the buckets. It waits for unavailable cells until
+// ctx ends. With an error, it still returns every call and the completed audits.
 func (r *Recorder) Finish(ctx context.Context) (*history.History, error) {
 	r.Stop()
-	if err := r.visitBuckets(ctx, (*bucket).audit); err != nil {
-		return nil, fmt.Errorf("final audit: %w", err)
-	}
+	err := r.visitBuckets(ctx, func(target *bucket, ctx context.Context) error {
+		err := target.audit(ctx)
+		target.isAudited = err == nil
+		return err
+	})
 	recorded := &history.History{Seed: r.config.Seed, Calls: r.calls}
 	for _, target := range r.buckets {
-		recorded.Buckets = append(recorded.Buckets, target.result)
+		if target.isAudited {
+			recorded.Buckets = append(recorded.Buckets, target.result)
+		}
+	}
+	if err != nil {
+		return recorded, fmt.Errorf("final audit: %w", err)
 	}
 	return recorded, nil
 }
