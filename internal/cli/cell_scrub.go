@@ -14,9 +14,9 @@ func newCellScrubCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "scrub CELL",
 		Short: "Verify and compare the replicas of a cell now",
-		Long: `Have every replica of a cell read its data at one log index, and compare their
-digests. A replica that is corrupt or differs from a majority is rebuilt. The
-command exits 1 unless every replica answers with the same digest.`,
+		Long: `Have every replica of a cell hash its data at one log index and verify the
+checksums of its files. A replica that is corrupt or differs from a majority is
+rebuilt. The command exits 1 unless every replica answers with the same digest.`,
 		Example: "  cellindex cell scrub cell-017",
 		Args:    requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -1,5 +1,5 @@
-// Package directio appends to a file durably, without the page cache and without
-// occupying a Go processor while the disk works.
+// Package directio reads and durably appends to a file without the page cache. An
+// append occupies no Go processor while the disk works.
 //
 // A goroutine in fdatasync keeps its processor until the runtime's monitor thread
 // takes it away, which on a busy machine takes longer than the sync. A node with
@@ -23,7 +23,7 @@ const (
 // File appends from a given offset, over the existing content. One goroutine at a
 // time may call Append, and only Close after an error. ReadAt is safe for concurrent use.
 type File struct {
-	file *os.File
+	Reader
 	// tail holds the content from tailOffset, which is aligned, to the end of the last append.
 	tail       []byte
 	tailOffset int64
@@ -37,7 +37,7 @@ func Open(path string, appendOffset int64) (*File, error) {
 		return nil, err
 	}
 	tailSize := int(appendOffset % blockSize)
-	f := &File{file: file, tail: allocateAligned(blockSize)[:tailSize], tailOffset: appendOffset - int64(tailSize)}
+	f := &File{Reader: Reader{file}, tail: allocateAligned(blockSize)[:tailSize], tailOffset: appendOffset - int64(tailSize)}
 	// Reading a whole block, even for an empty tail, also tests the alignment.
 	if count, err := file.ReadAt(f.tail[:blockSize], f.tailOffset); count < tailSize || count == 0 && !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, file.Close())
@@ -63,20 +63,6 @@ func (f *File) Append(data []byte) error {
 	f.tail, f.tailOffset = append(f.tail[:0], buffer[completeSize:size]...), f.tailOffset+int64(completeSize)
 	return nil
 }
-
-// ReadAt implements io.ReaderAt.
-func (f *File) ReadAt(destination []byte, offset int64) (int, error) {
-	skippedSize := int(offset % blockSize)
-	buffer := allocateAligned(skippedSize + len(destination))
-	count, err := f.file.ReadAt(buffer, offset-int64(skippedSize))
-	if count = copy(destination, buffer[skippedSize:max(count, skippedSize)]); count < len(destination) {
-		return count, err
-	}
-	return count, nil
-}
-
-// Close closes the file.
-func (f *File) Close() error { return f.file.Close() }
 
 func alignUp(size int) int { return (size + blockSize - 1) / blockSize * blockSize }
 

@@ -70,6 +70,10 @@ func (p *contextPool) put(c *aioContext) {
 	p.contexts = append(p.contexts, c)
 }
 
+func openForReading(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+}
+
 func openDirect(path string) (*os.File, error) {
 	c, err := idleContexts.get()
 	if err != nil {

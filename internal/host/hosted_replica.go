@@ -149,6 +149,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		StateMachine: application,
 		Network:      replicaNetwork{r},
 		ScrubLimiter: r.host.scrubs.readLimiter,
+		FinishScrub:  r.rewriteManifest,
 		Logger:       r.logger,
 	})
 	if err != nil {

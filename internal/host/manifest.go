@@ -82,6 +82,13 @@ func (r *hostedReplica) updateManifest(change func(*peerpb.ReplicaManifest)) err
 	return nil
 }
 
+// rewriteManifest repairs any damage to the file, which only the next process would read.
+func (r *hostedReplica) rewriteManifest() {
+	if err := r.updateManifest(func(*peerpb.ReplicaManifest) {}); err != nil {
+		r.logger.Warn("failed to rewrite the manifest", "error", err)
+	}
+}
+
 // markSuspect stops the replica for good, even if it fails to record that. It
 // keeps an earlier suspicion.
 func (r *hostedReplica) markSuspect(suspicion *peerpb.Suspicion) error {

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// With these defaults, a node can scrub 675 GiB of keys and values per interval.
+	// With these defaults, a node can read 675 GiB per interval. A scrub reads a
+	// replica twice: its uncompressed keys and values, and then its files.
 	DefaultScrubInterval       = 24 * time.Hour
 	DefaultScrubBytesPerSecond = 8 << 20
 	scrubBurstBytes            = 1 << 20
@@ -42,8 +43,8 @@ func newScrubLimits(config Config) *scrubLimits {
 	}
 }
 
-// ScrubCell has every replica of a cell that this node leads read and hash its
-// store at one log index. A replica becomes suspect if it finds a corrupt block,
+// ScrubCell has every replica of a cell that this node leads hash its store at one
+// log index and verify its files. A replica becomes suspect if it finds corruption,
 // or if its digest differs from that of a majority of the voters.
 func (h *Host) ScrubCell(ctx context.Context, cell routing.CellID) (*peerpb.DigestReport, error) {
 	running := h.network.findInstance(cell)

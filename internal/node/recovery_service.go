@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// scrubTimeout is four times what the largest cell takes at the scrub rate.
+	// scrubTimeout is over twice what the largest cell takes at the scrub rate.
 	scrubTimeout = 2 * time.Hour
 	// maxScrubAttemptCount outlasts an election.
 	maxScrubAttemptCount = 200

@@ -61,3 +61,29 @@ func TestScrubWithoutAnAgreeingMajorityDiscardsNothing(t *testing.T) {
 		require.Contains(t, r.listProblemCodes(), "cell_diverged")
 	})
 }
+
+// The running replica has these files open or cached, so only a restart would read
+// the damage, possibly while another replica is down.
+func TestScrubLeavesNoDamageForARestartToFind(t *testing.T) {
+	for name, file := range map[string]struct{ subdirectory, suffix string }{
+		"log":      {"log", ".log"},
+		"manifest": {"", "manifest"},
+		"table":    {"store", ".sst"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				require.NoError(t, r.putObject(testCell, "before"))
+				r.b.rewriteFiles(file.subdirectory, file.suffix, flipFirstByte)
+				if !r.scrubCell(testCell).Consistent {
+					r.waitForRebuild(r.b, testCell)
+				}
+
+				r.c.powerOff()
+				r.b.powerOff()
+				r.b.start()
+				r.waitUntil("the cell accepts a write", func() bool { return r.putObject(testCell, "after") == nil })
+				r.requireKeys(testCell, "after", "before")
+			})
+		})
+	}
+}

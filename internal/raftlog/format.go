@@ -89,6 +89,10 @@ func decodeRecord(data []byte, salt uint64) (payload []byte, valid bool) {
 	return payload, binary.LittleEndian.Uint32(data[12:]) == crc32.Update(computeChecksum(data[8:12]), castagnoli, payload)
 }
 
+func newInvalidRecordError(offset int64) error {
+	return fmt.Errorf("%w: the synced record at offset %d is invalid", kv.ErrCorruption, offset)
+}
+
 // containsRecord reports whether a valid record starts anywhere in data.
 func containsRecord(data []byte, salt uint64) bool {
 	marker := binary.LittleEndian.AppendUint64(nil, salt)

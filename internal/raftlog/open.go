@@ -124,7 +124,7 @@ func (x *logIndex) applySegment(source *segment, content []byte) error {
 		payload, valid := decodeRecord(rest, source.header.Salt)
 		if !valid || len(payload) == 0 {
 			if len(rest) > 0 && containsRecord(rest[1:], source.header.Salt) {
-				return fmt.Errorf("%w: the synced record at offset %d is invalid", kv.ErrCorruption, source.size)
+				return newInvalidRecordError(source.size)
 			}
 			return nil
 		}

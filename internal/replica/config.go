@@ -38,8 +38,10 @@ type Config struct {
 	Store        *storage.Store
 	StateMachine StateMachine
 	Network      Network
-	// ScrubLimiter limits the bytes per second read for digests. Nil means no limit.
+	// ScrubLimiter limits the bytes per second that scrubs read. Nil means no limit.
 	ScrubLimiter *rate.Limiter
+	// FinishScrub, unless it is nil, is the last step of a scrub that has found no damage.
+	FinishScrub func()
 	// Logger may be nil.
 	Logger *slog.Logger
 }

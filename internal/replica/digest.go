@@ -10,6 +10,8 @@ import (
 
 	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/scrubio"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 const (
@@ -23,12 +25,13 @@ const (
 type digestJob struct {
 	index  uint64
 	cancel context.CancelFunc
-	// value is nil until the scan has finished.
+	// value is nil until the scrub has finished.
 	value []byte
 }
 
-// CompareDigests has every member scan its store as of one log index, and returns
-// their digests. Call it on the leader. A member whose scan finds corruption fails.
+// CompareDigests has every member scan its store as of one log index and verify its
+// files, and returns their digests. Call it on the leader. A member that finds
+// corruption fails.
 func (r *Replica) CompareDigests(ctx context.Context) (*peerpb.DigestReport, error) {
 	lead, err := r.waitForServing(ctx)
 	if err != nil {
@@ -91,7 +94,7 @@ func (r *Replica) answerDigestRequestLocked(request *peerpb.RaftMessage) {
 	r.sendLocked(response)
 }
 
-// startDigest scans the store in the background. The entry at index must be the last applied.
+// startDigest scrubs the replica in the background. The entry at index must be the last applied.
 func (r *Replica) startDigest(index uint64) {
 	r.config.Store.SetIngestionBarrier() // A restart may compute this digest again.
 	snapshot := r.config.Store.NewSnapshot()
@@ -101,11 +104,10 @@ func (r *Replica) startDigest(index uint64) {
 		job := &digestJob{index: index, cancel: cancel}
 		r.digest = job
 		r.startWorker(func() error {
-			defer snapshot.Close()
 			defer cancel()
-			value, err := computeDigest(ctx, snapshot, r.config.ScrubLimiter)
+			value, err := r.runScrub(ctx, snapshot)
 			if err != nil && ctx.Err() == nil {
-				return fmt.Errorf("compute digest at index %d: %w", index, err)
+				return fmt.Errorf("scrub at index %d: %w", index, err)
 			}
 			r.update(func() { job.value = value })
 			return nil
@@ -114,6 +116,27 @@ func (r *Replica) startDigest(index uint64) {
 	if !running {
 		snapshot.Close()
 	}
+}
+
+// runScrub closes snapshot, and returns its digest if all files are intact.
+func (r *Replica) runScrub(ctx context.Context, snapshot *storage.Snapshot) ([]byte, error) {
+	defer snapshot.Close()
+	limiter := r.config.ScrubLimiter
+	digest, err := computeDigest(ctx, snapshot, limiter)
+	if err != nil {
+		return nil, err
+	}
+	snapshot.Close() // It keeps obsolete tables on the disk.
+	if err := r.config.Store.VerifyFiles(ctx, limiter); err != nil {
+		return nil, err
+	}
+	if err := r.config.Log.VerifyFiles(ctx, limiter); err != nil {
+		return nil, err
+	}
+	if r.config.FinishScrub != nil {
+		r.config.FinishScrub()
+	}
+	return digest, nil
 }
 
 func (r *Replica) cancelDigestLocked() {
@@ -136,10 +159,7 @@ func computeDigest(ctx context.Context, reader kv.Reader, limiter *rate.Limiter)
 		}
 		_, _ = hash.Write(chunk)
 		chunk = chunk[:0]
-		if limiter == nil {
-			return ctx.Err()
-		}
-		return limiter.WaitN(ctx, min(size, limiter.Burst()))
+		return scrubio.WaitForBudget(ctx, limiter, size)
 	})
 	if err != nil {
 		return nil, err

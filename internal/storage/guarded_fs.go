@@ -60,7 +60,7 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		fs.health.fail(err)
 		return vfs.NewMem().Create("discarded", category)
 	default:
-		return metadataFile{file, fs}, nil
+		return &metadataFile{File: file, fs: fs, path: path}, nil
 	}
 }
 
@@ -80,11 +80,19 @@ func (fs guardedFS) OpenDir(path string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return metadataFile{directory, fs}, nil
+	return &metadataFile{File: directory, fs: fs, path: path}, nil
 }
 
 func (fs guardedFS) Rename(oldPath, newPath string) error {
-	return fs.guardChange(func() error { return fs.FS.Rename(oldPath, newPath) })
+	return fs.guardChange(func() error {
+		checksum, found := fs.store.metadata.removeChecksum(oldPath)
+		fs.store.metadata.removeChecksum(newPath)
+		err := fs.FS.Rename(oldPath, newPath)
+		if err == nil && found {
+			fs.store.metadata.setChecksum(newPath, checksum)
+		}
+		return err
+	})
 }
 
 // Remove returns its error, which Pebble tolerates.
@@ -92,6 +100,7 @@ func (fs guardedFS) Remove(path string) error {
 	if fs.health.getFailure() != nil {
 		return nil
 	}
+	fs.store.metadata.removeChecksum(path)
 	return fs.FS.Remove(path)
 }
 
@@ -99,15 +108,21 @@ func (fs guardedFS) Unwrap() vfs.FS { return fs.FS }
 
 type metadataFile struct {
 	vfs.File
-	fs guardedFS
+	fs      guardedFS
+	path    string
+	written fileChecksum
 }
 
-func (f metadataFile) Write(data []byte) (int, error) {
+func (f *metadataFile) Write(data []byte) (int, error) {
 	return len(data), f.fs.guardChange(func() error {
+		f.written = f.written.addData(data) // A vfs.File may modify data.
 		_, err := f.File.Write(data)
+		if err == nil {
+			f.fs.store.metadata.setChecksum(f.path, f.written)
+		}
 		return err
 	})
 }
 
-func (f metadataFile) Sync() error     { return f.fs.guardChange(f.File.Sync) }
-func (f metadataFile) SyncData() error { return f.fs.guardChange(f.File.SyncData) }
+func (f *metadataFile) Sync() error     { return f.fs.guardChange(f.File.Sync) }
+func (f *metadataFile) SyncData() error { return f.fs.guardChange(f.File.SyncData) }

@@ -1,10 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 
 	"github.com/vokara/cellindex/internal/kv"
@@ -17,20 +17,24 @@ const PartialTableKeyspace = 0x0f
 // the table was abandoned.
 var ErrChunkOutOfOrder = errors.New("table chunk is out of order")
 
-// partialTable describes the chunks of an incomplete table. It is the value of
-// the table's key.
-type partialTable struct {
-	Size     int64
-	Checksum uint32
-}
-
-// readPartialTable returns the zero partialTable if tableKey is absent.
-func readPartialTable(reader kv.Reader, tableKey []byte) (table partialTable, err error) {
+// readPartialTable returns the value of an incomplete table's key, which describes
+// its chunks, or the zero fileChecksum if tableKey is absent.
+func readPartialTable(reader kv.Reader, tableKey []byte) (table fileChecksum, err error) {
 	value, found, err := reader.Get(tableKey)
 	if found {
 		_, err = binary.Decode(value, binary.BigEndian, &table)
 	}
 	return table, err
+}
+
+func scanPartialTables(reader kv.Reader, visit func(tableKey []byte, table fileChecksum) error) error {
+	return kv.Scan(reader, kv.PrefixRange([]byte{PartialTableKeyspace}), func(key, _ []byte) error {
+		table, err := readPartialTable(reader, key)
+		if err != nil {
+			return err
+		}
+		return visit(key, table)
+	})
 }
 
 // WriteTableChunk adds chunk to its table, or writes nothing and returns an error.
@@ -47,8 +51,7 @@ func (t *Transaction) WriteTableChunk(chunk kv.TableChunk) error {
 	if chunk.Offset != table.Size {
 		return fmt.Errorf("%w: it starts at offset %d, expected %d", ErrChunkOutOfOrder, chunk.Offset, table.Size)
 	}
-	table = partialTable{table.Size + int64(len(chunk.Data)), crc32.Update(table.Checksum, crc32.IEEETable, chunk.Data)}
-	value, err := binary.Append(nil, binary.BigEndian, table)
+	value, err := binary.Append(nil, binary.BigEndian, table.addData(chunk.Data))
 	if err != nil {
 		return err
 	}
@@ -64,8 +67,8 @@ func (t *Transaction) WriteTableChunk(chunk kv.TableChunk) error {
 // exportPartialTables writes each incomplete table of the snapshot as one chunk,
 // so that the receiver can apply the table's later chunks.
 func (s *Snapshot) exportPartialTables(output io.Writer) error {
-	return kv.Scan(s, kv.PrefixRange([]byte{PartialTableKeyspace}), func(key, _ []byte) error {
-		data, err := s.readStagedFile(key)
+	return scanPartialTables(s, func(key []byte, expected fileChecksum) error {
+		data, err := s.readStagedFile(key, expected)
 		if err != nil {
 			return fmt.Errorf("read staged table %x: %w", key, err)
 		}
@@ -77,22 +80,18 @@ func (s *Snapshot) exportPartialTables(output io.Writer) error {
 
 // readStagedFile does not take an absent or empty file for corruption, because
 // the store may have completed the table since the snapshot.
-func (s *Snapshot) readStagedFile(tableKey []byte) ([]byte, error) {
-	expected, err := readPartialTable(s, tableKey)
-	if err != nil {
-		return nil, err
-	}
+func (s *Snapshot) readStagedFile(tableKey []byte, expected fileChecksum) ([]byte, error) {
 	file, err := s.store.engine.config.FS.Open(s.store.getStagedPath(tableKey))
 	if err != nil {
 		return nil, err
 	}
 	data, err := io.ReadAll(io.LimitReader(file, expected.Size))
-	switch actual := crc32.ChecksumIEEE(data); {
+	switch {
 	case err != nil:
 	case len(data) == 0:
 		err = errors.New("the file was removed")
-	case actual != expected.Checksum:
-		err = fmt.Errorf("%w: checksum is %#x, expected %#x", kv.ErrCorruption, actual, expected.Checksum)
+	default:
+		err = expected.verifyContent(bytes.NewReader(data))
 	}
 	return data, errors.Join(err, file.Close())
 }

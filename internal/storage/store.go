@@ -23,6 +23,7 @@ type Store struct {
 	scheduler *storeScheduler
 	sweeper   *sweeper
 	reclaimer *reclaimer
+	metadata  metadataChecksums
 
 	state     atomic.Pointer[storeState]
 	unflushed unflushedCounter

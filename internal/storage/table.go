@@ -119,14 +119,24 @@ func (s *Store) readFileBounds(path string) (kv.Range, error) {
 	if err != nil {
 		return kv.Range{}, err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
+	defer file.Close()
+	reader, err := s.newTableReader(file)
 	if err != nil {
-		return kv.Range{}, errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, s.options.MakeReaderOptions())
-	if err != nil {
-		return kv.Range{}, errors.Join(err, readable.Close())
+		return kv.Range{}, err
 	}
 	bounds, err := readTableBounds(reader)
 	return bounds, errors.Join(err, reader.Close())
 }
+
+// newTableReader returns a reader that uses no cache and does not close file.
+func (s *Store) newTableReader(file sstable.ReadableFile) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
+	if err != nil {
+		return nil, err
+	}
+	return sstable.NewReader(context.Background(), readable, s.options.MakeReaderOptions())
+}
+
+type borrowedFile struct{ sstable.ReadableFile }
+
+func (borrowedFile) Close() error { return nil }

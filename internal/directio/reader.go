@@ -1,0 +1,37 @@
+package directio
+
+import (
+	"errors"
+	"io"
+	"os"
+)
+
+// Reader reads a file without the page cache. It is safe for concurrent use.
+type Reader struct{ file *os.File }
+
+// OpenReader fails if the system or the file system does not support direct I/O.
+func OpenReader(path string) (*Reader, error) {
+	file, err := openForReading(path)
+	if err != nil {
+		return nil, err
+	}
+	// Only a read reports that the disk needs a larger alignment.
+	if count, err := file.ReadAt(allocateAligned(blockSize), 0); count == 0 && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Reader{file}, nil
+}
+
+// ReadAt implements io.ReaderAt.
+func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
+	skippedSize := int(offset % blockSize)
+	buffer := allocateAligned(skippedSize + len(destination))
+	count, err := r.file.ReadAt(buffer, offset-int64(skippedSize))
+	if count = copy(destination, buffer[skippedSize:max(count, skippedSize)]); count < len(destination) {
+		return count, err
+	}
+	return count, nil
+}
+
+// Close closes the file.
+func (r *Reader) Close() error { return r.file.Close() }
