@@ -73,8 +73,22 @@ The other scenarios, except the first, ran `verify record` on 12 nodes and 8 cel
 | Two disks of a cell are wiped; `cell recover` | The cell stays down until the command; this run lost no write |
 | `cell recreate`, after which the old nodes return | The old replicas are archived. All 1,756 violations are in that cell's two lost buckets, as expected |
 
-## An open failure
+## A corrupt block that outlasted a scrub
 
-`cellindex verify --tls --duration 8m` with seed 12188852729929930492 failed at e144b7f, at its fault 211, and was not repeated. A corrupt block outlasted the scrub
-that follows that fault. It was read during the rollback of a second replica, so the cell lost its majority and stopped. The likely cause is that a scrub
-skips the blocks of a moved span. Verifying the checksums of whole tables would cover them. The audit was impossible, and the run therefore saved no history.
+`cellindex verify --tls --duration 8m` with seed 12188852729929930492 failed at e144b7f, at its fault 211, because a scrub skipped the blocks
+of a moved span. [scrub.md](scrub.md) has the cause and the fix. The run also exposed two defects of the test:
+
+- The injector ignored the result of its scrub. It now repeats the scrub until every replica reports a digest, and fails if digests differ or
+  2 minutes pass. It also scrubs the cells in which the node is a learner.
+- The audit was impossible, and the run therefore saved no history. A run now saves every call and the audits that completed.
+
+These are all runs after the fix, with `--tls`, two at a time or alongside other tests. None had a violation or a failed call. Scrubs take longer, so the
+seed needed more than 8 minutes to pass fault 211. A seed does not repeat the choice of file, so only the deterministic tests prove the fix.
+
+| Seed | Duration | Faults | Calls | Corruptions | Missed by the scan and found in the files |
+|---|---|---|---|---|---|
+| 12188852729929930492 | 8 min | 198 | 731,811 | 22 | 1 |
+| 12188852729929930492 | 11 min | 254 | 1,025,387 | 29 | 0 |
+| 11913549635117983095 | 8 min | 205 | 735,536 | 23 | 2 |
+| 7619370212399904204 | 8 min | 207 | 724,941 | 23 | 1 |
+| 12921207491466781781, `--faults corrupt,rollback,move` | 8 min | 125 | 786,604 | 63 | 4 |
