@@ -58,6 +58,7 @@ func (r Region) RecoverCell(ctx context.Context, id routing.CellID, request *cel
 	if _, err := peerpb.NewHostServiceClient(connection).RecoverReplica(ctx, order); err != nil {
 		return nil, fmt.Errorf("recover %s on %s: %w", id, source.node.Name, err)
 	}
+	r.waitUntilStarted(ctx, id, source.node)
 	summary.Applied = true
 	return summary, nil
 }

@@ -11,13 +11,15 @@ import (
 	"github.com/vokara/cellindex/internal/peer"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/wait"
 )
 
 const (
 	// inspectionTimeout allows for opening the log and store of a suspect replica.
 	inspectionTimeout = 10 * time.Second
 	// reconnectTimeout exceeds the longest backoff of a transport.Pool.
-	reconnectTimeout = time.Second
+	reconnectTimeout  = time.Second
+	startPollInterval = 50 * time.Millisecond
 )
 
 // survey is what the reachable nodes hold of one cell.
@@ -71,6 +73,18 @@ func (r Region) surveyNodes(ctx context.Context, cell routing.CellID, nodes []ro
 		}
 	}
 	return result
+}
+
+// waitUntilStarted keeps a cell that was just recovered from counting as unreachable
+// in the recovery of the next one. It gives up after inspectionTimeout.
+func (r Region) waitUntilStarted(ctx context.Context, cell routing.CellID, node routing.Node) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	for wait.Sleep(ctx, startPollInterval) {
+		if !slices.ContainsFunc(r.surveyNodes(ctx, cell, []routing.Node{node}).copies, replicaCopy.canBecomeReadable) {
+			return
+		}
+	}
 }
 
 // waitUntilConnected keeps a node that has just restarted from counting as unreachable.
