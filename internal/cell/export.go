@@ -21,7 +21,9 @@ type Batch struct {
 	From, To ownership.Progress
 	// SourceTime is a cell time that the source has logged.
 	SourceTime time.Duration
-	Changes    kv.Batch
+	// SourceIncarnation is the log to which the sequences of From and To belong.
+	SourceIncarnation ownership.Incarnation
+	Changes           kv.Batch
 	// TableChunk continues a table of the keys from From.Cursor onwards. The batch
 	// that completes the table advances the cursor.
 	TableChunk []byte
@@ -78,7 +80,7 @@ func (v MoveView) Export(from ownership.Progress, limits ExportLimits, digest *D
 		return err
 	}
 	e := &exporter{MoveView: v, limits: limits, digest: digest, send: send, sequence: latest.sequence}
-	e.batch = Batch{From: from, To: from, SourceTime: latest.time}
+	e.batch = Batch{From: from, To: from, SourceTime: latest.time, SourceIncarnation: ownership.Incarnation(v.leader.getReplica().Descriptor().Incarnation)}
 	return e.exportRound()
 }
 

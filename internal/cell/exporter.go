@@ -24,7 +24,7 @@ func (e *exporter) flushBatch() error {
 	if batch.From == batch.To && len(batch.TableChunk) == 0 {
 		return nil
 	}
-	e.batch = Batch{From: batch.To, To: batch.To, SourceTime: batch.SourceTime}
+	e.batch = Batch{From: batch.To, To: batch.To, SourceTime: batch.SourceTime, SourceIncarnation: batch.SourceIncarnation}
 	return e.send(batch)
 }
 

@@ -138,6 +138,7 @@ func (e *entry) importBatch(transaction kv.Transaction, move ownership.Move, bat
 	if receipt, err = receipt.Advance(batch.From, batch.To, batch.SourceTime, e.time); err != nil {
 		return err
 	}
+	receipt.SourceIncarnation = batch.SourceIncarnation
 	if err := writeTableChunk(transaction, move, chunk); err != nil {
 		return err
 	}

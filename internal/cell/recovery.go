@@ -9,10 +9,10 @@ import (
 )
 
 // OwnershipKeyspaces hold the keys that ParseReplicaState needs.
-var OwnershipKeyspaces = []byte{stateKeyspace, receiptKeyspace}
+var OwnershipKeyspaces = []byte{headKeyspace, stateKeyspace, receiptKeyspace}
 
 // ParseReplicaState decodes writes that reproduce the OwnershipKeyspaces of a replica.
-func ParseReplicaState(writes kv.Batch) (ownership.ReplicaState, error) {
+func ParseReplicaState(writes kv.Batch, incarnation ownership.Incarnation) (ownership.ReplicaState, error) {
 	values := valueMap{}
 	if err := writes.ApplyTo(values); err != nil {
 		return ownership.ReplicaState{}, err
@@ -27,7 +27,12 @@ func ParseReplicaState(writes kv.Batch) (ownership.ReplicaState, error) {
 			return ownership.ReplicaState{}, err
 		}
 	}
-	return ownership.ReplicaState{State: state, Receipts: receipts}, nil
+	// A node of an earlier build sends no head. Its copies then have an unknown version.
+	latest, err := readHead(values)
+	if err != nil {
+		incarnation = 0
+	}
+	return ownership.ReplicaState{State: state, Receipts: receipts, Incarnation: incarnation, Sequence: latest.sequence}, nil
 }
 
 // RecoveryEffects returns the writes with which a new incarnation of a cell starts.
@@ -42,8 +47,10 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 }
 
 // Revoke proposes ownership.State.Revoke.
-func (l *Leader) Revoke(move ownership.Move) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Revoke(move) })
+func (l *Leader) Revoke(move ownership.Move, rivals []ownership.Dispute) *Proposal {
+	return l.proposeWithReceipt(move, func(e *entry, receipt ownership.Receipt) (*ownership.State, error) {
+		return e.state.Revoke(move, receipt, rivals...)
+	})
 }
 
 // Resolve proposes ownership.State.Resolve.
@@ -56,6 +63,11 @@ func (l *Leader) Resolve(dispute ownership.Dispute, peer *ownership.State) *Prop
 		deleteSpans(transaction, relinquished...)
 		return e.setState(transaction, next)
 	})
+}
+
+// Assign proposes ownership.State.Assign.
+func (l *Leader) Assign(assignment ownership.Assignment) *Proposal {
+	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Assign(assignment) })
 }
 
 // valueMap is a kv.Writer and a valueReader for a few keys.

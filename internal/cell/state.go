@@ -61,7 +61,7 @@ func (h head) encode(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(h.sequence)), uint64(h.time))
 }
 
-func readHead(reader kv.Reader) (head, error) {
+func readHead(reader valueReader) (head, error) {
 	value, _, err := reader.Get(headKey)
 	if err != nil {
 		return head{}, err
@@ -87,11 +87,15 @@ func encodeMoveKey(keyspace byte, move ownership.Move) []byte {
 func readReceipt(reader valueReader, move ownership.Move) (ownership.Receipt, error) {
 	var message peerpb.MoveReceipt
 	err := readMessage(reader, encodeMoveKey(receiptKeyspace, move), &message)
-	return ownership.Receipt{Progress: ownership.ParseProgress(message.Progress), TimeOffset: time.Duration(message.TimeOffset)}, err
+	return ownership.Receipt{
+		Progress:          ownership.ParseProgress(message.Progress),
+		TimeOffset:        time.Duration(message.TimeOffset),
+		SourceIncarnation: ownership.Incarnation(message.SourceIncarnation),
+	}, err
 }
 
 func writeReceipt(writer kv.Writer, move ownership.Move, receipt ownership.Receipt) error {
-	message := &peerpb.MoveReceipt{Progress: receipt.Proto(), TimeOffset: int64(receipt.TimeOffset)}
+	message := &peerpb.MoveReceipt{Progress: receipt.Proto(), TimeOffset: int64(receipt.TimeOffset), SourceIncarnation: uint64(receipt.SourceIncarnation)}
 	return writeMessage(writer, encodeMoveKey(receiptKeyspace, move), message)
 }
 

@@ -51,12 +51,18 @@ func (l *Leader) Discard(move ownership.Move) *Proposal {
 
 // Activate proposes ownership.State.Activate.
 func (l *Leader) Activate(move ownership.Move, proof []byte) *Proposal {
+	return l.proposeWithReceipt(move, func(e *entry, receipt ownership.Receipt) (*ownership.State, error) {
+		return e.state.Activate(move, proof, receipt, e.time)
+	})
+}
+
+func (l *Leader) proposeWithReceipt(move ownership.Move, transition func(*entry, ownership.Receipt) (*ownership.State, error)) *Proposal {
 	return l.propose(func(transaction kv.Transaction, e *entry) error {
 		receipt, err := readReceipt(transaction, move)
 		if err != nil {
 			return err
 		}
-		next, err := e.state.Activate(move, proof, receipt, e.time)
+		next, err := transition(e, receipt)
 		if err != nil {
 			return err
 		}
@@ -87,9 +93,7 @@ func (e *entry) setState(writer kv.Writer, next *ownership.State) error {
 		writer.DeleteRange(kv.PrefixRange(encodeMoveKey(journalKeyspace, move)))
 		writer.Delete(encodeMoveKey(receiptKeyspace, move))
 		abandonTables(writer, move)
-		if next.FindOwned(move.Span.First) == nil {
-			deleteSpans(writer, move.Span)
-		}
+		deleteSpans(writer, next.ListUnusedSpans(move)...)
 	}
 	e.state = next
 	e.journal.trackMoves(next)

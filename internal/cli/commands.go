@@ -50,6 +50,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newCellScrubCommand(env),
 			newCellRecoverCommand(env),
 			newCellRecreateCommand(env),
+			newCellRepairSpansCommand(env),
 		),
 
 		// Tools.

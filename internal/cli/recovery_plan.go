@@ -51,7 +51,7 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 	if slices.ContainsFunc(plan.Spans, func(span *cellindexv1.SpanRecovery) bool { return span.AwaitedCell != "" }) {
 		sections = append(sections, table{
 			{plan.Cell + " does not serve a span before the awaited cell has answered. That cell"},
-			{"gets the span instead if it is a later owner or has the only copy."},
+			{"gets the span instead if it is a later owner or has a newer copy."},
 		})
 	}
 	if plan.Source == nil {

@@ -77,12 +77,12 @@ func (l *leader) canMoveSpans(cell *status.Cell) bool {
 	})
 }
 
-// findDisputingCells returns both cells of each dispute. Removing either would leave it unresolved.
+// findDisputingCells returns the cells of each dispute. Removing one would leave it unresolved.
 func findDisputingCells(cells []*status.Cell) map[routing.CellID]bool {
 	disputing := map[routing.CellID]bool{}
 	for _, cell := range cells {
 		for _, dispute := range cell.Leader.GetCell().GetDisputes() {
-			disputing[cell.ID], disputing[routing.CellID(dispute.Peer)] = true, true
+			disputing[cell.ID], disputing[routing.CellID(dispute.Peer)], disputing[routing.CellID(dispute.NextPeer)] = true, true, true
 		}
 	}
 	return disputing

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/move"
 	"github.com/vokara/cellindex/internal/ownership"
 	"github.com/vokara/cellindex/internal/peer"
 	"github.com/vokara/cellindex/internal/peerpb"
@@ -32,7 +33,7 @@ func (l *leader) startMove(ctx context.Context, move *cellindexv1.Move) error {
 	if err != nil {
 		return err
 	}
-	size, err := callSource(ctx, l, order, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
+	size, err := callDataCell(ctx, l, order.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
 		return source.MeasureSpan(ctx, order.Proto())
 	})
 	if err != nil {
@@ -85,13 +86,13 @@ func (l *leader) chooseDestination(name string, source routing.CellID, diskBytes
 		if destination.ID == source {
 			return 0, grpcstatus.Errorf(codes.AlreadyExists, "the bucket is already in %s", source)
 		}
-		return destination.ID, l.checkDestination(destination, diskBytes)
+		return destination.ID, l.checkDestination(destination, source, diskBytes)
 	}
 	candidates := slices.DeleteFunc(slices.Clone(l.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source })
 	slices.SortStableFunc(candidates, func(a, b *status.Cell) int { return cmp.Compare(l.estimateUsage(a), l.estimateUsage(b)) })
 	var firstRefusal error
 	for _, candidate := range candidates {
-		refusal := l.checkDestination(candidate, diskBytes)
+		refusal := l.checkDestination(candidate, source, diskBytes)
 		if refusal == nil {
 			return candidate.ID, nil
 		}
@@ -112,12 +113,15 @@ func (l *leader) estimateUsage(cell *status.Cell) float64 {
 	return cell.Status.CallsPerSecond/float64(limits.MaxCellCallsPerSecond) + float64(recordCount)/float64(limits.MaxCellRecordCount)
 }
 
-func (l *leader) checkDestination(cell *status.Cell, diskBytes uint64) error {
+func (l *leader) checkDestination(cell *status.Cell, source routing.CellID, diskBytes uint64) error {
 	if !cell.Status.Serving {
 		return newRefusal(fmt.Sprintf("the destination, %s, is not serving", cell.ID), nil)
 	}
 	if node := cell.FindVoterWithoutData(); node != "" {
 		return newRefusal(fmt.Sprintf("the destination, %s, must first rebuild its replica on %s", cell.ID, node), nil)
+	}
+	if err := l.checkMoveFormats(source, cell.ID); err != nil {
+		return newRefusal(err.Error(), nil)
 	}
 	for _, operation := range l.state.Operations {
 		if isRunning(operation) && operation.Kind == cellindexv1.Operation_REMOVE_CELLS && slices.Contains(operation.Cells, cell.Status.Id) {
@@ -136,6 +140,18 @@ func (l *leader) checkDestination(cell *status.Cell, diskBytes uint64) error {
 	return nil
 }
 
+// checkMoveFormats refuses a move that some leader of source would cancel.
+func (l *leader) checkMoveFormats(source, destination routing.CellID) (err error) {
+	for _, sender := range l.routingMap.CellNodes(source) {
+		for _, receiver := range l.routingMap.CellNodes(destination) {
+			if report := l.reports[sender.Name]; report != nil {
+				err = cmp.Or(err, move.CheckFormat(report.MoveFormatVersion, l.reports[receiver.Name]))
+			}
+		}
+	}
+	return err
+}
+
 // sumIncomingBytes returns the size of the running moves to the cells of node.
 func (l *leader) sumIncomingBytes(node string) (totalBytes uint64) {
 	for _, move := range l.state.Moves {
@@ -147,14 +163,14 @@ func (l *leader) sumIncomingBytes(node string) (totalBytes uint64) {
 	return totalBytes
 }
 
-// callSource runs call against the leader of the source of order.
-func callSource[Response any](
-	ctx context.Context, l *leader, order ownership.Move,
+// callDataCell runs call against the leader of cell id.
+func callDataCell[Response any](
+	ctx context.Context, l *leader, id routing.CellID,
 	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	return peer.CallLeader(ctx, l.caller, l.findTarget(l.findCell(order.Source)), func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
+	return peer.CallLeader(ctx, l.caller, l.findTarget(l.findCell(id)), func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
 		return call(ctx, peerpb.NewTransferServiceClient(connection))
 	})
 }

@@ -91,7 +91,7 @@ func (l *leader) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]r
 	if source := l.findCell(order.Source); err != nil || source == nil || !source.Status.Serving {
 		return nil, err
 	}
-	transfer, err := callSource(ctx, l, order, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
+	transfer, err := callDataCell(ctx, l, order.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
 		return source.ReconcileMove(ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto(), CancelReason: move.CancelReason})
 	})
 	if err != nil {

@@ -64,6 +64,19 @@ func TestChooseDestinationTakesTheLeastUsedCellThatFits(t *testing.T) {
 	require.ErrorContains(t, err, "not serving")
 }
 
+func TestMoveBetweenCellsWithDifferentFormatsIsRefused(t *testing.T) {
+	l := newMoveLeader(t)
+	l.reports["node-1"].MoveFormatVersion, l.reports["node-3"].MoveFormatVersion = 1, 1
+	l.reports["node-2"].Name = "node-2"
+	_, err := l.chooseDestination("cell-002", 1, 0)
+	require.Equal(t, codes.FailedPrecondition, grpcstatus.Code(err))
+	require.ErrorContains(t, err, "node-2 has version 0, and the source has version 1")
+
+	actual, err := l.chooseDestination("", 1, 0)
+	require.NoError(t, err)
+	require.Equal(t, routing.CellID(3), actual)
+}
+
 func TestReportedMoveReplacesItsRecoveredPlaceholder(t *testing.T) {
 	l := newMoveLeader(t)
 	expected := ownership.Move{ID: "move-a", Span: routing.SingleKeySpan(routing.Key{1}), Source: 1, Destination: 2, Epoch: 2}

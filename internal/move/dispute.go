@@ -13,26 +13,25 @@ import (
 
 const disputeRetryInterval = 500 * time.Millisecond
 
-// startDisputes resolves the disputes of a recovered cell in the background. Only
-// a recovery adds a peer, so none appears during a term.
+// startDisputes resolves the disputes with each new peer in the background.
 func (t *term) startDisputes(state *ownership.State) {
-	peers := map[routing.CellID]bool{}
 	for _, dispute := range state.Disputes {
-		peers[dispute.Peer] = true
-	}
-	for peer := range peers {
-		t.leader.Go(&t.tasks, func() { t.resolveDisputes(peer) })
+		if !t.disputePeers[dispute.Peer] {
+			t.disputePeers[dispute.Peer] = true
+			t.leader.Go(&t.tasks, func() { t.resolveDisputes(dispute.Peer) })
+		}
 	}
 }
 
-// resolveDisputes returns once no dispute with peer remains, or the term ends.
+// resolveDisputes runs until the term ends, because a revoked move can add a dispute with peer.
 func (t *term) resolveDisputes(peer routing.CellID) {
 	for pause := time.Duration(0); wait.Sleep(t.ctx, pause); pause = disputeRetryInterval {
-		state, _ := t.leader.Ownership()
+		state, changed := t.leader.Ownership()
 		disputes := slices.DeleteFunc(slices.Clone(state.Disputes), func(dispute ownership.Dispute) bool { return dispute.Peer != peer })
 		if len(disputes) == 0 {
-			t.config.Logger.Info("resolved the disputed spans", "cell", state.Cell, "peer", peer)
-			return
+			if wait.ForClose(t.ctx, changed) != nil {
+				return
+			}
 		}
 		for _, dispute := range disputes {
 			if err := t.advanceDispute(dispute); err != nil && t.ctx.Err() == nil {
@@ -56,9 +55,12 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 	}
 	openMoves := peerState.ListOpenMoves(state.Cell, dispute)
 	if len(openMoves) == 0 {
-		return t.leader.Resolve(dispute, peerState).Wait(t.ctx)
+		if err = t.leader.Resolve(dispute, peerState).Wait(t.ctx); err == nil {
+			t.config.Logger.Info("resolved a disputed span", "cell", state.Cell, "span", dispute.Span, "peer", dispute.Peer)
+		}
+		return err
 	}
-	request := &peerpb.RevokeMoveRequest{Cell: uint32(dispute.Peer), Move: openMoves[0].Proto()}
+	request := &peerpb.RevokeMoveRequest{Cell: uint32(dispute.Peer), Move: openMoves[0].Proto(), Disputes: ownership.EncodeDisputes(state.Disputes)}
 	_, err = callLeader(t.ctx, t.config, dispute.Peer, func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.RevokeMoveResponse, error) {
 		return peer.RevokeMove(ctx, request)
 	})
@@ -86,9 +88,24 @@ func (s *Service) GetOwnership(ctx context.Context, request *peerpb.GetOwnership
 	})
 }
 
+// AssignSpan implements peerpb.TransferServiceServer.
+func (s *Service) AssignSpan(ctx context.Context, request *peerpb.Assignment) (*peerpb.AssignSpanResponse, error) {
+	return handleAsLeader(ctx, s, request.Recipient, func(ctx context.Context, t *term) (*peerpb.AssignSpanResponse, error) {
+		assignment, err := ownership.ParseAssignment(request)
+		if err != nil {
+			return nil, err
+		}
+		return &peerpb.AssignSpanResponse{}, t.leader.Assign(assignment).Wait(ctx)
+	})
+}
+
 // RevokeMove implements peerpb.TransferServiceServer.
 func (s *Service) RevokeMove(ctx context.Context, request *peerpb.RevokeMoveRequest) (*peerpb.RevokeMoveResponse, error) {
 	return handle(ctx, s, request.Cell, request.Move, func(ctx context.Context, t *term, move ownership.Move) (*peerpb.RevokeMoveResponse, error) {
-		return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move).Wait(ctx)
+		rivals, err := ownership.ParseDisputes(request.Disputes)
+		if err != nil {
+			return nil, err
+		}
+		return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
 	})
 }

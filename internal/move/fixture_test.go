@@ -32,6 +32,8 @@ type region struct {
 	t      *testing.T
 	config Config
 	cells  map[routing.CellID]*celltest.Cell
+	nodes  map[string]*fakeNode
+	lead   func(context.Context, *replicatest.Node, *cell.Leader)
 
 	// isPartitioned fails all traffic between the two cells.
 	isPartitioned atomic.Bool
@@ -53,12 +55,13 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 
 func startRegion(t *testing.T) *region {
 	nodeNames := []string{"node-1", "node-2", "node-3"}
-	r := &region{t: t, cells: map[routing.CellID]*celltest.Cell{}}
+	r := &region{t: t, cells: map[routing.CellID]*celltest.Cell{}, nodes: map[string]*fakeNode{}}
 	network, routingMap := transporttest.NewNetwork(), newRoutingMap(t, nodeNames)
 	pool := transport.NewPool(transport.Dialer{Network: network})
 	t.Cleanup(func() { pool.Close() })
 	r.config = Config{
 		GetMap: func() *routing.Map { return routingMap },
+		Pool:   pool,
 		Caller: peer.NewCaller(pool),
 		Logger: slog.New(breakpointHandler{slog.NewTextHandler(t.Output(), nil), r}),
 	}
@@ -68,16 +71,18 @@ func startRegion(t *testing.T) *region {
 		services[name] = NewService(r.config)
 		server := grpc.NewServer(grpc.UnaryInterceptor(r.interceptCall), grpc.StreamInterceptor(r.interceptStream))
 		peerpb.RegisterTransferServiceServer(server, services[name])
+		r.nodes[name] = &fakeNode{name: name}
+		peerpb.RegisterNodeServiceServer(server, r.nodes[name])
 		listener, err := network.Listen(name + ":1")
 		require.NoError(t, err)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 	}
-	lead := func(ctx context.Context, node *replicatest.Node, leader *cell.Leader) {
+	r.lead = func(ctx context.Context, node *replicatest.Node, leader *cell.Leader) {
 		services[node.Name].Lead(ctx, leader)
 	}
-	r.cells[1] = celltest.Start(t, celltest.Options{ID: 1, Spans: []routing.Span{routing.FullSpan}, Lead: lead})
-	r.cells[2] = celltest.Start(t, celltest.Options{ID: 2, Lead: lead})
+	r.cells[1] = celltest.Start(t, celltest.Options{ID: 1, Spans: []routing.Span{routing.FullSpan}, Lead: r.lead})
+	r.cells[2] = celltest.Start(t, celltest.Options{ID: 2, Lead: r.lead})
 	return r
 }
 

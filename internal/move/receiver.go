@@ -89,11 +89,12 @@ func (r *receiver) startRequest(request *peerpb.TransferRequest) error {
 
 func (r *receiver) startImport(batch *peerpb.TransferBatch) error {
 	proposal, err := r.importer.Import(cell.Batch{
-		From:       ownership.ParseProgress(batch.From),
-		To:         ownership.ParseProgress(batch.To),
-		SourceTime: time.Duration(batch.SourceTime),
-		Changes:    batch.Changes,
-		TableChunk: batch.TableChunk,
+		From:              ownership.ParseProgress(batch.From),
+		To:                ownership.ParseProgress(batch.To),
+		SourceTime:        time.Duration(batch.SourceTime),
+		SourceIncarnation: ownership.Incarnation(batch.SourceIncarnation),
+		Changes:           batch.Changes,
+		TableChunk:        batch.TableChunk,
 	})
 	r.imports = append(r.imports, pendingImport{proposal: proposal, progress: batch.To})
 	return err

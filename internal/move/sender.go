@@ -49,6 +49,9 @@ type sender struct {
 
 // transfer returns nil once the handoff is applied. It can fail with the span fenced.
 func (s *source) transfer(ctx context.Context) error {
+	if err := s.checkDestinationFormats(ctx); err != nil {
+		return err
+	}
 	view := s.leader.OpenView(s.move)
 	checkpoint, err := view.ReadProgress()
 	view.Close()

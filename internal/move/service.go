@@ -17,15 +17,19 @@ import (
 	"github.com/vokara/cellindex/internal/peer"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/transport"
 )
 
 // callAttemptTimeout is short, so that a silent node delays an activation little.
 const callAttemptTimeout = time.Second
 
+var errNoRoutingMap = errors.New("the node has no routing map")
+
 // Config holds the dependencies of a Service.
 type Config struct {
 	// GetMap supplies the addresses of other cells. It may return nil.
 	GetMap func() *routing.Map
+	Pool   *transport.Pool
 	Caller *peer.Caller
 	Logger *slog.Logger
 }
@@ -47,12 +51,11 @@ func NewService(config Config) *Service {
 // Lead runs the moves of leader's cell until ctx ends. It is a cell.Config.Lead.
 func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	state, _ := leader.Ownership()
-	t := &term{ctx: ctx, config: s.config, leader: leader, workers: map[ownership.Move]*worker{}}
+	t := &term{ctx: ctx, config: s.config, leader: leader, workers: map[ownership.Move]*worker{}, disputePeers: map[routing.CellID]bool{}}
 	s.mutex.Lock()
 	s.terms[state.Cell] = t
 	s.mutex.Unlock()
 
-	t.startDisputes(state)
 	t.superviseWorkers()
 
 	s.mutex.Lock()
@@ -119,7 +122,7 @@ func callLeader[Response any](
 ) (*Response, error) {
 	routingMap := config.GetMap()
 	if routingMap == nil {
-		return nil, errors.New("the node has no routing map")
+		return nil, errNoRoutingMap
 	}
 	target := peer.TargetIn(routingMap, id)
 	target.AttemptTimeout = callAttemptTimeout

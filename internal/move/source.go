@@ -80,7 +80,7 @@ func (s *source) runAttempt(ctx context.Context) error {
 // cancelIfPermanent cancels the move if another attempt would not overcome failure.
 func (s *source) cancelIfPermanent(ctx context.Context, failure error) error {
 	switch {
-	case errors.Is(failure, errDigestMismatch), errors.Is(failure, errNotConverging), errors.Is(failure, cell.ErrCopyRegressed):
+	case errors.Is(failure, errDigestMismatch), errors.Is(failure, errFormatMismatch), errors.Is(failure, errNotConverging), errors.Is(failure, cell.ErrCopyRegressed):
 	case cellindexv1.AsError(failure).Reason == cellindexv1.Error_DISK_FULL:
 		failure = cellindexv1.AsError(failure)
 	case time.Since(s.progressTime) > stallTimeout:

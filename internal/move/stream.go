@@ -72,6 +72,7 @@ func (s *stream) sendBatch(batch cell.Batch) error {
 	s.inFlightCount++
 	return s.send(&peerpb.TransferRequest{Body: &peerpb.TransferRequest_Batch{Batch: &peerpb.TransferBatch{
 		From: batch.From.Proto(), To: batch.To.Proto(), SourceTime: int64(batch.SourceTime), Changes: batch.Changes, TableChunk: batch.TableChunk,
+		SourceIncarnation: uint64(batch.SourceIncarnation),
 	}}})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/routing"
 	"github.com/vokara/cellindex/internal/wait"
 )
 
@@ -19,6 +20,8 @@ type term struct {
 	leader *cell.Leader
 	// tasks counts the goroutines and RPCs that use leader.
 	tasks sync.WaitGroup
+	// disputePeers each have a goroutine. Only superviseWorkers accesses the map.
+	disputePeers map[routing.CellID]bool
 
 	mutex   sync.Mutex
 	workers map[ownership.Move]*worker
@@ -33,11 +36,12 @@ type worker struct {
 	copiedKeyCount atomic.Int64
 }
 
-// superviseWorkers keeps one worker running for each move, until the term ends.
+// superviseWorkers keeps one worker running for each move and each peer of a dispute, until the term ends.
 func (t *term) superviseWorkers() {
 	for {
 		state, changed := t.leader.Ownership()
 		t.updateWorkers(state)
+		t.startDisputes(state)
 		if wait.ForClose(t.ctx, changed) != nil {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/machine"
+	"github.com/vokara/cellindex/internal/move"
 	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/routing"
@@ -28,6 +29,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 		RoutingMapVersion: n.getMapVersion(),
 		Disk:              n.host.DiskReport(),
 		Replicas:          n.host.ReportReplicas(),
+		MoveFormatVersion: move.FormatVersion,
 		Process: &peerpb.ProcessReport{
 			BuildVersion:    n.config.BuildVersion,
 			UptimeSeconds:   uint64(time.Since(n.startTime).Seconds()),

@@ -27,7 +27,7 @@ func (n *Node) registerServices() error {
 	// Moves have their own connections, so that their bulk data delays no other call.
 	movePool := transport.NewPool(n.dialer)
 	n.runOnExit(movePool.Close)
-	n.moves = move.NewService(move.Config{GetMap: n.maps.Current, Caller: peer.NewCaller(movePool), Logger: n.config.Logger})
+	n.moves = move.NewService(move.Config{GetMap: n.maps.Current, Pool: movePool, Caller: peer.NewCaller(movePool), Logger: n.config.Logger})
 
 	n.server.Handle(callpb.Protocol, n.calls.Accept)
 	n.server.Handle(host.RaftProtocol, n.host.AcceptRaftStream)

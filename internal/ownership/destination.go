@@ -18,6 +18,8 @@ type Receipt struct {
 	// Invariant: it never decreases after the first batch. A result has then
 	// expired only if the destination's time plus TimeOffset is past its expiry.
 	TimeOffset time.Duration
+	// SourceIncarnation is the log to which Sequence belongs, or 0 if unknown.
+	SourceIncarnation Incarnation
 }
 
 // Advance records a batch that turns the copy at from into the copy at to.
@@ -30,7 +32,8 @@ func (r Receipt) Advance(from, to Progress, sourceTime, now time.Duration) (Rece
 	if r != (Receipt{}) {
 		offset = max(offset, r.TimeOffset)
 	}
-	return Receipt{to, offset}, nil
+	r.Progress, r.TimeOffset = to, offset
+	return r, nil
 }
 
 // Accept reserves the span of move for a copy. It changes nothing if move is

@@ -13,8 +13,9 @@ type Dispute struct {
 	// Record names the latest owner that was known at the recovery.
 	Record
 	Peer routing.CellID
-	// HasData means that the cell stores the span, complete as of some past time.
-	HasData bool
+	// NextPeer, if set, had the newest copy at the recovery. It replaces Peer where the cell would otherwise serve.
+	NextPeer routing.CellID
+	Copy
 	// IsOffer means that the cell has passed the span to Peer, which has yet to record that.
 	IsOffer bool
 }
@@ -22,18 +23,21 @@ type Dispute struct {
 // ListOpenMoves returns the moves between s and the recovered cell that can still
 // change the owner of its dispute.
 func (s *State) ListOpenMoves(recovered routing.CellID, dispute Dispute) []Move {
-	return slices.DeleteFunc(s.ListMoves(), func(move Move) bool {
-		isOpen := move.Epoch > dispute.Epoch || (move.Epoch == dispute.Epoch && move.Destination == recovered)
-		return !isOpen || !move.involves(recovered) || !move.Span.Overlaps(dispute.Span)
-	})
+	return slices.DeleteFunc(s.ListMoves(), func(move Move) bool { return !dispute.isOpenMove(recovered, move) })
+}
+
+func (d Dispute) isOpenMove(recovered routing.CellID, move Move) bool {
+	isOpen := move.Epoch > d.Epoch || (move.Epoch == d.Epoch && move.Destination == recovered)
+	return isOpen && move.involves(recovered) && move.Span.Overlaps(d.Span)
 }
 
 // Revoke ends an open move at the request of the recovered cell, which has
 // forgotten the move and so can never activate it. A source that has handed the
-// span off takes it back. Revoke changes nothing if move is not running.
-func (s *State) Revoke(move Move) (*State, error) {
+// span off takes it back. A destination compares receipt with rivals, the disputes
+// of the recovered cell. Revoke changes nothing if move is not running.
+func (s *State) Revoke(move Move, receipt Receipt, rivals ...Dispute) (*State, error) {
 	if s.CheckIncoming(move) == nil {
-		return s.Discard(move)
+		return s.revokeIncoming(move, receipt, rivals)
 	}
 	outgoing, found := s.FindOutgoing(move)
 	if !found {
@@ -52,12 +56,37 @@ func (s *State) Revoke(move Move) (*State, error) {
 	return next.Cancel(move.ID, fmt.Sprintf("%v was recovered without the activation", move.Destination))
 }
 
+// revokeIncoming disputes the keys of which the source has lost writes that the copy has.
+func (s *State) revokeIncoming(move Move, receipt Receipt, rivals []Dispute) (*State, error) {
+	next, err := s.Discard(move)
+	if err != nil {
+		return nil, err
+	}
+	imported := receipt.describeCopy(move)
+	for _, rival := range clipDisputes(rivals, move.Span) {
+		if rival.Cell != move.Source || !imported.isNewerThan(rival.Copy, rival.Epoch) {
+			continue
+		}
+		spans := []routing.Span{rival.Span}
+		for _, record := range s.Records {
+			if record.Epoch > rival.Epoch {
+				spans = subtractSpan(spans, record.Span)
+			}
+		}
+		rival.TimeOffset += receipt.TimeOffset
+		for _, rival.Span = range spans {
+			next.addDispute(Dispute{Record: rival.Record, Peer: move.Source, Copy: imported})
+		}
+	}
+	return next, nil
+}
+
 // Resolve decides dispute. peer is a state that dispute.Peer had after the recovery.
 // The caller deletes the data of the relinquished spans in the same entry.
 //
 // The highest epoch wins. If peer disputes the same keys, both cells compare the
 // same two epochs, so only the winner decides and the other waits for its record.
-// A winner without data first offers the keys to a peer that has an outdated copy.
+// A winner first offers the keys to a peer that has a newer copy.
 func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished []routing.Span, err error) {
 	if !slices.Contains(s.Disputes, dispute) {
 		return nil, nil, newRefusal("%v does not dispute span %v", s.Cell, dispute.Span)
@@ -72,23 +101,41 @@ func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished
 		next.setRecord(dispute.passTo(s.Cell))
 	}
 	for _, record := range peer.clipRecords(dispute.Span) {
-		if record.Epoch >= dispute.Epoch {
+		if record.Cell == peer.Cell {
+			// A serving owner prevails over the epoch of a forgotten activation.
+			next.setRecord(record)
+		} else if record.Epoch >= dispute.Epoch {
 			next.setRecord(dispute.merge(record))
 		}
 	}
-	for _, rival := range peer.clipDisputes(dispute.Span) {
+	for _, rival := range clipDisputes(peer.Disputes, dispute.Span) {
 		switch record := dispute.merge(rival.Record); {
 		case record.Cell == peer.Cell:
 			return nil, nil, newRefusal("%v must first resolve its dispute of span %v", peer.Cell, rival.Span)
-		case record.Cell == s.Cell && !dispute.HasData && rival.HasData && rival.Peer == s.Cell:
-			next.deleteRecords(record.Span)
-			next.Disputes = append(next.Disputes, Dispute{Record: record.passTo(peer.Cell), Peer: peer.Cell, IsOffer: true})
+		case record.Cell == s.Cell && rival.Peer == s.Cell && dispute.prefersCopy(rival.Copy, record.Epoch):
+			next.addDispute(Dispute{Record: record.passTo(peer.Cell), Peer: peer.Cell, Copy: dispute.Copy, IsOffer: true})
 		default:
 			next.setRecord(record)
 		}
 	}
 	relinquished, err = next.listRelinquished(dispute, peer)
+	for _, record := range next.clipRecords(dispute.Span) {
+		if record.Cell == s.Cell && dispute.NextPeer != noCell {
+			next.addDispute(Dispute{Record: record, Peer: dispute.NextPeer, Copy: dispute.Copy})
+		}
+	}
 	return next, relinquished, err
+}
+
+// prefersCopy reports whether the peer's copy is the newest. Only one of latestEpoch,
+// which a revoked move can reveal, is newer than that of NextPeer.
+func (d Dispute) prefersCopy(peerCopy Copy, latestEpoch routing.Epoch) bool {
+	return peerCopy.isNewerThan(d.Copy, latestEpoch) && (d.NextPeer == noCell || peerCopy.Version.Epoch >= latestEpoch)
+}
+
+func (s *State) addDispute(dispute Dispute) {
+	s.deleteRecords(dispute.Span)
+	s.Disputes = append(s.Disputes, dispute)
 }
 
 // listRelinquished returns the spans of a resolved dispute whose data s no longer
@@ -113,7 +160,7 @@ func (r Record) passTo(owner routing.CellID) Record {
 }
 
 // IsDisputed reports whether any key of span is in dispute.
-func (s *State) IsDisputed(span routing.Span) bool { return len(s.clipDisputes(span)) > 0 }
+func (s *State) IsDisputed(span routing.Span) bool { return len(clipDisputes(s.Disputes, span)) > 0 }
 
 // merge returns the record of the span of other, with the later of the two owners.
 func (d Dispute) merge(other Record) Record {
@@ -140,8 +187,8 @@ func (s *State) checkSettled(recovered routing.CellID, dispute Dispute) error {
 }
 
 // clipDisputes returns the disputes that overlap span, clipped to it.
-func (s *State) clipDisputes(span routing.Span) (clipped []Dispute) {
-	for _, dispute := range s.Disputes {
+func clipDisputes(disputes []Dispute, span routing.Span) (clipped []Dispute) {
+	for _, dispute := range disputes {
 		var overlaps bool
 		if dispute.Span, overlaps = dispute.Span.Intersect(span); overlaps {
 			clipped = append(clipped, dispute)

@@ -26,4 +26,7 @@
 //	recovered cell                    peer
 //	Recover     disputed    ───────►  Revoke, for each open move
 //	Resolve                 ◄───────  (a committed State)
+//
+// Disputes involve two cells, and overlapping recoveries can leave a third with a claim
+// that both have forgotten. PlanRepairs compares all cells, and Assign overrides such claims.
 package ownership

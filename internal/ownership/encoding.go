@@ -22,12 +22,28 @@ func (s *State) Proto() *peerpb.Ownership {
 	for _, canceled := range s.Canceled {
 		message.Canceled = append(message.Canceled, &peerpb.CanceledMove{Id: canceled.ID, Reason: canceled.Reason})
 	}
-	for _, dispute := range s.Disputes {
-		message.Disputes = append(message.Disputes, &peerpb.Dispute{
-			Record: encodeRecord(dispute.Record), Peer: uint32(dispute.Peer), HasData: dispute.HasData, IsOffer: dispute.IsOffer,
+	message.Disputes = EncodeDisputes(s.Disputes)
+	return message
+}
+
+// EncodeDisputes returns the wire form of disputes.
+func EncodeDisputes(disputes []Dispute) (messages []*peerpb.Dispute) {
+	for _, dispute := range disputes {
+		version := dispute.Version
+		messages = append(messages, &peerpb.Dispute{
+			Record: encodeRecord(dispute.Record), Peer: uint32(dispute.Peer), NextPeer: uint32(dispute.NextPeer),
+			HasData: dispute.HasData, IsOffer: dispute.IsOffer,
+			Version: &peerpb.CopyVersion{
+				Owner: uint32(version.Owner), Epoch: uint64(version.Epoch), Incarnation: uint64(version.Incarnation), Sequence: uint64(version.Sequence),
+			},
 		})
 	}
-	return message
+	return messages
+}
+
+// ParseDisputes converts the result of EncodeDisputes.
+func ParseDisputes(messages []*peerpb.Dispute) ([]Dispute, error) {
+	return parseAll(messages, parseDispute)
 }
 
 // ParseState converts the stored form of a State.
@@ -37,7 +53,7 @@ func ParseState(message *peerpb.Ownership) (*State, error) {
 	state.Records, recordsErr = parseAll(message.Records, parseRecord)
 	state.Outgoing, outgoingErr = parseAll(message.Outgoing, parseOutgoing)
 	state.Incoming, incomingErr = parseAll(message.Incoming, ParseMove)
-	state.Disputes, disputesErr = parseAll(message.Disputes, parseDispute)
+	state.Disputes, disputesErr = ParseDisputes(message.Disputes)
 	for _, canceled := range message.Canceled {
 		state.Canceled = append(state.Canceled, Cancellation{canceled.Id, canceled.Reason})
 	}
@@ -82,6 +98,22 @@ func ParseProgress(message *peerpb.MoveProgress) Progress {
 	return Progress{string(message.GetCursor()), Sequence(message.GetSequence()), message.GetCopiedKeyCount()}
 }
 
+// Proto returns the wire form of a.
+func (a Assignment) Proto() *peerpb.Assignment {
+	message := &peerpb.Assignment{Recipient: uint32(a.Recipient), Route: a.Route.Proto()}
+	for _, claim := range a.ExpectedClaims {
+		message.ExpectedClaims = append(message.ExpectedClaims, claim.Proto())
+	}
+	return message
+}
+
+// ParseAssignment converts the wire form of an Assignment.
+func ParseAssignment(message *peerpb.Assignment) (Assignment, error) {
+	route, routeErr := routing.ParseRoute(message.Route)
+	claims, claimsErr := parseAll(message.ExpectedClaims, routing.ParseRoute)
+	return Assignment{routing.CellID(message.Recipient), route, claims}, errors.Join(routeErr, claimsErr)
+}
+
 func parseOutgoing(message *peerpb.OutgoingMove) (Outgoing, error) {
 	move, err := ParseMove(message.Move)
 	return Outgoing{move, message.Phase, Sequence(message.FenceSequence), message.Proof}, err
@@ -89,7 +121,9 @@ func parseOutgoing(message *peerpb.OutgoingMove) (Outgoing, error) {
 
 func parseDispute(message *peerpb.Dispute) (Dispute, error) {
 	record, err := parseRecord(message.Record)
-	return Dispute{record, routing.CellID(message.Peer), message.HasData, message.IsOffer}, err
+	stored := message.Version
+	version := CopyVersion{routing.CellID(stored.GetOwner()), routing.Epoch(stored.GetEpoch()), Incarnation(stored.GetIncarnation()), Sequence(stored.GetSequence())}
+	return Dispute{record, routing.CellID(message.Peer), routing.CellID(message.NextPeer), Copy{message.HasData, version}, message.IsOffer}, err
 }
 
 func encodeRecords(records []Record) []*peerpb.SpanRecord {

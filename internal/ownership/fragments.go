@@ -18,8 +18,11 @@ type fragment struct {
 	// movePeer is the other cell of a move that could change the owner, to moveEpoch.
 	movePeer  routing.CellID
 	moveEpoch routing.Epoch
-	// copyHolder stores the span without serving it.
+	// copyHolder stores newestCopy without serving it, unless the recovered cell does.
 	copyHolder routing.CellID
+	newestCopy Copy
+	// isStoredByServingCell means that a serving cell owns the span, or has not finished its move.
+	isStoredByServingCell bool
 	// isRelevant means that clients or other cells may ask the recovered cell about the span.
 	isRelevant bool
 }
@@ -29,45 +32,18 @@ func (f *fragment) setOwner(cell routing.CellID, epoch routing.Epoch) {
 	f.Cell, f.Epoch, f.IsOffer = cell, epoch, false
 }
 
-// fragmentTable combines facts about overlapping spans into disjoint fragments.
+// fragmentTable collects what a recovery knows.
 type fragmentTable struct {
-	updates []fragmentUpdate
+	spanTable[fragment]
 }
 
-type fragmentUpdate struct {
-	span  routing.Span
-	apply func(*fragment)
-}
-
-// update applies a fact to the fragments of span, after all earlier facts.
-func (t *fragmentTable) update(span routing.Span, apply func(*fragment)) {
-	t.updates = append(t.updates, fragmentUpdate{span, apply})
-}
-
-// listFragments returns sorted fragments that cover every key. Neighbors differ.
-func (t *fragmentTable) listFragments() (merged []fragment) {
-	firstKeys := []routing.Key{{}}
-	for _, update := range t.updates {
-		firstKeys = append(firstKeys, update.span.First, update.span.Last.Next())
+// listFragments returns sorted fragments that cover every key.
+func (t *fragmentTable) listFragments() (fragments []fragment) {
+	for _, row := range t.listRows() {
+		row.facts.Span = row.span
+		fragments = append(fragments, row.facts)
 	}
-	slices.SortFunc(firstKeys, routing.Key.Compare)
-	firstKeys = slices.Compact(firstKeys)
-
-	fragments := make([]fragment, len(firstKeys))
-	for _, update := range t.updates {
-		i, _ := slices.BinarySearchFunc(firstKeys, update.span.First, routing.Key.Compare)
-		for ; i < len(firstKeys) && update.span.Contains(firstKeys[i]); i++ {
-			update.apply(&fragments[i])
-		}
-	}
-	for i, f := range fragments {
-		if i == 0 || f != fragments[i-1] {
-			f.Span.First = firstKeys[i]
-			merged = append(merged, f)
-		}
-		merged[len(merged)-1].Span.Last = firstKeys[(i+1)%len(firstKeys)].Previous()
-	}
-	return merged
+	return fragments
 }
 
 // addSurvivor starts the table from survivor, whose activated records are records.
@@ -81,8 +57,8 @@ func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
 		dispute.Span = routing.Span{}
 		t.update(span, func(f *fragment) { f.Dispute, f.survivorEpoch, f.isRelevant = dispute, dispute.Epoch, true })
 	}
-	for _, span := range survivor.listCompleteCopies() {
-		t.update(span, func(f *fragment) { f.HasData = true })
+	for _, stored := range survivor.listCompleteCopies() {
+		t.update(stored.span, func(f *fragment) { f.Copy, f.newestCopy = stored.Copy, stored.Copy })
 	}
 	for move, receipt := range survivor.Receipts {
 		t.update(move.Span, func(f *fragment) { f.TimeOffset = receipt.TimeOffset })
@@ -167,37 +143,22 @@ func (t *fragmentTable) addUnconfirmedMoves(self routing.CellID, stopped []Repli
 	}
 }
 
-// addOtherCopies records which cells store keys that would otherwise belong to self.
-func (t *fragmentTable) addOtherCopies(self routing.CellID, evidence Evidence) {
+// addOtherCopies records which other cells store each key.
+func (t *fragmentTable) addOtherCopies(evidence Evidence) {
 	states := slices.Clone(evidence.Stopped)
 	for _, state := range evidence.Serving {
 		states = append(states, ReplicaState{State: &State{Cell: state.Cell, Disputes: state.Disputes}})
+		for _, stored := range (ReplicaState{State: &State{Cell: state.Cell, Records: state.Records, Outgoing: state.Outgoing}}).listCompleteCopies() {
+			t.update(stored.span, func(f *fragment) { f.isStoredByServingCell = true })
+		}
 	}
 	for _, state := range states {
-		for _, span := range state.listCompleteCopies() {
-			t.update(span, func(f *fragment) {
-				if f.Cell == self && !f.HasData {
-					f.copyHolder = state.Cell
+		for _, stored := range state.listCompleteCopies() {
+			t.update(stored.span, func(f *fragment) {
+				if stored.isNewerThan(f.newestCopy, f.Epoch) {
+					f.copyHolder, f.newestCopy = state.Cell, stored.Copy
 				}
 			})
 		}
 	}
-}
-
-// listCompleteCopies returns the spans that s stores, complete as of some past time.
-func (s ReplicaState) listCompleteCopies() (spans []routing.Span) {
-	for _, record := range s.ListOwned() {
-		spans = append(spans, record.Span)
-	}
-	for _, move := range s.ListMoves() {
-		if move.Source == s.Cell || s.Receipts[move].Cursor == EndCursor {
-			spans = append(spans, move.Span)
-		}
-	}
-	for _, dispute := range s.Disputes {
-		if dispute.HasData {
-			spans = append(spans, dispute.Span)
-		}
-	}
-	return spans
 }

@@ -15,6 +15,9 @@ type ReplicaState struct {
 	*State
 	// Receipts describes the copies of the incoming moves.
 	Receipts map[Move]Receipt
+	// Sequence is the last that the replica has of Incarnation.
+	Incarnation Incarnation
+	Sequence    Sequence
 }
 
 // Evidence is what the rest of a region knows, collected while the cell to be
@@ -67,7 +70,7 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 	table.addMoves(survivor.Cell, evidence.listMoves(survivor.State))
 	table.addRevocableMoves(survivor.Cell, evidence)
 	table.addUnconfirmedMoves(survivor.Cell, evidence.Stopped)
-	table.addOtherCopies(survivor.Cell, evidence)
+	table.addOtherCopies(evidence)
 
 	fragments := table.listFragments()
 	ownsEmptySpan := slices.ContainsFunc(fragments, func(f fragment) bool { return f.Cell == survivor.Cell && !f.HasData })
@@ -94,6 +97,9 @@ func (r *Recovery) addFragment(f fragment) {
 	self := r.State.Cell
 	switch f.Peer = f.choosePeer(self); {
 	case f.Peer != noCell:
+		if f.NextPeer = f.copyHolder; f.NextPeer == f.Peer {
+			f.NextPeer = noCell
+		}
 		r.State.Disputes = append(r.State.Disputes, f.Dispute)
 	case f.Cell == self || f.isRelevant:
 		r.State.Records = append(r.State.Records, f.Record)
@@ -110,21 +116,23 @@ func (r *Recovery) addFragment(f fragment) {
 // choosePeer returns the cell whose state decides the owner of f, or noCell.
 func (f fragment) choosePeer(self routing.CellID) routing.CellID {
 	switch {
-	case f.Cell != self && f.HasData:
+	case f.Cell == self:
+		return cmp.Or(f.movePeer, f.Peer, f.copyHolder)
+	case f.HasData:
 		return f.Cell
-	case f.Cell == self && !f.HasData:
-		return cmp.Or(f.movePeer, f.copyHolder, f.Peer)
 	default:
 		return cmp.Or(f.movePeer, f.Peer)
 	}
 }
 
-// predictOutcome assumes that the peer knows no later owner.
+// predictOutcome assumes that the peer knows no later owner but the recovered cell.
+// A peer that does not serve the span can have deleted its copy.
 func (f fragment) predictOutcome(self routing.CellID) cellindexv1.SpanRecovery_Outcome {
+	canBecomeOwner := f.Cell == self || (!f.isStoredByServingCell && (f.movePeer != noCell || !f.HasData))
 	switch {
-	case f.Cell != self && f.movePeer != noCell:
+	case !canBecomeOwner && f.movePeer != noCell:
 		return cellindexv1.SpanRecovery_RETURNED
-	case f.Cell != self:
+	case !canBecomeOwner:
 		return cellindexv1.SpanRecovery_RELINQUISHED
 	case !f.HasData:
 		return cellindexv1.SpanRecovery_EMPTY

@@ -20,7 +20,7 @@ func TestRecoveryKeepsASpanThatTheSurvivorHasActivated(t *testing.T) {
 	require.NoError(t, err)
 	for _, dispute := range recovery.State.Disputes {
 		for _, move := range source.ListOpenMoves(2, dispute) {
-			source = mustCommit(source.Revoke(move))
+			source = mustCommit(source.Revoke(move, Receipt{}))
 		}
 		_, relinquished, err := recovery.State.Resolve(dispute, source)
 		require.NoError(t, err)

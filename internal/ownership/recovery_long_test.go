@@ -19,3 +19,8 @@ func TestEachKeyHasOneOwnerWhileTheMapLags(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairOverridesManyFalseClaims(t *testing.T) {
+	t.Parallel()
+	runRepairModels(t, 200_000)
+}

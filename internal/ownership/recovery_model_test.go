@@ -11,12 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/routing"
 )
 
 // regionModel moves spans of three keys between three cells. A cell can stop at
 // any time, and then returns as it was, or is recovered from any earlier state of
-// its incarnation or from none.
+// its incarnation or from none. Each key must have at most one owner, and its data
+// must keep the invariants of recovery_data_test.go.
 type regionModel struct {
 	random *rand.Rand
 	cells  []*recoverableCell
@@ -29,13 +31,19 @@ type regionModel struct {
 	trace []func() string
 	// One step in stopPeriod stops a cell, and one control round in controlPeriod runs.
 	stopPeriod, controlPeriod int
+	// violation is the first violation of an invariant on data.
+	violation error
+	isExempt  [modelKeyCount]bool
 }
 
 type recoverableCell struct {
-	ReplicaState
-	history []ReplicaState
+	model *regionModel
+	modelReplica
+	history []modelReplica
+	// plan is what the operator saw at the recovery that started this incarnation.
+	plan []*cellindexv1.SpanRecovery
 	// survivor is what a survey finds while the cell is stopped, and nil otherwise.
-	survivor *ReplicaState
+	survivor *modelReplica
 	// isUnreachable means that a survey finds no replica, and the cell can still return.
 	// isDestroyed means that it cannot.
 	isUnreachable, isDestroyed bool
@@ -45,29 +53,40 @@ type recoverableCell struct {
 
 func newRegionModel(seed uint64) *regionModel {
 	m := &regionModel{random: rand.New(rand.NewPCG(seed, 0)), stopPeriod: 20, controlPeriod: 1}
-	for i := range byte(3) {
-		m.routes = append(m.routes, routing.Route{Span: routing.SingleKeySpan(routing.Key{15: i}), Cell: 1, Epoch: routing.InitialEpoch})
+	var initial [3]modelReplica
+	for i := range modelKeyCount {
+		initial[0].copies[i].latest = &acknowledgedWrite{}
+		m.routes = append(m.routes, routing.Route{Span: routing.SingleKeySpan(getModelKey(i)), Cell: 1, Epoch: routing.InitialEpoch})
 	}
 	for _, state := range []*State{NewState(1, routing.Span{Last: m.routes[2].Span.Last}), NewState(2), NewState(3)} {
 		m.cells = append(m.cells, &recoverableCell{})
-		m.cells[state.Cell-1].commit(state, nil)
+		m.startIncarnation(m.getCell(state.Cell), initial[state.Cell-1], Recovery{State: state})
 	}
 	return m
 }
 
 func (c *recoverableCell) isServing() bool { return c.survivor == nil }
 
+func (m *regionModel) startIncarnation(c *recoverableCell, survivor modelReplica, recovery Recovery) {
+	survivor.State, survivor.Incarnation = NewState(recovery.State.Cell), c.Incarnation+1
+	*c = recoverableCell{model: m, modelReplica: survivor, attemptCount: c.attemptCount, plan: recovery.Spans}
+	m.deleteCopies(c, recovery.PartialCopies...)
+	c.commit(recovery.State, nil)
+}
+
 func (c *recoverableCell) commit(next *State, err error) bool {
 	if err != nil || !c.isServing() {
 		return false
 	}
 	if next != c.State {
+		c.model.updateCopies(c, next)
 		receipts := map[Move]Receipt{}
 		for _, move := range next.Incoming {
 			receipts[move] = c.Receipts[move]
 		}
-		c.ReplicaState = ReplicaState{next, receipts}
-		c.history = append(c.history, ReplicaState{next, maps.Clone(receipts)})
+		c.ReplicaState = ReplicaState{next, receipts, c.Incarnation, c.Sequence + 1}
+		c.history, c.Receipts = append(c.history, c.modelReplica), maps.Clone(receipts)
+		c.model.trace = append(c.model.trace, func() string { return fmt.Sprint("  commit ", *next) })
 	}
 	return true
 }
@@ -152,18 +171,31 @@ func (m *regionModel) advanceMoves(c *recoverableCell) {
 			}
 		case outgoing.Phase == HandedOff:
 			if peer.commit(peer.Activate(move, outgoing.Proof, peer.Receipts[move], 0)) {
-				m.send(func() { c.commit(c.Finish(move)) })
+				m.sendEnd(c, move, func() (*State, error) { return c.Finish(move) })
 			}
 		case outgoing.Phase == Fenced:
-			c.commit(c.HandOff(move, completeCopy, 0))
+			c.commit(c.HandOff(move, Progress{Cursor: EndCursor, Sequence: outgoing.FenceSequence}, 0))
 			proof := c.FindProof(move.Span.First)
 			m.send(func() { peer.commit(peer.Activate(move, proof, peer.Receipts[move], 0)) })
 		case peer.commit(peer.Accept(move)):
-			peer.Receipts[move] = Receipt{Progress: completeCopy}
+			peer.Receipts[move] = Receipt{Progress: Progress{Cursor: EndCursor, Sequence: c.Sequence + 1}, SourceIncarnation: c.Incarnation}
+			copy(peer.getCopies(move.Span), c.getCopies(move.Span))
 			peer.commit(peer.clone(), nil)
-			c.commit(c.Fence(move, completeCopy.Sequence))
+			c.commit(c.Fence(move, c.Sequence+1))
 		}
 	}
+}
+
+// sendEnd sends the message with which recipient ends move.
+func (m *regionModel) sendEnd(recipient *recoverableCell, move Move, transition func() (*State, error)) {
+	sender := m.getCell(move.getPeer(recipient.Cell))
+	incarnation := sender.Incarnation
+	m.send(func() {
+		if sender.Incarnation != incarnation && recipient.isServing() && slices.Contains(recipient.ListMoves(), move) {
+			m.exemptKeys(move.Span)
+		}
+		recipient.commit(transition())
+	})
 }
 
 func (m *regionModel) advanceDisputes(c *recoverableCell) {
@@ -173,13 +205,14 @@ func (m *regionModel) advanceDisputes(c *recoverableCell) {
 		if !c.isServing() || !peer.isServing() {
 			continue
 		}
-		peerState, attemptNumber := peer.State, c.attemptCount
+		peerState, disputes, attemptNumber := peer.State, c.Disputes, c.attemptCount
 		for _, move := range peerState.ListOpenMoves(c.Cell, dispute) {
-			m.send(func() { peer.commit(peer.Revoke(move)) })
+			m.sendEnd(peer, move, func() (*State, error) { return peer.Revoke(move, peer.Receipts[move], disputes...) })
 		}
 		m.send(func() {
-			if next, _, err := c.Resolve(dispute, peerState); c.attemptCount == attemptNumber {
-				c.commit(next, err)
+			if next, relinquished, err := c.Resolve(dispute, peerState); err == nil && c.isServing() && c.attemptCount == attemptNumber {
+				m.deleteCopies(c, relinquished...)
+				c.commit(next, nil)
 			}
 		})
 	}
@@ -189,7 +222,7 @@ func (m *regionModel) send(deliver func()) { m.messages = append(m.messages, del
 
 func (m *regionModel) stopCell(c *recoverableCell) {
 	if c.isServing() {
-		survivors := append(slices.Clip(c.history), ReplicaState{State: NewState(c.Cell)})
+		survivors := append(slices.Clip(c.history), modelReplica{ReplicaState: ReplicaState{State: NewState(c.Cell)}})
 		position := m.random.IntN(len(survivors))
 		c.survivor, c.isUnreachable = &survivors[position], position == len(c.history)
 		stopped := *c
@@ -198,12 +231,18 @@ func (m *regionModel) stopCell(c *recoverableCell) {
 }
 
 func (m *regionModel) restartCell(c *recoverableCell) {
-	if c.isServing() || (m.random.IntN(4) == 0 && !c.isDestroyed) {
-		c.survivor, c.isUnreachable = nil, false
+	if c.isServing() {
 		return
 	}
-	survivor, evidence := *c.survivor, m.collectEvidence(c)
-	recovery, err := Recover(survivor, evidence)
+	majority, survivor := c.modelReplica, *c.survivor
+	if m.random.IntN(4) == 0 && !c.isDestroyed {
+		c.survivor, c.isUnreachable = nil, false
+		m.recordLoss(survivor)
+		m.trace = append(m.trace, func() string { return fmt.Sprint("resume ", c.Cell) })
+		return
+	}
+	evidence := m.collectEvidence(c)
+	recovery, err := Recover(survivor.ReplicaState, evidence)
 	if refusal, ok := errors.AsType[*UnreachableCellError](err); ok {
 		// The operator either waits for the cell, or starts its nodes without their disks.
 		if other := m.getCell(refusal.Unreachable); m.random.IntN(2) == 0 {
@@ -215,11 +254,10 @@ func (m *regionModel) restartCell(c *recoverableCell) {
 		// An attempt does not outlast both the loss and the recovery of a cell.
 		other.attemptCount++
 	}
-	*c = recoverableCell{attemptCount: c.attemptCount}
-	c.commit(mustCommit(recovery.State, err), nil)
-	m.trace = append(m.trace, func() string {
-		return fmt.Sprintf("recover as %v\n  with routes %v", *recovery.State, evidence.Routes)
-	})
+	mustCommit(recovery.State, err)
+	m.trace = append(m.trace, func() string { return fmt.Sprint("recover ", c.Cell, " with routes ", evidence.Routes) })
+	m.startIncarnation(c, survivor, recovery)
+	m.recordLoss(majority)
 }
 
 func (m *regionModel) collectEvidence(recovered *recoverableCell) Evidence {
@@ -230,7 +268,7 @@ func (m *regionModel) collectEvidence(recovered *recoverableCell) Evidence {
 		case other.isServing():
 			evidence.Serving = append(evidence.Serving, other.State)
 		default:
-			evidence.Stopped = append(evidence.Stopped, *other.survivor)
+			evidence.Stopped = append(evidence.Stopped, other.survivor.ReplicaState)
 			if other.isUnreachable {
 				evidence.Unreachable = append(evidence.Unreachable, other.Cell)
 			}
@@ -269,6 +307,10 @@ func (m *regionModel) runRound() {
 		m.advanceMoves(c)
 		m.advanceDisputes(c)
 	}
+	m.deliverMessages()
+}
+
+func (m *regionModel) deliverMessages() {
 	for _, deliver := range m.messages {
 		deliver()
 	}
@@ -296,11 +338,15 @@ func (m *regionModel) checkExclusiveOwnership() error {
 func (m *regionModel) run(stepCount int) error {
 	for range stepCount {
 		m.takeRandomStep()
-		if err := m.checkExclusiveOwnership(); err != nil {
+		if err := errors.Join(m.violation, m.checkExclusiveOwnership()); err != nil {
 			return err
 		}
 	}
 	m.settle()
+	return m.checkSettled()
+}
+
+func (m *regionModel) checkSettled() error {
 	for _, c := range m.cells {
 		if len(c.Disputes)+len(c.ListMoves()) > 0 {
 			return fmt.Errorf("%v has not settled", c.Cell)
@@ -311,7 +357,8 @@ func (m *regionModel) run(stepCount int) error {
 			return fmt.Errorf("route %v ends with the owners %v", route, owners)
 		}
 	}
-	return nil
+	m.checkSettledCopies()
+	return m.violation
 }
 
 func (m *regionModel) formatTrace() string {

@@ -14,7 +14,7 @@ func TestRecoveryAtEachStepOfAMove(t *testing.T) {
 	handedOff := handOff(idleSource, firstMove, 0)
 	finished := mustCommit(handedOff.Finish(firstMove))
 	accepted := mustCommit(idleDestination.Accept(firstMove))
-	prepared := ReplicaState{accepted, map[Move]Receipt{firstMove: {Progress: completeCopy}}}
+	prepared := ReplicaState{State: accepted, Receipts: map[Move]Receipt{firstMove: {Progress: completeCopy}}}
 	activated := mustCommit(accepted.Activate(firstMove, handedOff.FindProof(modelKey), prepared.Receipts[firstMove], 0))
 
 	for name, test := range map[string]struct {
@@ -42,7 +42,7 @@ func TestRecoveryAtEachStepOfAMove(t *testing.T) {
 			for _, dispute := range state.Disputes {
 				require.Nil(t, state.FindOwned(modelKey))
 				for _, move := range peer.ListOpenMoves(state.Cell, dispute) {
-					peer = mustCommit(peer.Revoke(move))
+					peer = mustCommit(peer.Revoke(move, Receipt{}))
 				}
 				state, deleted, err = state.Resolve(dispute, peer)
 				require.NoError(t, err)
@@ -76,7 +76,7 @@ func resolveDisputes(t *testing.T, recovered, peer *State) (_, _ *State) {
 	for _, dispute := range recovered.Disputes {
 		require.Equal(t, peer.Cell, dispute.Peer)
 		for _, move := range peer.ListOpenMoves(recovered.Cell, dispute) {
-			peer = mustCommit(peer.Revoke(move))
+			peer = mustCommit(peer.Revoke(move, Receipt{}))
 		}
 		next, _, err := recovered.Resolve(dispute, peer)
 		recovered = mustCommit(next, err)

@@ -142,10 +142,14 @@ type Decision struct {
 // older than the state that committed StartMove.
 //
 // The source also forgets a move that succeeded, but only after Activate, and
-// then the destination has nothing left to discard.
+// then the destination has nothing left to discard. A recovered source can need
+// the copy, so it leaves the move to Revoke.
 func (s *State) Decide(move Move) Decision {
 	outgoing, found := s.FindOutgoing(move)
-	return Decision{Proof: outgoing.Proof, Canceled: !found}
+	willRevoke := slices.ContainsFunc(s.Disputes, func(dispute Dispute) bool {
+		return dispute.Peer == move.Destination && dispute.isOpenMove(s.Cell, move)
+	})
+	return Decision{Proof: outgoing.Proof, Canceled: !found && !willRevoke}
 }
 
 // FindOutgoing returns the state of move, and whether it is running.

@@ -71,7 +71,7 @@ func (x OutgoingMove_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutgoingMove_Phase.Descriptor instead.
 func (OutgoingMove_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // CellSettings are fixed when a cell is created.
@@ -211,6 +211,8 @@ type Dispute struct {
 	Peer          uint32                 `protobuf:"varint,2,opt,name=peer,proto3" json:"peer,omitempty"`
 	HasData       bool                   `protobuf:"varint,3,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
 	IsOffer       bool                   `protobuf:"varint,4,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`
+	Version       *CopyVersion           `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	NextPeer      uint32                 `protobuf:"varint,6,opt,name=next_peer,json=nextPeer,proto3" json:"next_peer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,88 @@ func (x *Dispute) GetIsOffer() bool {
 	return false
 }
 
+func (x *Dispute) GetVersion() *CopyVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *Dispute) GetNextPeer() uint32 {
+	if x != nil {
+		return x.NextPeer
+	}
+	return 0
+}
+
+type CopyVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         uint32                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyVersion) Reset() {
+	*x = CopyVersion{}
+	mi := &file_internal_peerpb_cell_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyVersion) ProtoMessage() {}
+
+func (x *CopyVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_cell_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyVersion.ProtoReflect.Descriptor instead.
+func (*CopyVersion) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CopyVersion) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *CopyVersion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CopyVersion) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *CopyVersion) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type SpanRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *v1.Span               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -286,7 +370,7 @@ type SpanRecord struct {
 
 func (x *SpanRecord) Reset() {
 	*x = SpanRecord{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[3]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +382,7 @@ func (x *SpanRecord) String() string {
 func (*SpanRecord) ProtoMessage() {}
 
 func (x *SpanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[3]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +395,7 @@ func (x *SpanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRecord.ProtoReflect.Descriptor instead.
 func (*SpanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{3}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SpanRecord) GetSpan() *v1.Span {
@@ -365,7 +449,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[4]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +461,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[4]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +474,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{4}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetId() string {
@@ -455,7 +539,7 @@ type OutgoingMove struct {
 
 func (x *OutgoingMove) Reset() {
 	*x = OutgoingMove{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +551,7 @@ func (x *OutgoingMove) String() string {
 func (*OutgoingMove) ProtoMessage() {}
 
 func (x *OutgoingMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[5]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +564,7 @@ func (x *OutgoingMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutgoingMove.ProtoReflect.Descriptor instead.
 func (*OutgoingMove) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutgoingMove) GetMove() *Move {
@@ -521,7 +605,7 @@ type CanceledMove struct {
 
 func (x *CanceledMove) Reset() {
 	*x = CanceledMove{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +617,7 @@ func (x *CanceledMove) String() string {
 func (*CanceledMove) ProtoMessage() {}
 
 func (x *CanceledMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[6]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +630,7 @@ func (x *CanceledMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanceledMove.ProtoReflect.Descriptor instead.
 func (*CanceledMove) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CanceledMove) GetId() string {
@@ -574,7 +658,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +670,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[7]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +683,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{7}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveProgress) GetCursor() []byte {
@@ -624,16 +708,17 @@ func (x *MoveProgress) GetCopiedKeyCount() int64 {
 }
 
 type MoveReceipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Progress      *MoveProgress          `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	TimeOffset    int64                  `protobuf:"zigzag64,2,opt,name=time_offset,json=timeOffset,proto3" json:"time_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Progress          *MoveProgress          `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	TimeOffset        int64                  `protobuf:"zigzag64,2,opt,name=time_offset,json=timeOffset,proto3" json:"time_offset,omitempty"`
+	SourceIncarnation uint64                 `protobuf:"varint,3,opt,name=source_incarnation,json=sourceIncarnation,proto3" json:"source_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MoveReceipt) Reset() {
 	*x = MoveReceipt{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +730,7 @@ func (x *MoveReceipt) String() string {
 func (*MoveReceipt) ProtoMessage() {}
 
 func (x *MoveReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[8]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +743,7 @@ func (x *MoveReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReceipt.ProtoReflect.Descriptor instead.
 func (*MoveReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{8}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveReceipt) GetProgress() *MoveProgress {
@@ -671,6 +756,13 @@ func (x *MoveReceipt) GetProgress() *MoveProgress {
 func (x *MoveReceipt) GetTimeOffset() int64 {
 	if x != nil {
 		return x.TimeOffset
+	}
+	return 0
+}
+
+func (x *MoveReceipt) GetSourceIncarnation() uint64 {
+	if x != nil {
+		return x.SourceIncarnation
 	}
 	return 0
 }
@@ -689,7 +781,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +793,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[9]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +806,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{9}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Handoff) GetFenceSequence() uint64 {
@@ -763,7 +855,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +867,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[10]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +880,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{10}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CellReport) GetRoutes() []*v1.Route {
@@ -883,7 +975,7 @@ type CellCounters struct {
 
 func (x *CellCounters) Reset() {
 	*x = CellCounters{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +987,7 @@ func (x *CellCounters) String() string {
 func (*CellCounters) ProtoMessage() {}
 
 func (x *CellCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[11]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1000,7 @@ func (x *CellCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCounters.ProtoReflect.Descriptor instead.
 func (*CellCounters) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{11}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CellCounters) GetReads() uint64 {
@@ -963,7 +1055,7 @@ type CellLoad struct {
 
 func (x *CellLoad) Reset() {
 	*x = CellLoad{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1067,7 @@ func (x *CellLoad) String() string {
 func (*CellLoad) ProtoMessage() {}
 
 func (x *CellLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1080,7 @@ func (x *CellLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLoad.ProtoReflect.Descriptor instead.
 func (*CellLoad) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{12}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CellLoad) GetReadsPerSecond() float64 {
@@ -1037,7 +1129,7 @@ type BucketLoad struct {
 
 func (x *BucketLoad) Reset() {
 	*x = BucketLoad{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1141,7 @@ func (x *BucketLoad) String() string {
 func (*BucketLoad) ProtoMessage() {}
 
 func (x *BucketLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[13]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1154,7 @@ func (x *BucketLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketLoad.ProtoReflect.Descriptor instead.
 func (*BucketLoad) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{13}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BucketLoad) GetBucket() *BucketSize {
@@ -1104,7 +1196,7 @@ type CellContents struct {
 
 func (x *CellContents) Reset() {
 	*x = CellContents{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1208,7 @@ func (x *CellContents) String() string {
 func (*CellContents) ProtoMessage() {}
 
 func (x *CellContents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[14]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1221,7 @@ func (x *CellContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellContents.ProtoReflect.Descriptor instead.
 func (*CellContents) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{14}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CellContents) GetBucketCount() int64 {
@@ -1194,7 +1286,7 @@ type BucketSize struct {
 
 func (x *BucketSize) Reset() {
 	*x = BucketSize{}
-	mi := &file_internal_peerpb_cell_proto_msgTypes[15]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1298,7 @@ func (x *BucketSize) String() string {
 func (*BucketSize) ProtoMessage() {}
 
 func (x *BucketSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_cell_proto_msgTypes[15]
+	mi := &file_internal_peerpb_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1311,7 @@ func (x *BucketSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSize.ProtoReflect.Descriptor instead.
 func (*BucketSize) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{15}
+	return file_internal_peerpb_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BucketSize) GetRoutingKey() []byte {
@@ -1270,12 +1362,19 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\boutgoing\x18\x03 \x03(\v2\x1f.cellindex.peer.v1.OutgoingMoveR\boutgoing\x123\n" +
 	"\bincoming\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\bincoming\x12;\n" +
 	"\bcanceled\x18\x05 \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\bcanceled\x126\n" +
-	"\bdisputes\x18\x06 \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\x8a\x01\n" +
+	"\bdisputes\x18\x06 \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\xe1\x01\n" +
 	"\aDispute\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.SpanRecordR\x06record\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x19\n" +
 	"\bhas_data\x18\x03 \x01(\bR\ahasData\x12\x19\n" +
-	"\bis_offer\x18\x04 \x01(\bR\aisOffer\"\xa2\x01\n" +
+	"\bis_offer\x18\x04 \x01(\bR\aisOffer\x128\n" +
+	"\aversion\x18\x05 \x01(\v2\x1e.cellindex.peer.v1.CopyVersionR\aversion\x12\x1b\n" +
+	"\tnext_peer\x18\x06 \x01(\rR\bnextPeer\"w\n" +
+	"\vCopyVersion\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xa2\x01\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1309,11 +1408,12 @@ const file_internal_peerpb_cell_proto_rawDesc = "" +
 	"\fMoveProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12(\n" +
-	"\x10copied_key_count\x18\x03 \x01(\x03R\x0ecopiedKeyCount\"k\n" +
+	"\x10copied_key_count\x18\x03 \x01(\x03R\x0ecopiedKeyCount\"\x9a\x01\n" +
 	"\vMoveReceipt\x12;\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12\x1f\n" +
 	"\vtime_offset\x18\x02 \x01(\x12R\n" +
-	"timeOffset\"\x8a\x01\n" +
+	"timeOffset\x12-\n" +
+	"\x12source_incarnation\x18\x03 \x01(\x04R\x11sourceIncarnation\"\x8a\x01\n" +
 	"\aHandoff\x12%\n" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
@@ -1382,58 +1482,60 @@ func file_internal_peerpb_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_peerpb_cell_proto_goTypes = []any{
 	(OutgoingMove_Phase)(0), // 0: cellindex.peer.v1.OutgoingMove.Phase
 	(*CellSettings)(nil),    // 1: cellindex.peer.v1.CellSettings
 	(*Ownership)(nil),       // 2: cellindex.peer.v1.Ownership
 	(*Dispute)(nil),         // 3: cellindex.peer.v1.Dispute
-	(*SpanRecord)(nil),      // 4: cellindex.peer.v1.SpanRecord
-	(*Move)(nil),            // 5: cellindex.peer.v1.Move
-	(*OutgoingMove)(nil),    // 6: cellindex.peer.v1.OutgoingMove
-	(*CanceledMove)(nil),    // 7: cellindex.peer.v1.CanceledMove
-	(*MoveProgress)(nil),    // 8: cellindex.peer.v1.MoveProgress
-	(*MoveReceipt)(nil),     // 9: cellindex.peer.v1.MoveReceipt
-	(*Handoff)(nil),         // 10: cellindex.peer.v1.Handoff
-	(*CellReport)(nil),      // 11: cellindex.peer.v1.CellReport
-	(*CellCounters)(nil),    // 12: cellindex.peer.v1.CellCounters
-	(*CellLoad)(nil),        // 13: cellindex.peer.v1.CellLoad
-	(*BucketLoad)(nil),      // 14: cellindex.peer.v1.BucketLoad
-	(*CellContents)(nil),    // 15: cellindex.peer.v1.CellContents
-	(*BucketSize)(nil),      // 16: cellindex.peer.v1.BucketSize
-	(*v1.Span)(nil),         // 17: cellindex.v1.Span
-	(*v1.Route)(nil),        // 18: cellindex.v1.Route
+	(*CopyVersion)(nil),     // 4: cellindex.peer.v1.CopyVersion
+	(*SpanRecord)(nil),      // 5: cellindex.peer.v1.SpanRecord
+	(*Move)(nil),            // 6: cellindex.peer.v1.Move
+	(*OutgoingMove)(nil),    // 7: cellindex.peer.v1.OutgoingMove
+	(*CanceledMove)(nil),    // 8: cellindex.peer.v1.CanceledMove
+	(*MoveProgress)(nil),    // 9: cellindex.peer.v1.MoveProgress
+	(*MoveReceipt)(nil),     // 10: cellindex.peer.v1.MoveReceipt
+	(*Handoff)(nil),         // 11: cellindex.peer.v1.Handoff
+	(*CellReport)(nil),      // 12: cellindex.peer.v1.CellReport
+	(*CellCounters)(nil),    // 13: cellindex.peer.v1.CellCounters
+	(*CellLoad)(nil),        // 14: cellindex.peer.v1.CellLoad
+	(*BucketLoad)(nil),      // 15: cellindex.peer.v1.BucketLoad
+	(*CellContents)(nil),    // 16: cellindex.peer.v1.CellContents
+	(*BucketSize)(nil),      // 17: cellindex.peer.v1.BucketSize
+	(*v1.Span)(nil),         // 18: cellindex.v1.Span
+	(*v1.Route)(nil),        // 19: cellindex.v1.Route
 }
 var file_internal_peerpb_cell_proto_depIdxs = []int32{
-	4,  // 0: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
-	6,  // 1: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
-	5,  // 2: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
-	7,  // 3: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
+	5,  // 0: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
+	7,  // 1: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
+	6,  // 2: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
+	8,  // 3: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
 	3,  // 4: cellindex.peer.v1.Ownership.disputes:type_name -> cellindex.peer.v1.Dispute
-	4,  // 5: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
-	17, // 6: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
-	17, // 7: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
-	5,  // 8: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
-	0,  // 9: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	8,  // 10: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
-	4,  // 11: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	18, // 12: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	18, // 13: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
-	6,  // 14: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
-	5,  // 15: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	12, // 16: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	13, // 17: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	15, // 18: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	7,  // 19: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
-	3,  // 20: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
-	14, // 21: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	16, // 22: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	16, // 23: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 5: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
+	4,  // 6: cellindex.peer.v1.Dispute.version:type_name -> cellindex.peer.v1.CopyVersion
+	18, // 7: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
+	18, // 8: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
+	6,  // 9: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
+	0,  // 10: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	9,  // 11: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
+	5,  // 12: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
+	19, // 13: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	19, // 14: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	7,  // 15: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
+	6,  // 16: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
+	13, // 17: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	14, // 18: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	16, // 19: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	8,  // 20: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
+	3,  // 21: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
+	15, // 22: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	17, // 23: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	17, // 24: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_cell_proto_init() }
@@ -1447,7 +1549,7 @@ func file_internal_peerpb_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_cell_proto_rawDesc), len(file_internal_peerpb_cell_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@
 package peerpb
 
 import (
+	v1 "github.com/vokara/cellindex/api/cellindex/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -349,14 +350,15 @@ func (*TransferRequest_Digest) isTransferRequest_Body() {}
 
 // TransferBatch is the wire form of cell.Batch.
 type TransferBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *MoveProgress          `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            *MoveProgress          `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	SourceTime    int64                  `protobuf:"varint,3,opt,name=source_time,json=sourceTime,proto3" json:"source_time,omitempty"`
-	Changes       []byte                 `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
-	TableChunk    []byte                 `protobuf:"bytes,5,opt,name=table_chunk,json=tableChunk,proto3" json:"table_chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	From              *MoveProgress          `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To                *MoveProgress          `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	SourceTime        int64                  `protobuf:"varint,3,opt,name=source_time,json=sourceTime,proto3" json:"source_time,omitempty"`
+	Changes           []byte                 `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	TableChunk        []byte                 `protobuf:"bytes,5,opt,name=table_chunk,json=tableChunk,proto3" json:"table_chunk,omitempty"`
+	SourceIncarnation uint64                 `protobuf:"varint,6,opt,name=source_incarnation,json=sourceIncarnation,proto3" json:"source_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TransferBatch) Reset() {
@@ -422,6 +424,13 @@ func (x *TransferBatch) GetTableChunk() []byte {
 		return x.TableChunk
 	}
 	return nil
+}
+
+func (x *TransferBatch) GetSourceIncarnation() uint64 {
+	if x != nil {
+		return x.SourceIncarnation
+	}
+	return 0
 }
 
 // TransferDigestRequest asks for a digest of the copy at progress: the fields
@@ -756,8 +765,10 @@ func (x *GetOwnershipRequest) GetCell() uint32 {
 type RevokeMoveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The source or the destination of move.
-	Cell          uint32 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Move          *Move  `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	Cell uint32 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Move *Move  `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	// Those of the recovered cell.
+	Disputes      []*Dispute `protobuf:"bytes,3,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +817,13 @@ func (x *RevokeMoveRequest) GetMove() *Move {
 	return nil
 }
 
+func (x *RevokeMoveRequest) GetDisputes() []*Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
 type RevokeMoveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -842,11 +860,108 @@ func (*RevokeMoveResponse) Descriptor() ([]byte, []int) {
 	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{12}
 }
 
+// Assignment is the wire form of ownership.Assignment.
+type Assignment struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Recipient      uint32                 `protobuf:"varint,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Route          *v1.Route              `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	ExpectedClaims []*v1.Route            `protobuf:"bytes,3,rep,name=expected_claims,json=expectedClaims,proto3" json:"expected_claims,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_internal_peerpb_move_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_move_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Assignment) GetRecipient() uint32 {
+	if x != nil {
+		return x.Recipient
+	}
+	return 0
+}
+
+func (x *Assignment) GetRoute() *v1.Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *Assignment) GetExpectedClaims() []*v1.Route {
+	if x != nil {
+		return x.ExpectedClaims
+	}
+	return nil
+}
+
+type AssignSpanResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignSpanResponse) Reset() {
+	*x = AssignSpanResponse{}
+	mi := &file_internal_peerpb_move_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignSpanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignSpanResponse) ProtoMessage() {}
+
+func (x *AssignSpanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_move_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignSpanResponse.ProtoReflect.Descriptor instead.
+func (*AssignSpanResponse) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_move_proto_rawDescGZIP(), []int{14}
+}
+
 var File_internal_peerpb_move_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1ainternal/peerpb/cell.proto\"o\n" +
+	"\x1ainternal/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1ainternal/peerpb/cell.proto\"o\n" +
 	"\bSpanSize\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x03R\vrecordCount\x12\x1d\n" +
@@ -868,7 +983,7 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x128\n" +
 	"\x05batch\x18\x02 \x01(\v2 .cellindex.peer.v1.TransferBatchH\x00R\x05batch\x12B\n" +
 	"\x06digest\x18\x03 \x01(\v2(.cellindex.peer.v1.TransferDigestRequestH\x00R\x06digestB\x06\n" +
-	"\x04body\"\xd1\x01\n" +
+	"\x04body\"\x80\x02\n" +
 	"\rTransferBatch\x123\n" +
 	"\x04from\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x04from\x12/\n" +
 	"\x02to\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x02to\x12\x1f\n" +
@@ -876,7 +991,8 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"sourceTime\x12\x18\n" +
 	"\achanges\x18\x04 \x01(\fR\achanges\x12\x1f\n" +
 	"\vtable_chunk\x18\x05 \x01(\fR\n" +
-	"tableChunk\"\x9e\x01\n" +
+	"tableChunk\x12-\n" +
+	"\x12source_incarnation\x18\x06 \x01(\x04R\x11sourceIncarnation\"\x9e\x01\n" +
 	"\x15TransferDigestRequest\x12!\n" +
 	"\fstart_cursor\x18\x01 \x01(\fR\vstartCursor\x12;\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12%\n" +
@@ -893,11 +1009,18 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1a\n" +
 	"\bcanceled\x18\x02 \x01(\bR\bcanceled\")\n" +
 	"\x13GetOwnershipRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"T\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"\x8c\x01\n" +
 	"\x11RevokeMoveRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12+\n" +
-	"\x04move\x18\x02 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\"\x14\n" +
-	"\x12RevokeMoveResponse2\xb3\x05\n" +
+	"\x04move\x18\x02 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x126\n" +
+	"\bdisputes\x18\x03 \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\x14\n" +
+	"\x12RevokeMoveResponse\"\x93\x01\n" +
+	"\n" +
+	"Assignment\x12\x1c\n" +
+	"\trecipient\x18\x01 \x01(\rR\trecipient\x12)\n" +
+	"\x05route\x18\x02 \x01(\v2\x13.cellindex.v1.RouteR\x05route\x12<\n" +
+	"\x0fexpected_claims\x18\x03 \x03(\v2\x13.cellindex.v1.RouteR\x0eexpectedClaims\"\x14\n" +
+	"\x12AssignSpanResponse2\x87\x06\n" +
 	"\x0fTransferService\x12C\n" +
 	"\vMeasureSpan\x12\x17.cellindex.peer.v1.Move\x1a\x1b.cellindex.peer.v1.SpanSize\x12[\n" +
 	"\rReconcileMove\x12'.cellindex.peer.v1.ReconcileMoveRequest\x1a!.cellindex.peer.v1.TransferStatus\x12F\n" +
@@ -908,7 +1031,9 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\x0fGetMoveDecision\x12\x17.cellindex.peer.v1.Move\x1a\x1f.cellindex.peer.v1.MoveDecision\x12T\n" +
 	"\fGetOwnership\x12&.cellindex.peer.v1.GetOwnershipRequest\x1a\x1c.cellindex.peer.v1.Ownership\x12Y\n" +
 	"\n" +
-	"RevokeMove\x12$.cellindex.peer.v1.RevokeMoveRequest\x1a%.cellindex.peer.v1.RevokeMoveResponseB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
+	"RevokeMove\x12$.cellindex.peer.v1.RevokeMoveRequest\x1a%.cellindex.peer.v1.RevokeMoveResponse\x12R\n" +
+	"\n" +
+	"AssignSpan\x12\x1d.cellindex.peer.v1.Assignment\x1a%.cellindex.peer.v1.AssignSpanResponseB-Z+github.com/vokara/cellindex/internal/peerpbb\x06proto3"
 
 var (
 	file_internal_peerpb_move_proto_rawDescOnce sync.Once
@@ -923,7 +1048,7 @@ func file_internal_peerpb_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_peerpb_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_peerpb_move_proto_goTypes = []any{
 	(TransferStatus_State)(0),     // 0: cellindex.peer.v1.TransferStatus.State
 	(*SpanSize)(nil),              // 1: cellindex.peer.v1.SpanSize
@@ -939,45 +1064,54 @@ var file_internal_peerpb_move_proto_goTypes = []any{
 	(*GetOwnershipRequest)(nil),   // 11: cellindex.peer.v1.GetOwnershipRequest
 	(*RevokeMoveRequest)(nil),     // 12: cellindex.peer.v1.RevokeMoveRequest
 	(*RevokeMoveResponse)(nil),    // 13: cellindex.peer.v1.RevokeMoveResponse
-	(*Move)(nil),                  // 14: cellindex.peer.v1.Move
-	(OutgoingMove_Phase)(0),       // 15: cellindex.peer.v1.OutgoingMove.Phase
-	(*MoveProgress)(nil),          // 16: cellindex.peer.v1.MoveProgress
-	(*Ownership)(nil),             // 17: cellindex.peer.v1.Ownership
+	(*Assignment)(nil),            // 14: cellindex.peer.v1.Assignment
+	(*AssignSpanResponse)(nil),    // 15: cellindex.peer.v1.AssignSpanResponse
+	(*Move)(nil),                  // 16: cellindex.peer.v1.Move
+	(OutgoingMove_Phase)(0),       // 17: cellindex.peer.v1.OutgoingMove.Phase
+	(*MoveProgress)(nil),          // 18: cellindex.peer.v1.MoveProgress
+	(*Dispute)(nil),               // 19: cellindex.peer.v1.Dispute
+	(*v1.Route)(nil),              // 20: cellindex.v1.Route
+	(*Ownership)(nil),             // 21: cellindex.peer.v1.Ownership
 }
 var file_internal_peerpb_move_proto_depIdxs = []int32{
-	14, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	16, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
 	0,  // 1: cellindex.peer.v1.TransferStatus.state:type_name -> cellindex.peer.v1.TransferStatus.State
-	15, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	14, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
+	17, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	16, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
 	5,  // 4: cellindex.peer.v1.TransferRequest.batch:type_name -> cellindex.peer.v1.TransferBatch
 	6,  // 5: cellindex.peer.v1.TransferRequest.digest:type_name -> cellindex.peer.v1.TransferDigestRequest
-	16, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
-	16, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
-	16, // 8: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
-	16, // 9: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
-	14, // 10: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	14, // 11: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	14, // 12: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
-	2,  // 13: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
-	14, // 14: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
-	4,  // 15: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
-	8,  // 16: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
-	14, // 17: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
-	11, // 18: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
-	12, // 19: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
-	1,  // 20: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
-	3,  // 21: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
-	16, // 22: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
-	7,  // 23: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
-	9,  // 24: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
-	10, // 25: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
-	17, // 26: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
-	13, // 27: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
+	18, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
+	18, // 8: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
+	18, // 9: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
+	16, // 10: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	16, // 11: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	19, // 12: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
+	20, // 13: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
+	20, // 14: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
+	16, // 15: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
+	2,  // 16: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
+	16, // 17: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
+	4,  // 18: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
+	8,  // 19: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
+	16, // 20: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
+	11, // 21: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
+	12, // 22: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
+	14, // 23: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
+	1,  // 24: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
+	3,  // 25: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
+	18, // 26: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
+	7,  // 27: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
+	9,  // 28: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
+	10, // 29: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
+	21, // 30: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
+	13, // 31: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
+	15, // 32: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_move_proto_init() }
@@ -1000,7 +1134,7 @@ func file_internal_peerpb_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_move_proto_rawDesc), len(file_internal_peerpb_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	TransferService_GetMoveDecision_FullMethodName = "/cellindex.peer.v1.TransferService/GetMoveDecision"
 	TransferService_GetOwnership_FullMethodName    = "/cellindex.peer.v1.TransferService/GetOwnership"
 	TransferService_RevokeMove_FullMethodName      = "/cellindex.peer.v1.TransferService/RevokeMove"
+	TransferService_AssignSpan_FullMethodName      = "/cellindex.peer.v1.TransferService/AssignSpan"
 )
 
 // TransferServiceClient is the client API for TransferService service.
@@ -54,6 +55,8 @@ type TransferServiceClient interface {
 	GetOwnership(ctx context.Context, in *GetOwnershipRequest, opts ...grpc.CallOption) (*Ownership, error)
 	// Recovered cell to the peer of a dispute: ends a move without a change of owner.
 	RevokeMove(ctx context.Context, in *RevokeMoveRequest, opts ...grpc.CallOption) (*RevokeMoveResponse, error)
+	// Control cell to a cell that claims a span under repair. A repetition is refused.
+	AssignSpan(ctx context.Context, in *Assignment, opts ...grpc.CallOption) (*AssignSpanResponse, error)
 }
 
 type transferServiceClient struct {
@@ -147,6 +150,16 @@ func (c *transferServiceClient) RevokeMove(ctx context.Context, in *RevokeMoveRe
 	return out, nil
 }
 
+func (c *transferServiceClient) AssignSpan(ctx context.Context, in *Assignment, opts ...grpc.CallOption) (*AssignSpanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AssignSpanResponse)
+	err := c.cc.Invoke(ctx, TransferService_AssignSpan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TransferServiceServer is the server API for TransferService service.
 // All implementations must embed UnimplementedTransferServiceServer
 // for forward compatibility.
@@ -172,6 +185,8 @@ type TransferServiceServer interface {
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	// Recovered cell to the peer of a dispute: ends a move without a change of owner.
 	RevokeMove(context.Context, *RevokeMoveRequest) (*RevokeMoveResponse, error)
+	// Control cell to a cell that claims a span under repair. A repetition is refused.
+	AssignSpan(context.Context, *Assignment) (*AssignSpanResponse, error)
 	mustEmbedUnimplementedTransferServiceServer()
 }
 
@@ -205,6 +220,9 @@ func (UnimplementedTransferServiceServer) GetOwnership(context.Context, *GetOwne
 }
 func (UnimplementedTransferServiceServer) RevokeMove(context.Context, *RevokeMoveRequest) (*RevokeMoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeMove not implemented")
+}
+func (UnimplementedTransferServiceServer) AssignSpan(context.Context, *Assignment) (*AssignSpanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AssignSpan not implemented")
 }
 func (UnimplementedTransferServiceServer) mustEmbedUnimplementedTransferServiceServer() {}
 func (UnimplementedTransferServiceServer) testEmbeddedByValue()                         {}
@@ -360,6 +378,24 @@ func _TransferService_RevokeMove_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TransferService_AssignSpan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Assignment)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).AssignSpan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_AssignSpan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).AssignSpan(ctx, req.(*Assignment))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // TransferService_ServiceDesc is the grpc.ServiceDesc for TransferService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -394,6 +430,10 @@ var TransferService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeMove",
 			Handler:    _TransferService_RevokeMove_Handler,
+		},
+		{
+			MethodName: "AssignSpan",
+			Handler:    _TransferService_AssignSpan_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -50,6 +50,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.ControlOnly = m.ControlOnly
 	r.Disk = m.Disk.CloneVT()
 	r.Process = m.Process.CloneVT()
+	r.MoveFormatVersion = m.MoveFormatVersion
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -503,6 +504,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		}
 	}
 	if !this.Process.EqualVT(that.Process) {
+		return false
+	}
+	if this.MoveFormatVersion != that.MoveFormatVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1109,6 +1113,11 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MoveFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveFormatVersion))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Process != nil {
 		size, err := m.Process.MarshalToSizedBufferVT(dAtA[:i])
@@ -2162,6 +2171,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.Process.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MoveFormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveFormatVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2906,6 +2918,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveFormatVersion", wireType)
+			}
+			m.MoveFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

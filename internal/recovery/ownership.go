@@ -93,7 +93,7 @@ func (r Region) readStoppedCell(ctx context.Context, stopped *status.Cell) (_ ow
 }
 
 func (c replicaCopy) parseState(expected routing.CellID) (ownership.ReplicaState, error) {
-	state, err := cell.ParseReplicaState(c.State)
+	state, err := cell.ParseReplicaState(c.State, ownership.Incarnation(c.Manifest.Cell.Incarnation))
 	if err == nil && state.Cell != expected {
 		err = fmt.Errorf("its cell ID is %d, expected %d", uint32(state.Cell), uint32(expected))
 	}

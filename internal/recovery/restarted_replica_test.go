@@ -53,7 +53,7 @@ func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
 	region := Region{Pool: pool, Map: routingMap, Cells: status.ObserveCells(routingMap, nil)}
 	effects, err := region.correctOwnership(t.Context(), newEmptyState(1), &cellindexv1.CellRecoveryPlan{})
 	require.NoError(t, err)
-	recovered, err := cell.ParseReplicaState(effects)
+	recovered, err := cell.ParseReplicaState(effects, 1)
 	require.NoError(t, err)
 	require.Empty(t, recovered.ListOwned(), "cell 2 also owns the span")
 }

@@ -888,6 +888,60 @@ func (x *RecreateCellRequest) GetDiscardedNodes() []string {
 	return nil
 }
 
+type RepairSpansRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Return the plan without applying it.
+	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The plan is applied only if this includes all of its lossy_owners.
+	LossyOwners   []string `protobuf:"bytes,2,rep,name=lossy_owners,json=lossyOwners,proto3" json:"lossy_owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairSpansRequest) Reset() {
+	*x = RepairSpansRequest{}
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairSpansRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairSpansRequest) ProtoMessage() {}
+
+func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairSpansRequest.ProtoReflect.Descriptor instead.
+func (*RepairSpansRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RepairSpansRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *RepairSpansRequest) GetLossyOwners() []string {
+	if x != nil {
+		return x.LossyOwners
+	}
+	return nil
+}
+
 type RecoverControlRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DryRun        bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -897,7 +951,7 @@ type RecoverControlRequest struct {
 
 func (x *RecoverControlRequest) Reset() {
 	*x = RecoverControlRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +963,7 @@ func (x *RecoverControlRequest) String() string {
 func (*RecoverControlRequest) ProtoMessage() {}
 
 func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +976,7 @@ func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverControlRequest.ProtoReflect.Descriptor instead.
 func (*RecoverControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoverControlRequest) GetDryRun() bool {
@@ -950,7 +1004,7 @@ type ControlRecovery struct {
 
 func (x *ControlRecovery) Reset() {
 	*x = ControlRecovery{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1016,7 @@ func (x *ControlRecovery) String() string {
 func (*ControlRecovery) ProtoMessage() {}
 
 func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1029,7 @@ func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRecovery.ProtoReflect.Descriptor instead.
 func (*ControlRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControlRecovery) GetControlEpoch() uint64 {
@@ -1043,7 +1097,7 @@ type Refusal_Cell struct {
 
 func (x *Refusal_Cell) Reset() {
 	*x = Refusal_Cell{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1109,7 @@ func (x *Refusal_Cell) String() string {
 func (*Refusal_Cell) ProtoMessage() {}
 
 func (x *Refusal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1254,10 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x13RecreateCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
-	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\"0\n" +
+	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\"P\n" +
+	"\x12RepairSpansRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12!\n" +
+	"\flossy_owners\x18\x02 \x03(\tR\vlossyOwners\"0\n" +
 	"\x15RecoverControlRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xb2\x02\n" +
 	"\x0fControlRecovery\x12#\n" +
@@ -1215,14 +1272,15 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x06 \x03(\v2\x17.cellindex.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost2\xd3\x04\n" +
+	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost2\xa2\x05\n" +
 	"\fAdminService\x12N\n" +
 	"\x0eStartOperation\x12#.cellindex.v1.StartOperationRequest\x1a\x17.cellindex.v1.Operation\x12M\n" +
 	"\fReleaseNodes\x12!.cellindex.v1.ReleaseNodesRequest\x1a\x1a.cellindex.v1.NodeSelector\x12[\n" +
 	"\x0eListOperations\x12#.cellindex.v1.ListOperationsRequest\x1a$.cellindex.v1.ListOperationsResponse\x12V\n" +
 	"\x0fPlanMaintenance\x12$.cellindex.v1.PlanMaintenanceRequest\x1a\x1d.cellindex.v1.MaintenancePlan\x12F\n" +
 	"\x10UpdateAutomation\x12\x18.cellindex.v1.Automation\x1a\x18.cellindex.v1.Automation\x12Q\n" +
-	"\fRecreateCell\x12!.cellindex.v1.RecreateCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlan\x12T\n" +
+	"\fRecreateCell\x12!.cellindex.v1.RecreateCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlan\x12M\n" +
+	"\vRepairSpans\x12 .cellindex.v1.RepairSpansRequest\x1a\x1c.cellindex.v1.SpanRepairPlan\x12T\n" +
 	"\x0eRecoverControl\x12#.cellindex.v1.RecoverControlRequest\x1a\x1d.cellindex.v1.ControlRecoveryB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
@@ -1238,7 +1296,7 @@ func file_api_cellindex_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(Operation_Kind)(0),            // 0: cellindex.v1.Operation.Kind
 	(Operation_State)(0),           // 1: cellindex.v1.Operation.State
@@ -1254,27 +1312,29 @@ var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(*MaintenancePlan)(nil),        // 11: cellindex.v1.MaintenancePlan
 	(*Automation)(nil),             // 12: cellindex.v1.Automation
 	(*RecreateCellRequest)(nil),    // 13: cellindex.v1.RecreateCellRequest
-	(*RecoverControlRequest)(nil),  // 14: cellindex.v1.RecoverControlRequest
-	(*ControlRecovery)(nil),        // 15: cellindex.v1.ControlRecovery
-	(*Refusal_Cell)(nil),           // 16: cellindex.v1.Refusal.Cell
-	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 18: google.protobuf.Duration
-	(*CellRecoveryPlan)(nil),       // 19: cellindex.v1.CellRecoveryPlan
+	(*RepairSpansRequest)(nil),     // 14: cellindex.v1.RepairSpansRequest
+	(*RecoverControlRequest)(nil),  // 15: cellindex.v1.RecoverControlRequest
+	(*ControlRecovery)(nil),        // 16: cellindex.v1.ControlRecovery
+	(*Refusal_Cell)(nil),           // 17: cellindex.v1.Refusal.Cell
+	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
+	(*CellRecoveryPlan)(nil),       // 20: cellindex.v1.CellRecoveryPlan
+	(*SpanRepairPlan)(nil),         // 21: cellindex.v1.SpanRepairPlan
 }
 var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Operation.kind:type_name -> cellindex.v1.Operation.Kind
 	1,  // 1: cellindex.v1.Operation.state:type_name -> cellindex.v1.Operation.State
-	17, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
+	18, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
 	4,  // 3: cellindex.v1.Operation.planned_moves:type_name -> cellindex.v1.ReplicaMove
 	0,  // 4: cellindex.v1.StartOperationRequest.kind:type_name -> cellindex.v1.Operation.Kind
 	2,  // 5: cellindex.v1.StartOperationRequest.selector:type_name -> cellindex.v1.NodeSelector
 	0,  // 6: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
 	2,  // 7: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
-	16, // 8: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
+	17, // 8: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
 	3,  // 9: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
 	12, // 10: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
 	2,  // 11: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
-	18, // 12: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
+	19, // 12: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
 	12, // 13: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
 	3,  // 14: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
 	5,  // 15: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
@@ -1283,16 +1343,18 @@ var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	10, // 18: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
 	12, // 19: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
 	13, // 20: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
-	14, // 21: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
-	3,  // 22: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
-	2,  // 23: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
-	9,  // 24: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
-	11, // 25: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
-	12, // 26: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
-	19, // 27: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
-	15, // 28: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
+	14, // 21: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
+	15, // 22: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
+	3,  // 23: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
+	2,  // 24: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
+	9,  // 25: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
+	11, // 26: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
+	12, // 27: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
+	20, // 28: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
+	21, // 29: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
+	16, // 30: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1311,7 +1373,7 @@ func file_api_cellindex_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_admin_proto_rawDesc), len(file_api_cellindex_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

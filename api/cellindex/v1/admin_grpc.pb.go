@@ -25,6 +25,7 @@ const (
 	AdminService_PlanMaintenance_FullMethodName  = "/cellindex.v1.AdminService/PlanMaintenance"
 	AdminService_UpdateAutomation_FullMethodName = "/cellindex.v1.AdminService/UpdateAutomation"
 	AdminService_RecreateCell_FullMethodName     = "/cellindex.v1.AdminService/RecreateCell"
+	AdminService_RepairSpans_FullMethodName      = "/cellindex.v1.AdminService/RepairSpans"
 	AdminService_RecoverControl_FullMethodName   = "/cellindex.v1.AdminService/RecoverControl"
 )
 
@@ -48,6 +49,8 @@ type AdminServiceClient interface {
 	// Starts a new, empty incarnation of a cell that has no readable replica. Every
 	// bucket of the cell is lost.
 	RecreateCell(ctx context.Context, in *RecreateCellRequest, opts ...grpc.CallOption) (*CellRecoveryPlan, error)
+	// Gives one owner to each span that overlapping recoveries have left unavailable.
+	RepairSpans(ctx context.Context, in *RepairSpansRequest, opts ...grpc.CallOption) (*SpanRepairPlan, error)
 	// Replaces a control cell that has lost its majority. Any node answers it.
 	RecoverControl(ctx context.Context, in *RecoverControlRequest, opts ...grpc.CallOption) (*ControlRecovery, error)
 }
@@ -120,6 +123,16 @@ func (c *adminServiceClient) RecreateCell(ctx context.Context, in *RecreateCellR
 	return out, nil
 }
 
+func (c *adminServiceClient) RepairSpans(ctx context.Context, in *RepairSpansRequest, opts ...grpc.CallOption) (*SpanRepairPlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SpanRepairPlan)
+	err := c.cc.Invoke(ctx, AdminService_RepairSpans_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) RecoverControl(ctx context.Context, in *RecoverControlRequest, opts ...grpc.CallOption) (*ControlRecovery, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ControlRecovery)
@@ -150,6 +163,8 @@ type AdminServiceServer interface {
 	// Starts a new, empty incarnation of a cell that has no readable replica. Every
 	// bucket of the cell is lost.
 	RecreateCell(context.Context, *RecreateCellRequest) (*CellRecoveryPlan, error)
+	// Gives one owner to each span that overlapping recoveries have left unavailable.
+	RepairSpans(context.Context, *RepairSpansRequest) (*SpanRepairPlan, error)
 	// Replaces a control cell that has lost its majority. Any node answers it.
 	RecoverControl(context.Context, *RecoverControlRequest) (*ControlRecovery, error)
 	mustEmbedUnimplementedAdminServiceServer()
@@ -179,6 +194,9 @@ func (UnimplementedAdminServiceServer) UpdateAutomation(context.Context, *Automa
 }
 func (UnimplementedAdminServiceServer) RecreateCell(context.Context, *RecreateCellRequest) (*CellRecoveryPlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecreateCell not implemented")
+}
+func (UnimplementedAdminServiceServer) RepairSpans(context.Context, *RepairSpansRequest) (*SpanRepairPlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method RepairSpans not implemented")
 }
 func (UnimplementedAdminServiceServer) RecoverControl(context.Context, *RecoverControlRequest) (*ControlRecovery, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverControl not implemented")
@@ -312,6 +330,24 @@ func _AdminService_RecreateCell_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_RepairSpans_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RepairSpansRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RepairSpans(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RepairSpans_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RepairSpans(ctx, req.(*RepairSpansRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_RecoverControl_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverControlRequest)
 	if err := dec(in); err != nil {
@@ -360,6 +396,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecreateCell",
 			Handler:    _AdminService_RecreateCell_Handler,
+		},
+		{
+			MethodName: "RepairSpans",
+			Handler:    _AdminService_RepairSpans_Handler,
 		},
 		{
 			MethodName: "RecoverControl",

@@ -371,7 +371,7 @@ type SpanRecovery struct {
 	Span    *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Outcome SpanRecovery_Outcome   `protobuf:"varint,2,opt,name=outcome,proto3,enum=cellindex.v1.SpanRecovery_Outcome" json:"outcome,omitempty"`
 	// If set, the recovered cell serves nothing of the span until this cell serves.
-	// The span goes to this cell instead if it is a later owner or has the only copy.
+	// The span goes to this cell instead if it is a later owner or has a newer copy.
 	AwaitedCell   string `protobuf:"bytes,3,opt,name=awaited_cell,json=awaitedCell,proto3" json:"awaited_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -428,6 +428,128 @@ func (x *SpanRecovery) GetAwaitedCell() string {
 	return ""
 }
 
+type SpanRepairPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spans []*SpanRepair          `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The cells that get an OUTDATED or EMPTY span.
+	LossyOwners   []string `protobuf:"bytes,2,rep,name=lossy_owners,json=lossyOwners,proto3" json:"lossy_owners,omitempty"`
+	Applied       bool     `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanRepairPlan) Reset() {
+	*x = SpanRepairPlan{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanRepairPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanRepairPlan) ProtoMessage() {}
+
+func (x *SpanRepairPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanRepairPlan.ProtoReflect.Descriptor instead.
+func (*SpanRepairPlan) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SpanRepairPlan) GetSpans() []*SpanRepair {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *SpanRepairPlan) GetLossyOwners() []string {
+	if x != nil {
+		return x.LossyOwners
+	}
+	return nil
+}
+
+func (x *SpanRepairPlan) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+type SpanRepair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Owner string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// KEPT if the owner already serves the span, and otherwise OUTDATED or EMPTY.
+	Outcome       SpanRecovery_Outcome `protobuf:"varint,3,opt,name=outcome,proto3,enum=cellindex.v1.SpanRecovery_Outcome" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanRepair) Reset() {
+	*x = SpanRepair{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanRepair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanRepair) ProtoMessage() {}
+
+func (x *SpanRepair) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanRepair.ProtoReflect.Descriptor instead.
+func (*SpanRepair) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SpanRepair) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SpanRepair) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *SpanRepair) GetOutcome() SpanRecovery_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return SpanRecovery_OUTCOME_UNSPECIFIED
+}
+
 type ScrubCellResponse_Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -440,7 +562,7 @@ type ScrubCellResponse_Replica struct {
 
 func (x *ScrubCellResponse_Replica) Reset() {
 	*x = ScrubCellResponse_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +574,7 @@ func (x *ScrubCellResponse_Replica) String() string {
 func (*ScrubCellResponse_Replica) ProtoMessage() {}
 
 func (x *ScrubCellResponse_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +627,7 @@ type CellRecoveryPlan_Replica struct {
 
 func (x *CellRecoveryPlan_Replica) Reset() {
 	*x = CellRecoveryPlan_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +639,7 @@ func (x *CellRecoveryPlan_Replica) String() string {
 func (*CellRecoveryPlan_Replica) ProtoMessage() {}
 
 func (x *CellRecoveryPlan_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +747,16 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\bOUTDATED\x10\x02\x12\t\n" +
 	"\x05EMPTY\x10\x03\x12\x10\n" +
 	"\fRELINQUISHED\x10\x04\x12\f\n" +
-	"\bRETURNED\x10\x052\xb0\x01\n" +
+	"\bRETURNED\x10\x05\"}\n" +
+	"\x0eSpanRepairPlan\x12.\n" +
+	"\x05spans\x18\x01 \x03(\v2\x18.cellindex.v1.SpanRepairR\x05spans\x12!\n" +
+	"\flossy_owners\x18\x02 \x03(\tR\vlossyOwners\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\bR\aapplied\"\x88\x01\n" +
+	"\n" +
+	"SpanRepair\x12&\n" +
+	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12<\n" +
+	"\aoutcome\x18\x03 \x01(\x0e2\".cellindex.v1.SpanRecovery.OutcomeR\aoutcome2\xb0\x01\n" +
 	"\x0fRecoveryService\x12L\n" +
 	"\tScrubCell\x12\x1e.cellindex.v1.ScrubCellRequest\x1a\x1f.cellindex.v1.ScrubCellResponse\x12O\n" +
 	"\vRecoverCell\x12 .cellindex.v1.RecoverCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlanB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
@@ -643,7 +774,7 @@ func file_api_cellindex_v1_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_cellindex_v1_recovery_proto_goTypes = []any{
 	(SpanRecovery_Outcome)(0),         // 0: cellindex.v1.SpanRecovery.Outcome
 	(*ScrubCellRequest)(nil),          // 1: cellindex.v1.ScrubCellRequest
@@ -651,26 +782,31 @@ var file_api_cellindex_v1_recovery_proto_goTypes = []any{
 	(*RecoverCellRequest)(nil),        // 3: cellindex.v1.RecoverCellRequest
 	(*CellRecoveryPlan)(nil),          // 4: cellindex.v1.CellRecoveryPlan
 	(*SpanRecovery)(nil),              // 5: cellindex.v1.SpanRecovery
-	(*ScrubCellResponse_Replica)(nil), // 6: cellindex.v1.ScrubCellResponse.Replica
-	(*CellRecoveryPlan_Replica)(nil),  // 7: cellindex.v1.CellRecoveryPlan.Replica
-	(*Span)(nil),                      // 8: cellindex.v1.Span
+	(*SpanRepairPlan)(nil),            // 6: cellindex.v1.SpanRepairPlan
+	(*SpanRepair)(nil),                // 7: cellindex.v1.SpanRepair
+	(*ScrubCellResponse_Replica)(nil), // 8: cellindex.v1.ScrubCellResponse.Replica
+	(*CellRecoveryPlan_Replica)(nil),  // 9: cellindex.v1.CellRecoveryPlan.Replica
+	(*Span)(nil),                      // 10: cellindex.v1.Span
 }
 var file_api_cellindex_v1_recovery_proto_depIdxs = []int32{
-	6, // 0: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
-	7, // 1: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	7, // 2: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	5, // 3: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
-	8, // 4: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
-	0, // 5: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	1, // 6: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
-	3, // 7: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
-	2, // 8: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
-	4, // 9: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8,  // 0: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
+	9,  // 1: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	9,  // 2: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	5,  // 3: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
+	10, // 4: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
+	0,  // 5: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	7,  // 6: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
+	10, // 7: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
+	0,  // 8: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	1,  // 9: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
+	3,  // 10: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
+	2,  // 11: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
+	4,  // 12: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_recovery_proto_init() }
@@ -685,7 +821,7 @@ func file_api_cellindex_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_recovery_proto_rawDesc), len(file_api_cellindex_v1_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,6 +15,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/index/indextest"
+	"github.com/vokara/cellindex/internal/kv"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 	"github.com/vokara/cellindex/internal/routing"
@@ -27,6 +28,8 @@ const GarbageGracePeriod = 20 * time.Second
 type Options struct {
 	ID    routing.CellID
 	Spans []routing.Span
+	// ExtraEffects follow the initial ones.
+	ExtraEffects kv.Batch
 	// Lead, if set, is the cell.Config.Lead of each node.
 	Lead func(context.Context, *replicatest.Node, *cell.Leader)
 }
@@ -47,7 +50,7 @@ func Start(t testing.TB, options Options) *Cell {
 	c := &Cell{replicas: map[*replicatest.Node]*cell.Cell{}}
 	c.Group = replicatest.NewGroup(t, replicatest.Options{
 		CellID:          options.ID,
-		InitialEffects:  effects,
+		InitialEffects:  append(effects, options.ExtraEffects...),
 		NewStateMachine: func(node *replicatest.Node) replica.StateMachine { return c.newReplica(node, options) },
 		Serve: func(ctx context.Context, node *replicatest.Node, running *replica.Replica) {
 			c.On(node).Serve(ctx, running)
