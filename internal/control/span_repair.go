@@ -13,23 +13,27 @@ import (
 // RepairSpans implements cellindexv1.AdminServiceServer. recordOwners then updates the map.
 func (c *Controller) RepairSpans(ctx context.Context, request *cellindexv1.RepairSpansRequest) (*cellindexv1.SpanRepairPlan, error) {
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.SpanRepairPlan, error) {
-		repairs, err := l.planSpanRepairs()
-		if err != nil {
-			return nil, newRefusal(err.Error(), nil)
-		}
-		plan := describeSpanRepairs(repairs)
-		if request.DryRun || len(subtract(plan.LossyOwners, request.LossyOwners)) > 0 {
-			return plan, nil
-		}
-		for _, repair := range repairs {
-			l.Logger.Warn("an operator is repairing a span", "span", repair.Span, "owner", repair.Cell, "epoch", repair.Epoch, "outcome", repair.Outcome)
-			if err := l.applySpanRepair(ctx, repair); err != nil {
-				return nil, err
-			}
-		}
-		plan.Applied = true
-		return plan, nil
+		return l.repairSpans(ctx, request)
 	})
+}
+
+func (l *leader) repairSpans(ctx context.Context, request *cellindexv1.RepairSpansRequest) (*cellindexv1.SpanRepairPlan, error) {
+	repairs, err := l.planSpanRepairs()
+	if err != nil {
+		return nil, newRefusal(err.Error(), nil)
+	}
+	plan := describeSpanRepairs(repairs)
+	if request.DryRun || len(subtract(plan.LossyOwners, request.LossyOwners)) > 0 {
+		return plan, nil
+	}
+	for _, repair := range repairs {
+		l.Logger.Warn("an operator is repairing a span", "span", repair.Span, "owner", repair.Cell, "epoch", repair.Epoch, "outcome", repair.Outcome)
+		if err := l.applySpanRepair(ctx, repair); err != nil {
+			return nil, err
+		}
+	}
+	plan.Applied = true
+	return plan, nil
 }
 
 func (l *leader) planSpanRepairs() ([]ownership.Repair, error) {
