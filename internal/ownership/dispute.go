@@ -118,13 +118,22 @@ func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished
 			next.setRecord(record)
 		}
 	}
+	next.awaitThirdCells(dispute)
 	relinquished, err = next.listRelinquished(dispute, peer)
-	for _, record := range next.clipRecords(dispute.Span) {
-		if record.Cell == s.Cell && dispute.NextPeer != noCell {
-			next.addDispute(Dispute{Record: record, Peer: dispute.NextPeer, Copy: dispute.Copy})
+	return next, relinquished, err
+}
+
+// awaitThirdCells continues a resolved dispute where a third cell can have a newer
+// copy than s, or is a later owner that can have lost its own.
+func (s *State) awaitThirdCells(resolved Dispute) {
+	for _, record := range s.clipRecords(resolved.Span) {
+		switch {
+		case record.Cell == s.Cell && resolved.NextPeer != noCell:
+			s.addDispute(Dispute{Record: record, Peer: resolved.NextPeer, Copy: resolved.Copy})
+		case record.Cell != s.Cell && record.Cell != resolved.Peer && resolved.HasData:
+			s.addDispute(Dispute{Record: record, Peer: record.Cell, Copy: resolved.Copy})
 		}
 	}
-	return next, relinquished, err
 }
 
 // prefersCopy reports whether the peer's copy is the newest. Only one of latestEpoch,

@@ -83,6 +83,9 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 		if f.Peer != noCell && !evidence.hasCell(f.Peer) {
 			f.Peer = noCell
 		}
+		if f.NextPeer != noCell && !evidence.hasCell(f.NextPeer) {
+			f.NextPeer = noCell
+		}
 		recovery.addFragment(f)
 	}
 	for _, move := range survivor.Incoming {
@@ -97,7 +100,7 @@ func (r *Recovery) addFragment(f fragment) {
 	self := r.State.Cell
 	switch f.Peer = f.choosePeer(self); {
 	case f.Peer != noCell:
-		if f.NextPeer = f.copyHolder; f.NextPeer == f.Peer {
+		if f.NextPeer = cmp.Or(f.copyHolder, f.NextPeer); f.NextPeer == f.Peer {
 			f.NextPeer = noCell
 		}
 		r.State.Disputes = append(r.State.Disputes, f.Dispute)
