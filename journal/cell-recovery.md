@@ -62,7 +62,7 @@ cell. That spread activations which both cells of a move could then forget, and 
 Afterwards the 200,000 seeds pass, and no seed of 4 million harsher ones has two owners. **Eight of those still end with an unavailable
 span.** In the four that were read, a stopped third cell returned with a record or a dispute that the recovered cells had not seen.
 Raising the source's epoch above that of a forgotten move should fix part of them. It is untried, because a `kept` move could then not
-start again under its order.
+start again under its order. [A repair command](#spans-that-stayed-unavailable) has since covered them.
 
 A test on real processes was then refused once just after it had started the named nodes. The likely cause is that calls
 fail at once while a connection waits to reconnect. A survey now waits up to 1 s for that.
@@ -91,4 +91,51 @@ as opaque bytes. Progress is left out, so only an operator's command or the end 
 
 An independent review found two faults that the model passes, because it checks owners and not data. A stopped source's outdated dispute made a recovered
 destination give up a span that it had activated. And a replica that started between two surveys counted as destroyed, which gave its span a second owner.
-Both are fixed and have tests. The model still lacks an invariant on data.
+Both are fixed and have tests.
+
+## An invariant on data
+
+Each owner in the model now acknowledges a write with every transition, which draws no random number, so old seeds keep their
+schedules. A write counts as lost only when a destroyed replica held it and no reachable one does. No cell may delete the last copy
+of any other write, serve a partial copy, or serve an empty span that its plan did not show. **917 of 10,000 seeds failed.**
+
+| Finding | Failing seeds | Change |
+|---|---|---|
+| A recovered source made its destination discard a complete copy that was newer, or the only one. One lost cell suffices | 625 of 10,000 | `Revoke` turns such a copy into a dispute, and `Decide` waits for that |
+| Of two copies, the latest owner kept its own even if it was older | 142 of 10,000 | Copies have a version: owner, epoch, incarnation and sequence. The offer goes to the newer one |
+| The plan said `returned`, but the stopped source had finished the move, and the span ended empty | 19 of 10,000 | The plan shows the worse outcome unless a serving cell has the data |
+| A dispute awaited the other cell of a move, and not a third cell with the only copy | 172 of 30,000 | `NextPeer`, which left 12 |
+| A cell gave up its copy on a record that named a third cell, or a second recovery dropped `NextPeer` | 3 of 4 million | It reads that cell first; `NextPeer` is kept |
+
+Activating the destination's copy directly would be less code, but a late request could then make a second owner. A dispute is safe
+however late it arrives. The copy that is kept can lack its last digest comparison, like an `outdated` one.
+
+Two cases are exempt from the invariant, and the docs list them. Ownership is still checked in both.
+
+- The message that ends a move outlasts the loss and the recovery of its sender (131 of the first 10,000 seeds). The model then stops
+  checking the data of those keys.
+- A replica is lost while an earlier dispute of the key involves a third cell (the 12 above). Its writes then count as lost although
+  another cell has them. Covering that needs disputes that await every cell, so any stopped cell would block them.
+
+No seed of 4 million now violates the invariant or has two owners. With the review's first fault restored, seed 301,394 is the only one
+of 400,000 that finds it, so `recovery_scenario_test.go` scripts its schedule. The second fault is in the survey, outside the model.
+
+## Spans that stayed unavailable
+
+All eight seeds had one cause: a third cell kept an epoch, in a record or a dispute, that the cells of the move had forgotten or
+superseded. In six the map followed that record away from the owner. In two the dispute's peer could never confirm it, and one of
+those had no owner.
+
+| Option | Decision |
+|---|---|
+| The map follows only a cell's claims about itself | Rejected: it leaves the disputes, and the false epoch misleads the next recovery |
+| Every dispute awaits all cells | Rejected: any stopped cell would block it, and a false record is not a dispute |
+| The control cell repairs in each round | Rejected: it would serve an outdated or empty span without an operator |
+| `cell repair-spans` compares all cells, and assigns an epoch above every claim | Chosen. It does not depend on how the claim arose |
+
+Nine of 4 million seeds now end that way, and the repair brings each to one owner. A second model plants one false claim per key and
+interleaves repairs with moves; it passes 200,000 seeds. Its first version also planted claims in the peer of an open dispute, which
+gave two owners in 29 of 50,000 seeds: a dispute believes its peer's records. No schedule of recoveries has produced that state, so
+the model no longer plants it. The command refuses two serving owners, since choosing one deletes acknowledged writes.
+
+A test on real processes was refused once because the cell that it had just recovered was still starting. `cell recover` now waits for that.

@@ -78,3 +78,17 @@ trip of 3 ms; that is an estimate. No setting met the goal of 1.5 times the p99:
 destination's log and flushes with its other buckets. In one run with 2 batches the moved bucket's own
 p99 was 332 ms, against 5 to 34 ms in the other eleven. No write took over 36 ms during that move, and
 the cause was not found.
+
+## Moves during a rolling upgrade
+
+The changelog told operators to pause moves, and nothing enforced it. Three real nodes ran one move between two cells that the upgraded
+node led. The other two ran the last build before tables (`087dfed^`). One run each:
+
+| Upgraded node | Result |
+|---|---|
+| Without a check | The move succeeded. Both old followers were quarantined at the first table chunk, and the whole destination was down until they were upgraded |
+| With `move.FormatVersion` | The source canceled the move and all cells served. It succeeded after the upgrade |
+
+A check between the two leaders would miss the followers. One in the control cell alone would miss an old control leader, as in this
+run, and a move that was already running. So the source reads the destination's node reports before each attempt. The control cell
+checks too, or `cell add` would start and cancel a move in every round. Comparing build versions would stop moves during every upgrade.
