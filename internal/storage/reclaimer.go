@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -10,7 +11,10 @@ import (
 )
 
 const (
-	reclaimDelay = 10 * time.Second
+	// The delay after a deletion is random. Otherwise all replicas of a cell, and of the
+	// cells that started together, would flush at the same moment.
+	minReclaimDelay = 10 * time.Second
+	maxReclaimDelay = 30 * time.Second
 	// Deleted ranges are reclaimed once they occupy minReclaimedSize and also
 	// 1/reclaimedShareDivisor of the store, or maxUnreclaimedSize. A flush for
 	// less would multiply the compactions of a lightly loaded store.
@@ -54,7 +58,7 @@ func (r *reclaimer) scheduleLocked() {
 
 func (r *reclaimer) reclaimAfterDelay() {
 	flushedIndex := r.store.FlushedIndex()
-	if !wait.Sleep(r.store.health.closing, reclaimDelay) {
+	if !wait.Sleep(r.store.health.closing, minReclaimDelay+rand.N(maxReclaimDelay-minReclaimDelay)) {
 		return
 	}
 	ranges, deletedSize := r.selectOccupied(r.takeRanges())

@@ -138,7 +138,7 @@ func TestIdleStoreReclaimsDeletedRangesOnceTheyAreLarge(t *testing.T) {
 			applyNext(t, store, func(effects *kv.Batch) {
 				effects.DeleteRange(kv.Range{Start: makeStateKey(first), End: makeStateKey(end)})
 			})
-			time.Sleep(2 * reclaimDelay)
+			time.Sleep(maxReclaimDelay + minReclaimDelay)
 			return int(store.DiskUsage() / valueSize)
 		}
 		require.Equal(t, 2*valueCount, deleteState(0, 2))
