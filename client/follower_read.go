@@ -62,6 +62,7 @@ func (s *session) sendToFollowerLocked(c *call) bool {
 	c.follower.readCount++
 	s.followerCallCount++
 	s.unreportedReadCount++
+	s.scheduleCheckLocked(c)
 	return true
 }
 
@@ -140,19 +141,23 @@ func (s *session) failFollowerReadLocked(c *call) {
 	s.repeatAttemptLocked(c)
 }
 
-// expireFollowerReadsLocked fails the reads of a silent follower, and any read
-// that has used half of its timeout. A follower that is merely busy keeps its reads.
-func (s *session) expireFollowerReadsLocked() {
-	if s.followerCallCount == 0 {
+// getFollowerReadDeadline returns when to give up on c.follower: once it is silent, or
+// the read has used half of its timeout. A follower that is merely busy keeps its reads.
+func (c *call) getFollowerReadDeadline() time.Duration {
+	if c.follower.stream == nil {
+		return 0
+	}
+	return min(max(c.stateTime, c.follower.lastResultTime)+silenceTimeout, (c.stateTime+c.expiryTime)/2)
+}
+
+// rescheduleReadsLocked follows the loss of the stream to follower.
+func (s *session) rescheduleReadsLocked(follower *member) {
+	if follower.readCount == 0 {
 		return
 	}
 	for _, c := range s.inFlight {
-		if c.follower == nil {
-			continue
-		}
-		isSilent := c.follower.stream == nil || s.now-max(c.stateTime, c.follower.lastResultTime) >= silenceTimeout
-		if isSilent || s.now-c.stateTime >= c.expiryTime-s.now {
-			s.failFollowerReadLocked(c)
+		if c.follower == follower {
+			s.scheduleCheckLocked(c)
 		}
 	}
 }

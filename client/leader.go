@@ -172,6 +172,7 @@ func (s *session) probeLocked(m *member) {
 
 func (s *session) disconnectLocked(m *member, cause error) {
 	m.stream, m.state, s.searchFailure = nil, nil, cause
+	s.rescheduleReadsLocked(m)
 }
 
 func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb.Reply) {

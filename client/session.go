@@ -42,8 +42,6 @@ type session struct {
 
 	// voterCount is the size of the cell by its leader's latest claim, or 0.
 	voterCount int
-	// mayHoldReads is false if no read in flight waits only for followers.
-	mayHoldReads bool
 
 	leaderSearch
 	ownerSearch

@@ -18,8 +18,8 @@ type submissionStack struct {
 	top     atomic.Pointer[call]
 }
 
-// submissionHeadroom is how far a session must be from Config.MaxCallsPerCell to use its stack.
-const submissionHeadroom = 16384
+// submissionHeadroom is how far a session must be from its limit of calls to use its stack.
+const submissionHeadroom = 8192
 
 func (s *submissionStack) push(c *call) {
 	for c.next = s.top.Load(); !s.top.CompareAndSwap(c.next, c); {
@@ -58,7 +58,9 @@ func (s *session) acceptSubmissionsLocked() {
 }
 
 func (s *session) updateSubmissionModeLocked() {
-	enabled := s.queued.Len() == 0 && s.calls.len()+submissionHeadroom < s.client.config.MaxCallsPerCell && !s.client.closed.Load()
+	// A backlog causes refusals only while the cell serves.
+	mayRefuse := s.queued.Len() > 0 && s.isServingLocked() || s.calls.len()+submissionHeadroom >= s.getBacklogCallLimit()
+	enabled := !mayRefuse && !s.client.closed.Load()
 	if s.submissions.enabled.Load() != enabled {
 		s.submissions.enabled.Store(enabled)
 	}

@@ -119,7 +119,7 @@ func (s *session) evaluateTermCheckLocked(c *call) {
 	case check.hasMajority():
 		s.handleResultLocked(c, check.response, check.failure)
 	case check.awaitsReport():
-		s.mayHoldReads = true
+		s.scheduleCheckLocked(c)
 	default:
 		s.failTermCheckLocked(c)
 	}
@@ -138,20 +138,4 @@ func (s *session) failTermCheckLocked(c *call) {
 		}
 	}
 	s.repeatAttemptLocked(c)
-}
-
-func (s *session) expireTermChecksLocked() {
-	if !s.mayHoldReads {
-		return
-	}
-	s.mayHoldReads = false
-	for _, c := range s.inFlight {
-		switch {
-		case c.termCheck == nil || c.termCheck.claim == nil:
-		case s.now-c.stateTime >= termCheckTimeout:
-			s.failTermCheckLocked(c)
-		default:
-			s.mayHoldReads = true
-		}
-	}
 }

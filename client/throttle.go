@@ -56,7 +56,7 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 	oldest, queuedCount := s.queued.Peek(c.account)
 	hasBacklog := queuedCount > 0
 	if hasBacklog {
-		callLimit -= callLimit / 8
+		callLimit = s.getBacklogCallLimit()
 	}
 	switch {
 	case s.calls.len() > callLimit && !s.isServingLocked():
@@ -68,6 +68,11 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 			c.account, (s.now - oldest.stateTime).Round(time.Millisecond))
 	}
 	return nil
+}
+
+// getBacklogCallLimit reserves an eighth of Config.MaxCallsPerCell for accounts without queued calls.
+func (s *session) getBacklogCallLimit() int {
+	return s.client.config.MaxCallsPerCell - s.client.config.MaxCallsPerCell/8
 }
 
 // isTooLateLocked reports whether a call of a throttled account has spent most of

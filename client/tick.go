@@ -18,8 +18,6 @@ func (s *session) tick() bool {
 	for _, c := range s.calls.listDue(s.now) {
 		s.checkCallLocked(c)
 	}
-	s.expireTermChecksLocked()
-	s.expireFollowerReadsLocked()
 	s.monitored = s.calls.len() > 0
 	return s.monitored
 }
@@ -33,17 +31,34 @@ func (s *session) checkCallLocked(c *call) {
 	if s.rerouteLocked(c) {
 		return
 	}
-	if c.isBackingOff() && c.retryTime <= s.now {
+	switch {
+	case s.now < c.getStateDeadline():
+	case c.isBackingOff():
 		s.enqueueLocked(c)
+	case c.follower != nil:
+		s.failFollowerReadLocked(c)
+	default:
+		s.failTermCheckLocked(c)
 	}
 	s.scheduleCheckLocked(c)
 }
 
+// scheduleCheckLocked must follow each change that makes c.getStateDeadline earlier.
 func (s *session) scheduleCheckLocked(c *call) {
 	interval := max(rerouteTimeout, time.Duration(s.calls.len())*checkIntervalPerCall)
-	dueTime := min(c.expiryTime, s.now+interval)
-	if c.isBackingOff() {
-		dueTime = min(dueTime, c.retryTime)
+	s.calls.setDueTime(c, min(c.expiryTime, c.getStateDeadline(), s.now+interval))
+}
+
+// getStateDeadline returns when c stops backing off or waiting for followers, and otherwise c.expiryTime.
+func (c *call) getStateDeadline() time.Duration {
+	switch {
+	case c.isBackingOff():
+		return c.retryTime
+	case c.follower != nil:
+		return c.getFollowerReadDeadline()
+	case c.termCheck != nil && c.termCheck.claim != nil:
+		return c.stateTime + termCheckTimeout
+	default:
+		return c.expiryTime
 	}
-	s.calls.setDueTime(c, dueTime)
 }
