@@ -17,7 +17,7 @@ TEST_BINARY := $(CURDIR)/bin/test/cellindex
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build build-race test test-long test-s3gateway test-simulation test-synctest test-unit lint tidy generate
+.PHONY: bench-etcd build build-race build-test-binary test test-long test-s3gateway test-simulation test-synctest test-unit lint tidy generate
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
@@ -26,10 +26,12 @@ build:
 build-race:
 	nice -n 19 go build -race ./...
 
-# The tests on real processes come last, so that "make --jobs" adds no load to them.
-# They share one binary, which each package would otherwise link again.
-test: test-synctest test-simulation test-unit
+# The tests on real processes share one binary, which each would otherwise link again.
+build-test-binary:
 	go build -o $(TEST_BINARY) ./cmd/cellindex
+
+# The tests on real processes come last, so that "make --jobs" adds no load to them.
+test: test-synctest test-simulation test-unit build-test-binary
 	DEVTEST_BINARY=$(TEST_BINARY) go test $(TEST_FLAGS) -race -timeout 30m $(PROCESS_PACKAGES)
 
 test-unit:
@@ -44,14 +46,14 @@ test-simulation:
 test-long:
 	go test $(TEST_FLAGS) -tags long -timeout 3h ./...
 
-test-s3gateway:
-	go -C examples/s3gateway test $(TEST_FLAGS) -timeout 30m ./...
+test-s3gateway: build-test-binary
+	DEVTEST_BINARY=$(TEST_BINARY) go -C examples/s3gateway test $(TEST_FLAGS) -timeout 30m ./...
 
+# golangci-lint includes vet's analyzers, but skips generated code, which only this module has.
 lint:
 	@$(call install-tool,golangci-lint,github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0)
-	for module in $(MODULES); do \
-		(cd $$module && go vet -tags long ./... && golangci-lint run ./...) || exit; \
-	done
+	go vet -tags long ./...
+	for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || exit; done
 
 # The other modules depend on this one, so a change to go.mod requires this target.
 # Keep shared dependencies at one version, or each module compiles gRPC and Pebble again.

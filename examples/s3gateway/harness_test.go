@@ -45,10 +45,11 @@ type harness struct {
 }
 
 func startHarness(t *testing.T) *harness {
-	h := &harness{t: t, directory: t.TempDir()}
-	h.binary = h.getPath("cellindex")
-	build := exec.Command("go", "build", "-C", "../..", "-o", h.binary, "./cmd/cellindex")
-	runCommand(t, build)
+	h := &harness{t: t, binary: os.Getenv("DEVTEST_BINARY"), directory: t.TempDir()}
+	if h.binary == "" {
+		h.binary = h.getPath("cellindex")
+		runCommand(t, exec.Command("go", "build", "-C", "../..", "-o", h.binary, "./cmd/cellindex"))
+	}
 	h.startRegion()
 	h.startGateway()
 	h.s3 = h.newS3Client("ACME", "acme-secret")
