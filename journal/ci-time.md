@@ -90,3 +90,17 @@ The aim of 12 minutes with the linter is missed. The cores are 96% busy.
 
 The failed test was `TestStoreLargerThanTheCacheIsReadOneBlockAtATime`, with a mean read of 16,687 bytes against a limit of 16,384. It
 reads random keys, and also failed in 3 of 400 runs alone, without the race detector and the compiler flags of `.ci/run`.
+
+## Adding the rclone test
+
+The gateway's rclone test was skipped until `.ci/run` installed rclone. It passes with Debian's 1.60.1, whose installation took 12 s.
+Both runs of this pair started together and compiled the linter, while the machine's load average fell from 33 to 17.
+
+| Run | Total | CPU |
+|---|---|---|
+| Without rclone; two tests of the last stage failed | 14 min 20 s | 1,659 s |
+| With it | 15 min 7 s | 1,737 s |
+
+So the test adds about 48 s, which exceeds the limit on a machine this busy. Its 10,000 files stay, because it is a fault test. To offset a
+part of that, the gateway's tests share the test binary, which saves three links, and `go vet` runs only in the module with generated code.
+Their gain is not measured: other processes took a quarter of the two cores during the next run, which passed in 21 min 16 s.
