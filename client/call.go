@@ -128,6 +128,8 @@ type call struct {
 	owner         *spanOwner
 	redirectEpoch uint64
 	handoffProof  []byte
+	// chosenCell is the last value of cell that did not come from a redirect.
+	chosenCell CellID
 	// trialOrigin is the cell whose ownerSearch made the call a trial, or routing.ControlCell.
 	trialOrigin CellID
 
@@ -183,6 +185,7 @@ func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, 
 		started.commitDeadline = passedDeadline
 	}
 	started.cell, started.owner = c.routes.lookup(started.key)
+	started.chosenCell = started.cell
 	c.getSession(started.cell).submit(started, now)
 	return started
 }

@@ -96,7 +96,7 @@ func (s *session) isServingLocked() bool {
 
 // checkProgressLocked looks for another leader, and then for another cell, while no results arrive.
 func (s *session) checkProgressLocked() {
-	if s.calls.len() == 0 || s.now < s.nextProbeTime || s.getWaitDurationLocked() < silenceTimeout {
+	if s.calls.len() == 0 || s.getWaitDurationLocked() < silenceTimeout {
 		return
 	}
 	s.searchLocked()

@@ -78,6 +78,33 @@ func TestClient_ForwardsAllWaitingCallsOnceAnotherCellAnswersOne(t *testing.T) {
 	})
 }
 
+// The bucket moves from cell 1 to cell 3, and on to cell 2 when cell 3 is removed.
+func TestClient_FindsTheOwnerAfterARedirectToARemovedCell(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		span := region.getSpan(account)
+		region.moveBucket(account, 2)
+		region.update(func() { region.cells[1].staleRedirect = &cellindexv1.Redirect{Span: span.Proto(), Cell: 3, Epoch: 2} })
+		region.publish(routing.Change{SetRoutes: []routing.Route{{Span: span, Cell: 2, Epoch: 3}}})
+		require.NoError(t, c.RefreshMap(t.Context()))
+		requirePut(t, c, account, 2)
+	})
+}
+
+func TestClient_PollsInEachRoundWhileManyCallsArrivePerTick(t *testing.T) {
+	const outageDuration, arrivalInterval = 2 * time.Second, tickInterval / 33
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.update(func() { region.cells[1].nodes[0].state.IsLeader = false })
+		region.maps.pollCount.Store(0)
+		for range outageDuration / arrivalInterval {
+			startPuts(c, account, 1)
+			time.Sleep(arrivalInterval)
+		}
+		require.GreaterOrEqual(t, region.maps.pollCount.Load(), int64(outageDuration/rerouteTimeout)-2)
+	})
+}
+
 func TestClient_FailsNoCallInAnElectionWhileTheFormerOwnerIsLost(t *testing.T) {
 	const callCount = 100
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {

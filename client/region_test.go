@@ -64,6 +64,8 @@ func (s *countedMapStore) GetRoutingMap(ctx context.Context, request *cellindexv
 type fakeCell struct {
 	id    CellID
 	nodes []*fakeNode
+	// staleRedirect, if set, replaces the cell's redirects.
+	staleRedirect *cellindexv1.Redirect
 }
 
 type fakeNode struct {
@@ -251,7 +253,7 @@ func (n *fakeNode) execute(received *callpb.Call, reply *callpb.Reply) (*cellind
 	redirect := r.moved[span.First]
 	if cmp.Or(CellID(redirect.GetCell()), r.owners.Lookup(span.First).Cell) != n.cell.id {
 		failure := cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, "not the owner")
-		failure.Redirect = redirect
+		failure.Redirect = cmp.Or(n.cell.staleRedirect, redirect)
 		return nil, failure
 	}
 	if r.refuse != nil {

@@ -127,7 +127,8 @@ func (s *session) redirectLocked(c *call, redirect *cellindexv1.Redirect) {
 	if cell := CellID(redirect.GetCell()); cell != routing.ControlCell && redirect.Epoch >= c.redirectEpoch {
 		c.cell, c.redirectEpoch, c.handoffProof = cell, redirect.Epoch, redirect.Proof
 	} else {
-		c.cell = s.client.routes.findAlternative(c.key, s.cell).cell
+		c.cell = s.client.routes.findAlternative(c.key, c.chosenCell, s.cell).cell
+		c.chosenCell = c.cell
 		s.client.maps.requestPoll()
 	}
 	if c.attemptCount >= immediateAttempts {

@@ -46,6 +46,7 @@ func (s *session) rerouteLocked(c *call) bool {
 	if c.cell = s.chooseCellLocked(c); c.cell == s.cell {
 		return false
 	}
+	c.chosenCell = c.cell
 	s.withdrawLocked(c)
 	s.releaseLocked(c)
 	return true
@@ -56,7 +57,7 @@ func (s *session) chooseCellLocked(c *call) CellID {
 		c.owner = owner
 		return owner.cell
 	}
-	alternative := s.client.routes.findAlternative(c.key, s.cell)
+	alternative := s.client.routes.findAlternative(c.key, c.chosenCell, s.cell)
 	// Another cell's trial must be free to return, since that cell may serve again.
 	isForeignTrial := c.trialOrigin != routing.ControlCell && c.trialOrigin != s.cell
 	if alternative.cell == s.cell || isForeignTrial {

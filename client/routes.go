@@ -96,9 +96,10 @@ func (t *routeTable) confirm(span routing.Span, cell CellID, spanTime int64, now
 	return owner
 }
 
-// findAlternative returns the route to try for key after failedCell. Repeated
-// calls cycle through all candidates. The cell is failedCell if there is no other.
-func (t *routeTable) findAlternative(key routing.Key, failedCell CellID) alternativeRoute {
+// findAlternative returns the route to try for key after chosenCell has led to failedCell,
+// directly or by redirects. Repeated calls cycle through all candidates. The cell is
+// failedCell only if there is no other.
+func (t *routeTable) findAlternative(key routing.Key, chosenCell, failedCell CellID) alternativeRoute {
 	likelyCell, _ := t.lookup(key)
 	mapped := t.maps.Current().Lookup(key)
 	candidates := make([]CellID, 0, 4)
@@ -107,5 +108,9 @@ func (t *routeTable) findAlternative(key routing.Key, failedCell CellID) alterna
 			candidates = append(candidates, cell)
 		}
 	}
-	return alternativeRoute{mapped.Span, candidates[(slices.Index(candidates, failedCell)+1)%len(candidates)]}
+	index := (slices.Index(candidates, chosenCell) + 1) % len(candidates)
+	if candidates[index] == failedCell {
+		index = (index + 1) % len(candidates)
+	}
+	return alternativeRoute{mapped.Span, candidates[index]}
 }
