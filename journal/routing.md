@@ -45,3 +45,12 @@ On an idle machine, alternating the two commits three times: 288, 307 and 349 ns
 A store keeps the last 256 deltas, not the last 256 maps (1.7 GB at full size). A receiver that is further behind gets
 the whole map, whose encoding all receivers share. A damaged map file is ignored, not fatal: it is a hint that any peer
 can supply again.
+
+## Finding another owner
+
+A review reproduced two ways in which a client missed a serving owner. `client/outage_test.go` has both.
+
+- After a failure a call tried the candidate that followed the failed cell. A cell reached by a redirect need not be a candidate, so the call
+  returned to the cell that had redirected it, and never tried the map's. Each call now cycles from the last cell that the client chose.
+- The tick advanced the search only if it also started a probe round, and arriving calls started those first. At 3,300 calls/s the client made
+  no map poll in 2 s of an outage. The search no longer depends on the probes.
