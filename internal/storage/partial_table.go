@@ -28,9 +28,9 @@ func readPartialTable(reader kv.Reader, tableKey []byte) (table fileChecksum, er
 }
 
 func scanPartialTables(reader kv.Reader, visit func(tableKey []byte, table fileChecksum) error) error {
-	return kv.Scan(reader, kv.PrefixRange([]byte{PartialTableKeyspace}), func(key, _ []byte) error {
-		table, err := readPartialTable(reader, key)
-		if err != nil {
+	return kv.Scan(reader, kv.PrefixRange([]byte{PartialTableKeyspace}), func(key, value []byte) error {
+		var table fileChecksum
+		if _, err := binary.Decode(value, binary.BigEndian, &table); err != nil {
 			return err
 		}
 		return visit(key, table)

@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
@@ -139,5 +141,35 @@ func TestVerifyFilesIsRateLimitedAndToleratesCompactions(t *testing.T) {
 		err = store.VerifyFiles(ctx, limiter)
 		require.ErrorIs(t, err, context.Canceled)
 		require.NotErrorIs(t, err, kv.ErrCorruption)
+	})
+}
+
+func TestVerifyFilesDoesNotReportAReadErrorAsCorruption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var remainingCount atomic.Int64
+		store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+			if remainingCount.Add(-1) == 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		t.Cleanup(store.engine.WithholdCompactions())
+		flushKeys(t, store, 5000)
+		transaction := store.NewOverlay().Begin()
+		require.NoError(t, transaction.WriteTableChunk(splitTable(1, encodeTable(t, store, 100, 110, "value"))[0]))
+		require.NoError(t, transaction.WriteTableChunk(splitTable(2, encodeTable(t, store, 200, 210, "value"))[0]))
+		applyNext(t, store, func(effects *kv.Batch) { *effects = transaction.Commit() })
+		synctest.Wait()
+
+		for failedOperation := int64(1); ; failedOperation++ {
+			remainingCount.Store(failedOperation)
+			err := store.VerifyFiles(t.Context(), nil)
+			if remainingCount.Swap(0) > 0 {
+				require.NoError(t, err)
+				return
+			}
+			require.ErrorIs(t, err, errorfs.ErrInjected)
+			require.NotErrorIs(t, err, kv.ErrCorruption)
+		}
 	})
 }
