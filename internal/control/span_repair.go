@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/ownership"
 	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
 )
 
 // RepairSpans implements cellindexv1.AdminServiceServer. recordOwners then updates the map.
@@ -18,7 +21,7 @@ func (c *Controller) RepairSpans(ctx context.Context, request *cellindexv1.Repai
 }
 
 func (l *leader) repairSpans(ctx context.Context, request *cellindexv1.RepairSpansRequest) (*cellindexv1.SpanRepairPlan, error) {
-	repairs, err := l.planSpanRepairs()
+	repairs, err := l.planSpanRepairs(ctx)
 	if err != nil {
 		return nil, newRefusal(err.Error(), nil)
 	}
@@ -36,19 +39,37 @@ func (l *leader) repairSpans(ctx context.Context, request *cellindexv1.RepairSpa
 	return plan, nil
 }
 
-func (l *leader) planSpanRepairs() ([]ownership.Repair, error) {
-	var states []*ownership.State
-	for _, cell := range l.cells[1:] {
-		state, err := cell.ParseOwnership()
-		if err != nil {
-			return nil, err
-		}
-		if state == nil {
+func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error) {
+	dataCells := l.cells[1:]
+	for _, cell := range dataCells {
+		if !cell.Status.Serving {
 			return nil, fmt.Errorf("%s is not serving, and can own any span", cell.ID)
 		}
-		states = append(states, state)
+	}
+	states := make([]*ownership.State, len(dataCells))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentOrders)
+	for i, cell := range dataCells {
+		calls.Go(func() (err error) {
+			states[i], err = l.fetchOwnership(ctx, cell.ID)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
 	}
 	return ownership.PlanRepairs(slices.Collect(l.routingMap.Routes()), states)
+}
+
+// fetchOwnership is linearizable, unlike the report of cell, which can be from a deposed leader.
+func (l *leader) fetchOwnership(ctx context.Context, cell routing.CellID) (*ownership.State, error) {
+	message, err := callDataCell(ctx, l, cell, func(ctx context.Context, client peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
+		return client.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(cell)})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the spans of %s: %w", cell, err)
+	}
+	return ownership.ParseState(message)
 }
 
 func describeSpanRepairs(repairs []ownership.Repair) *cellindexv1.SpanRepairPlan {

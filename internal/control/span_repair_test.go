@@ -1,21 +1,61 @@
 package control
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/peer"
+	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/transport/transporttest"
 )
 
-func TestRepairOfEmptySpansRequiresEachOwnerToBeNamed(t *testing.T) {
-	l := newMoveLeader(t)
-	for _, cell := range l.cells[1:] {
-		l.reportOwnership(ownership.NewState(cell.ID))
+type fakeDataCell struct {
+	peerpb.UnimplementedTransferServiceServer
+	state *ownership.State
+}
+
+func (c fakeDataCell) GetOwnership(context.Context, *peerpb.GetOwnershipRequest) (*peerpb.Ownership, error) {
+	return c.state.Proto(), nil
+}
+
+// newRepairLeader returns a leader whose data cells have committed and reported states.
+func newRepairLeader(t *testing.T, states ...*ownership.State) *leader {
+	l, network := newMoveLeader(t), transporttest.NewNetwork()
+	pool := transport.NewPool(transport.Dialer{Network: network})
+	t.Cleanup(pool.Close)
+	l.caller = peer.NewCaller(pool)
+	for _, state := range states {
+		l.reportOwnership(state)
+		server := grpc.NewServer()
+		peerpb.RegisterTransferServiceServer(server, fakeDataCell{state: state})
+		listener, err := network.Listen(l.routingMap.CellNodes(state.Cell)[0].Address)
+		require.NoError(t, err)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
 	}
+	return l
+}
+
+func TestRepairOfEmptySpansRequiresEachOwnerToBeNamed(t *testing.T) {
+	l := newRepairLeader(t, ownership.NewState(1), ownership.NewState(2), ownership.NewState(3))
 	plan, err := l.repairSpans(t.Context(), &cellindexv1.RepairSpansRequest{LossyOwners: []string{"cell-001", "cell-002"}})
 	require.NoError(t, err)
 	require.False(t, plan.Applied)
 	require.Equal(t, []string{"cell-001", "cell-002", "cell-003"}, plan.LossyOwners)
+}
+
+func TestRepairIgnoresTheReportOfADeposedLeader(t *testing.T) {
+	spans := routing.SplitEvenly(3)
+	l := newRepairLeader(t, ownership.NewState(1, spans[0]), ownership.NewState(2, spans[1]), ownership.NewState(3, spans[2]))
+	l.reportOwnership(ownership.NewState(3))
+	plan, err := l.repairSpans(t.Context(), &cellindexv1.RepairSpansRequest{DryRun: true})
+	require.NoError(t, err)
+	require.Empty(t, plan.Spans)
 }
