@@ -112,8 +112,8 @@ however late it arrives. The copy that is kept can lack its last digest comparis
 
 Two cases are exempt from the invariant, and the docs list them. Ownership is still checked in both.
 
-- The message that ends a move outlasts the loss and the recovery of its sender (131 of the first 10,000 seeds). The model then stops
-  checking the data of those keys.
+- The message that ends a move outlasts the loss and the recovery of its sender (131 of the first 10,000 seeds). The model then allows
+  the loss of any write to those keys. It first skipped every check of their data, which hid that such a span can also end empty against its plan.
 - A replica is lost while an earlier dispute of the key involves a third cell (the 12 above). Its writes then count as lost although
   another cell has them. Covering that needs disputes that await every cell, so any stopped cell would block them.
 
@@ -137,5 +137,8 @@ Nine of 4 million seeds now end that way, and the repair brings each to one owne
 interleaves repairs with moves; it passes 200,000 seeds. Its first version also planted claims in the peer of an open dispute, which
 gave two owners in 29 of 50,000 seeds: a dispute believes its peer's records. No schedule of recoveries has produced that state, so
 the model no longer plants it. The command refuses two serving owners, since choosing one deletes acknowledged writes.
+
+The command first planned from status reports. With the report of a deposed leader, it offered to make a healthy span `empty`. It now
+reads each cell's spans with a linearizable call.
 
 A test on real processes was refused once because the cell that it had just recovered was still starting. `cell recover` now waits for that.

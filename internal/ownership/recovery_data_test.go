@@ -79,7 +79,7 @@ func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
 		}
 		if next.FindOwned(key) != nil && !next.IsFenced(routing.SingleKeySpan(key)) {
 			m.expect(!stored.isPartial, "%v serves a partial copy of key %d", c, i)
-			m.expect(stored.latest != nil || c.isPlannedEmpty(key), "%v serves key %d empty, which its plan did not show", c, i)
+			m.expect(stored.latest != nil || c.isPlannedEmpty(key) || m.isExempt[i], "%v serves key %d empty, which its plan did not show", c, i)
 			stored.latest = &acknowledgedWrite{previous: stored.latest}
 		}
 	}
@@ -100,7 +100,7 @@ func (m *regionModel) deleteCopies(c *recoverableCell, spans ...routing.Span) {
 	}
 	for i := range deleted {
 		for _, write := range m.listMissingWrites(deleted[i], func(other *recoverableCell) keyCopy { return other.copies[i] }) {
-			m.expect(write.isLost, "%v deletes the last copy of a write to key %d", c, i)
+			m.expect(write.isLost || m.isExempt[i], "%v deletes the last copy of a write to key %d", c, i)
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (m *regionModel) checkSettledCopies() {
 	}
 }
 
-// exemptKeys stops checking the data of span, but not its owners. The message that ends a move
+// exemptKeys allows the loss of any write to span. The message that ends a move
 // says that its sender has the data, which is false if it outlasts the sender's loss and recovery.
 func (m *regionModel) exemptKeys(span routing.Span) {
 	for i := range m.isExempt {
@@ -145,7 +145,7 @@ func (m *regionModel) exemptKeys(span routing.Span) {
 
 // expect records the first violation. format takes a cell and a key index.
 func (m *regionModel) expect(condition bool, format string, c *recoverableCell, keyIndex int) {
-	if !condition && !m.isExempt[keyIndex] && m.violation == nil {
+	if !condition && m.violation == nil {
 		m.violation = fmt.Errorf(format, c.Cell, keyIndex)
 	}
 }
