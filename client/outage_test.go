@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -107,21 +108,30 @@ func TestClient_PollsInEachRoundWhileManyCallsArrivePerTick(t *testing.T) {
 
 func TestClient_FailsNoCallInAnElectionWhileTheFormerOwnerIsLost(t *testing.T) {
 	const callCount = 100
-	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, account := connectAndMove(t, region)
-		region.stopCell(1)
-		offerPuts(c, region.findAccount(1, account), 20*time.Second)
+	for _, lostCellCallCount := range []int{0, DefaultMaxCallsPerCell} {
+		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+			c, account := connectAndMove(t, region)
+			region.stopCell(1)
+			offerPuts(c, region.findAccount(1, account), 20*time.Second)
+			// Only calls of different accounts can fill the session.
+			for i, startedCount := 0, 0; startedCount < lostCellCallCount; i++ {
+				if other := strconv.Itoa(i); c.Locate(other, testBucket) == 1 {
+					startPuts(c, other, 1)
+					startedCount++
+				}
+			}
 
-		nodes := region.cells[2].nodes
-		nodes[0].server.Stop()
-		results := startPuts(c, account, callCount)
-		time.Sleep(3 * time.Second)
-		region.elect(nodes[1], nodes[2])
-		for range callCount {
-			require.NoError(t, <-results)
-		}
-		requireGet(t, c, account, 2+callCount)
-	})
+			nodes := region.cells[2].nodes
+			nodes[0].server.Stop()
+			results := startPuts(c, account, callCount)
+			time.Sleep(3 * time.Second)
+			region.elect(nodes[1], nodes[2])
+			for range callCount {
+				require.NoError(t, <-results)
+			}
+			requireGet(t, c, account, 2+callCount)
+		})
+	}
 }
 
 func TestClient_FailsEachWaitingCallAtItsOwnTimeout(t *testing.T) {

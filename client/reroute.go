@@ -58,9 +58,7 @@ func (s *session) chooseCellLocked(c *call) CellID {
 		return owner.cell
 	}
 	alternative := s.client.routes.findAlternative(c.key, c.chosenCell, s.cell)
-	// Another cell's trial must be free to return, since that cell may serve again.
-	isForeignTrial := c.trialOrigin != routing.ControlCell && c.trialOrigin != s.cell
-	if alternative.cell == s.cell || isForeignTrial {
+	if alternative.cell == s.cell || s.isForeignTrial(c) {
 		return alternative.cell
 	}
 	if s.triedRoutes[alternative] {
@@ -68,4 +66,10 @@ func (s *session) chooseCellLocked(c *call) CellID {
 	}
 	s.triedRoutes[alternative], c.trialOrigin = true, s.cell
 	return alternative.cell
+}
+
+// isForeignTrial reports whether c is the trial of another cell. No limit of this
+// session may hold or fail such a call, because that cell may serve it again.
+func (s *session) isForeignTrial(c *call) bool {
+	return c.trialOrigin != routing.ControlCell && c.trialOrigin != s.cell
 }

@@ -78,7 +78,7 @@ func (s *session) acceptLocked(c *call) {
 		s.expireLocked(c)
 		return
 	}
-	if refusal := s.checkLimitsLocked(c); refusal != nil {
+	if refusal := s.checkLimitsLocked(c); refusal != nil && !s.isForeignTrial(c) {
 		s.client.counters.refusedCalls.Add(1)
 		s.failLocked(c, refusal)
 		return
