@@ -29,6 +29,9 @@ func TestIdleWaiter_ResumesReadersOnOneProcessor(t *testing.T) {
 			}
 		}
 	})
+	// The runtime's monitor thread polls too, and can be descheduled while it holds an event.
+	const maxLateCount = 5
+	lateCount := 0
 	for writeCount := range int64(100) {
 		_, err := writeEnd.Write([]byte{0})
 		require.NoError(t, err)
@@ -36,6 +39,12 @@ func TestIdleWaiter_ResumesReadersOnOneProcessor(t *testing.T) {
 		for range 10 {
 			waiter.Wait()
 		}
-		require.Equal(t, writeCount+1, readCount.Load())
+		if readCount.Load() == writeCount {
+			lateCount++
+		}
+		for readCount.Load() == writeCount {
+			waiter.Wait()
+		}
 	}
+	require.LessOrEqual(t, lateCount, maxLateCount)
 }

@@ -52,6 +52,8 @@ func TestFullDisksRefuseOnlyNewDataUntilSpaceReturns(t *testing.T) {
 	}
 
 	restartWithReserve("1PiB")
+	// A write on a stream from before the restart would have an unknown outcome, so a read comes first.
+	require.NoError(t, bucket.getObject(t.Context(), "existing"))
 	require.ErrorIs(t, bucket.putObject(t.Context(), "new"), cellindexv1.Error_DISK_FULL)
 	require.ErrorIs(t, bucket.getObject(t.Context(), "new"), cellindexv1.Error_NO_SUCH_KEY)
 	require.NoError(t, bucket.getObject(t.Context(), "existing"))
