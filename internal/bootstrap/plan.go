@@ -107,12 +107,12 @@ func chooseRegionID(request *cellindexv1.InitializeRegionRequest, nodes []*peerp
 }
 
 func newInitialEffects(request *cellindexv1.InitializeRegionRequest, routingMap *routing.Map) (_ map[routing.CellID]kv.Batch, err error) {
-	effectsByCell := map[routing.CellID]kv.Batch{}
+	effectsByCell, garbageGracePeriod := map[routing.CellID]kv.Batch{}, time.Duration(request.GarbageGracePeriodNanoseconds)
 	for route := range routingMap.Routes() {
-		if effectsByCell[route.Cell], err = cell.InitialEffects(route.Cell, time.Duration(request.GarbageGracePeriodNanoseconds), route.Span); err != nil {
+		if effectsByCell[route.Cell], err = cell.InitialEffects(route.Cell, garbageGracePeriod, route.Span); err != nil {
 			return nil, err
 		}
 	}
-	effectsByCell[routing.ControlCell], err = control.InitialEffects(routingMap, int(request.ReplicaCount))
+	effectsByCell[routing.ControlCell], err = control.InitialEffects(routingMap, int(request.ReplicaCount), garbageGracePeriod)
 	return effectsByCell, err
 }

@@ -84,8 +84,8 @@ func (l *leader) createDataCell(ctx context.Context, planned routing.Cell) error
 	return l.createReplicas(ctx, planned, 1, effects)
 }
 
-// recordCellSettings copies the settings of any serving cell, so that a cell can be
-// recreated after all of them are lost.
+// recordCellSettings gives a rebuilt control cell the settings of any serving cell, so
+// that a cell can be recreated after all of them are lost.
 func recordCellSettings(ctx context.Context, l *leader) error {
 	for _, existing := range l.cells {
 		if report := existing.Leader.GetCell(); report.GetIsLeader() && l.state.GarbageGracePeriod == nil {
@@ -100,7 +100,7 @@ func recordCellSettings(ctx context.Context, l *leader) error {
 // newCellEffects returns the contents of a data cell that owns no span.
 func (l *leader) newCellEffects(id routing.CellID) (kv.Batch, error) {
 	if l.state.GarbageGracePeriod == nil {
-		return nil, errors.New("the garbage grace period is unknown, because no data cell has served")
+		return nil, errors.New("the garbage grace period is unknown, because no data cell has served since the control cell was rebuilt")
 	}
 	return cell.InitialEffects(id, time.Duration(*l.state.GarbageGracePeriod))
 }

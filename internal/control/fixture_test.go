@@ -145,7 +145,7 @@ func (r *testRegion) addRunningNode(name, rack string) routing.Node {
 func (r *testRegion) startNodes(names ...string) { require.NoError(r.t, r.StartNodes(names...)) }
 
 func (r *testRegion) createCells(routingMap *routing.Map) {
-	effects, err := InitialEffects(routingMap, r.replicaCount)
+	effects, err := InitialEffects(routingMap, r.replicaCount, time.Hour)
 	require.NoError(r.t, err)
 	for _, cell := range routingMap.Cells() {
 		var members []*peerpb.Member

@@ -42,8 +42,10 @@ type replicatedLog interface {
 }
 
 // InitialEffects returns the first state of a region's control cell.
-func InitialEffects(routingMap *routing.Map, replicaCount int) (kv.Batch, error) {
-	return encodeInitialState(newState(routingMap, replicaCount), routingMap)
+func InitialEffects(routingMap *routing.Map, replicaCount int, garbageGracePeriod time.Duration) (kv.Batch, error) {
+	state := newState(routingMap, replicaCount)
+	state.GarbageGracePeriod = new(int64(garbageGracePeriod))
+	return encodeInitialState(state, routingMap)
 }
 
 func newState(routingMap *routing.Map, replicaCount int) *peerpb.ControlState {

@@ -31,7 +31,7 @@ func wipeNodes(t *testing.T, region *devtest.Region, nodes ...*devcluster.Proces
 // getPrintedCommand runs a recovery without --discard, and returns the arguments that confirm it.
 func getPrintedCommand(t *testing.T, region *devtest.Region, arguments ...string) []string {
 	plan := region.RunCLI(arguments...)
-	require.Equal(t, 3, plan.ExitCode)
+	require.Equal(t, 3, plan.ExitCode, plan.Stderr)
 	_, command, found := strings.Cut(plan.Stdout, "  cellindex ")
 	require.True(t, found, plan.Stderr)
 	return strings.Fields(command)
