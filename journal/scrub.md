@@ -60,3 +60,9 @@ consecutive scrubs lasted 32 s, of which the old build scrubbed for about 24.
 | p99 with scrubs, ms | 27.1, 4.5, 4.6 | 5.0, 4.7, 4.5 |
 
 The 27.1 ms are unexplained. [history-checking.md](history-checking.md#a-corrupt-block-that-outlasted-a-scrub) has the fault runs after the fix.
+
+## Unreadable sectors
+
+A read error first only restarted the replica. It then ran until the next scrub, so it never reached the six consecutive failures that cause a
+rebuild. Making it suspect would stop a cell in which two replicas meet a transient error. It now gets the count of six at once: a cell with a leader
+rebuilds it, and one without gets it back after 8 s.

@@ -232,6 +232,10 @@ func (r *hostedReplica) handleFailure(err error) {
 	isDiskFull := errors.Is(err, syscall.ENOSPC)
 	r.mutex.Lock()
 	r.failure = err
+	if errors.Is(err, replica.ErrScrubFailed) && errors.Is(err, syscall.EIO) {
+		// A restart would not read the bad sector, so this failure would not repeat.
+		r.failureCount = max(r.failureCount, rebuildFailureCount-1)
+	}
 	quarantine := diskFullQuarantine
 	if !isDiskFull {
 		quarantine = min(minQuarantine<<min(r.failureCount, 16), maxQuarantine)

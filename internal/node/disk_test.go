@@ -3,6 +3,7 @@ package node
 import (
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -16,6 +17,8 @@ type testDisk struct {
 	content   *vfs.MemFS
 	usedBytes atomic.Uint64
 	fault     atomic.Pointer[writeFault]
+	// ReadAt fails with EIO for a path that starts with unreadablePrefix.
+	unreadablePrefix atomic.Pointer[string]
 }
 
 // writeFault runs before each write to a path that contains pathPart.
@@ -30,6 +33,9 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 		fault := disk.fault.Load()
 		if fault != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(operation.Path, fault.pathPart) {
 			return fault.inject()
+		}
+		if prefix := disk.unreadablePrefix.Load(); prefix != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, *prefix) {
+			return syscall.EIO
 		}
 		return nil
 	}))

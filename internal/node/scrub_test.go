@@ -87,3 +87,12 @@ func TestScrubLeavesNoDamageForARestartToFind(t *testing.T) {
 		})
 	}
 }
+
+// The replica could restart, because Pebble reads its options without ReadAt.
+func TestScrubRebuildsAReplicaWithAnUnreadableSector(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.b.disk.unreadablePrefix.Store(new(testReplicaPath + "/store/OPTIONS"))
+		require.False(t, r.scrubCell(testCell).Consistent)
+		r.waitForRebuild(r.b, testCell)
+	})
+}

@@ -107,7 +107,7 @@ func (r *Replica) startDigest(index uint64) {
 			defer cancel()
 			value, err := r.runScrub(ctx, snapshot)
 			if err != nil && ctx.Err() == nil {
-				return fmt.Errorf("scrub at index %d: %w", index, err)
+				return fmt.Errorf("%w at index %d: %w", ErrScrubFailed, index, err)
 			}
 			r.update(func() { job.value = value })
 			return nil

@@ -31,6 +31,8 @@ var (
 	// ErrLogBehind reports that the replica lacks entries that it has
 	// acknowledged, so its disk was wiped or replaced by an old copy.
 	ErrLogBehind = errors.New("log lacks acknowledged entries")
+	// ErrScrubFailed wraps the error that ended a scrub.
+	ErrScrubFailed = errors.New("scrub failed")
 	// ErrPanic reports a panic in the replica, its state machine or a callback.
 	ErrPanic = errors.New("panic")
 )
