@@ -142,3 +142,8 @@ The command first planned from status reports. With the report of a deposed lead
 reads each cell's spans with a linearizable call.
 
 A test on real processes was refused once because the cell that it had just recovered was still starting. `cell recover` now waits for that.
+
+## The garbage grace period
+
+`cell recreate` failed in 7 of 8 series of up to 25 test runs, because the control cell copied that setting from a data cell only in its next round. `init` now
+stores it, after which 100 runs passed. A rebuilt control cell still copies it.

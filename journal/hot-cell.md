@@ -73,4 +73,5 @@ Three 4-core machines with 8 cells, 42 clients and 18,750 calls/s had a p99 of 3
 runs. The generators' own p99 delay was 16 to 21 ms, so a small difference would not show.
 
 One saturated cell on 3 × 2 cores made 129,700, 119,900 and 130,500 calls/s, against 103,900, 144,200 and 143,900. The rates follow the host's
-contention, but the loss may be real. The suspects are the atomic counter of arrivals and the wider margin between followers.
+contention. We suspected the atomic counter of arrivals and the wider margin between followers, but eight more pairs showed no loss: medians
+of 133,100 (105,800 to 140,400) at b5692d1 against 128,200 (102,700 to 144,000).

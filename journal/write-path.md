@@ -46,3 +46,6 @@ the p99 at 95,000 calls/s was 11.5–17.2 ms without them and 13.4–16.6 ms wit
 - **A write buffer ahead of Pebble**, not built. Inserting 6,000 writes at a time, sorted and without overwritten keys, might save a
   tenth of the `standard` mix. Each insertion would be one atomic batch of about 15 ms, and every iterator would have to merge the buffer.
 - **Deferring only counters and garbage records**, not built. A flush that Pebble starts by itself would persist the applied index without them.
+
+A later profile of the leader under PUT alone was flat: skip-list insertion 16%, reading the old version from tables 13%, system calls 10%, flushes and
+compactions 8%, the row cache 10%. Prefetching cache lines for a whole batch might save 5%, of the 15% that 3x etcd needs, and was not built.
