@@ -15,8 +15,8 @@ cell's own noise, since cells share nothing, and never looked at what they do sh
 | Each tick visited all waiting calls under the session's mutex, for which `Start` waited | 4.4 s of CPU in two losses of 8 s | A table of due times |
 | All replicas of all cells flushed in the same second, every 30 s, to reclaim retry results | p99 of that second: 16 to 22 ms instead of 4 | A random delay per replica |
 
-The last is not an effect of the loss. It showed as a rise in the second loss of every run, and can make any window fail the criterion. The first cannot have
-occurred on `wide`, where no bucket had moved, and the third was small there, with about 300 waiting calls per client.
+The last is not an effect of the loss. It showed as a rise in the second loss of every run, and can make any window fail the criterion. The first needs a
+move, which that step of `wide` did not include, and the third was small there, with about 300 waiting calls per client.
 
 | Series | Version | 40 clients, 2,300 calls/s per cell | One client, 10,000 calls/s per cell |
 |---|---|---|---|

@@ -17,7 +17,7 @@ type testDisk struct {
 	content   *vfs.MemFS
 	usedBytes atomic.Uint64
 	fault     atomic.Pointer[writeFault]
-	// ReadAt fails with EIO for a path that starts with unreadablePrefix.
+	// The next ReadAt of a path that starts with unreadablePrefix fails with EIO.
 	unreadablePrefix atomic.Pointer[string]
 }
 
@@ -35,6 +35,7 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 			return fault.inject()
 		}
 		if prefix := disk.unreadablePrefix.Load(); prefix != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, *prefix) {
+			disk.unreadablePrefix.Store(nil)
 			return syscall.EIO
 		}
 		return nil

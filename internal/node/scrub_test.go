@@ -88,7 +88,7 @@ func TestScrubLeavesNoDamageForARestartToFind(t *testing.T) {
 	}
 }
 
-// The replica could restart, because Pebble reads its options without ReadAt.
+// Only the scrub's read fails, as if the sector were in a block that nothing else reads.
 func TestScrubRebuildsAReplicaWithAnUnreadableSector(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		r.b.disk.unreadablePrefix.Store(new(testReplicaPath + "/store/OPTIONS"))
