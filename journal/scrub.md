@@ -63,6 +63,6 @@ The 27.1 ms are unexplained. [history-checking.md](history-checking.md#a-corrupt
 
 ## Unreadable sectors
 
-A read error first only restarted the replica. It then ran until the next scrub, so it never reached the six consecutive failures that cause a
-rebuild. Making it suspect would stop a cell in which two replicas meet a transient error. It now gets the count of six at once: a cell with a leader
+A read error first only restarted the replica. A restart repeats the scrub only until its entry is flushed, and a large store needs over a minute to
+reach the sector, so it would never have the six consecutive failures that cause a rebuild. Making it suspect would stop a cell in which two replicas meet a transient error. It now gets the count of six at once: a cell with a leader
 rebuilds it, and one without gets it back after 8 s.

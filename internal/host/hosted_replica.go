@@ -233,7 +233,7 @@ func (r *hostedReplica) handleFailure(err error) {
 	r.mutex.Lock()
 	r.failure = err
 	if errors.Is(err, replica.ErrScrubFailed) && errors.Is(err, syscall.EIO) {
-		// A restart would not read the bad sector, so this failure would not repeat.
+		// After a restart, a large store would not read the bad sector within stableRunDuration.
 		r.failureCount = max(r.failureCount, rebuildFailureCount-1)
 	}
 	quarantine := diskFullQuarantine

@@ -88,7 +88,7 @@ func TestScrubLeavesNoDamageForARestartToFind(t *testing.T) {
 	}
 }
 
-// Only the scrub's read fails, as if the sector were in a block that nothing else reads.
+// One read fails, as in a large store, where a restart would not reach the sector again.
 func TestScrubRebuildsAReplicaWithAnUnreadableSector(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		r.b.disk.unreadablePrefix.Store(new(testReplicaPath + "/store/OPTIONS"))
