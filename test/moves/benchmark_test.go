@@ -3,39 +3,45 @@
 package moves
 
 import (
-	"encoding/json"
+	"cmp"
 	"flag"
 	"fmt"
-	"os/exec"
-	"runtime"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/bench"
 	"github.com/vokara/cellindex/internal/devcluster"
 	"github.com/vokara/cellindex/internal/devcluster/devtest"
 )
 
 var (
-	objectCount   = flag.Int("object-count", 5_000_000, "objects in the moved bucket")
-	rateLimit     = flag.String("rate-limit", "0", "bytes to copy per second")
-	loadDuration  = flag.Duration("load-duration", time.Minute, "duration of the load, which must outlast the move")
-	dataDirectory = flag.String("data-directory", "", "keep the region in this directory")
-	skipPreload   = flag.Bool("skip-preload", false, "use the objects that are already in -data-directory")
-	skipAudit     = flag.Bool("skip-audit", false, "do not read every object after the move")
+	coresPerNode   = flag.Int("cores-per-node", 0, "pin each data node to this many cores of its own, counting from core 0")
+	generatorCount = flag.Int("generator-count", 1, "client processes that share the load of the moved bucket")
+	callRate       = flag.Int("call-rate", 20_000, "calls per second on the moved bucket")
+	objectCount    = flag.Int("object-count", 5_000_000, "objects in the moved bucket")
+	rateLimit      = flag.String("rate-limit", "0", "bytes to copy per second")
+	loadDuration   = flag.Duration("load-duration", time.Minute, "duration of the load, which must outlast the move")
+	dataDirectory  = flag.String("data-directory", "", "keep the region in this directory")
+	skipPreload    = flag.Bool("skip-preload", false, "use the objects that are already in -data-directory")
+	skipAudit      = flag.Bool("skip-audit", false, "do not read every object after the move")
 )
 
 const (
-	movedBucket                 = "single-0/bucket-0"
-	dataNodeCount, coresPerNode = 6, 4
-	neighborDuration            = 3 * time.Second
+	movedBucket           = "single-0/bucket-0"
+	dataNodeCount         = 6
+	defaultProcessorCount = 4
+	neighborRate          = 2000
+	// The load runs for baselineDuration before the move.
+	baselineDuration = 5 * time.Second
+	// The cutover counts from the fence until cutoverMargin after it, in whole seconds.
+	cutoverMargin = time.Second
 )
 
-// BenchmarkMoveUnderLoad moves a bucket that serves 15,000 reads/s and 5,000
-// writes/s, while other buckets of both cells serve 2,000 calls/s.
+// BenchmarkMoveUnderLoad moves a bucket that serves the standard mix, as do the
+// other buckets of both cells. With -v, it logs the latencies of each second.
 func BenchmarkMoveUnderLoad(b *testing.B) {
 	r := startBenchmarkRegion(b)
 	moved := []string{"--workload", "../../examples/workloads/single-bucket.yaml", "--objects", fmt.Sprint(*objectCount)}
@@ -45,38 +51,64 @@ func BenchmarkMoveUnderLoad(b *testing.B) {
 	}
 	r.runWithoutTimeout(append([]string{"bench", "preload"}, neighbors...)...)
 
-	movedLoad := r.startBench(moved, 20_000, *loadDuration)
-	before := r.requireSummary(r.startBench(neighbors, 2000, neighborDuration))
-	neighborLoad := r.startBench(neighbors, 2000, neighborDuration)
-	startTime, stopProbe := time.Now(), r.startWriteProbe(movedBucket)
+	loadStartTime := time.Now().Add(generatorStartDuration).Truncate(time.Second)
+	waitForMovedLoad := r.startGenerators(moved, *generatorCount, *callRate, loadStartTime)
+	waitForNeighborLoad := r.startGenerators(neighbors, 1, neighborRate, loadStartTime)
+	time.Sleep(time.Until(loadStartTime.Add(baselineDuration)))
+	stopProbe := r.startWriteProbe(movedBucket)
 	r.runWithoutTimeout("bucket", "move", movedBucket, "--rate-limit", *rateLimit)
-	b.ReportMetric(time.Since(startTime).Seconds(), "move-s")
+	moveEnd := time.Since(loadStartTime)
+	b.ReportMetric((moveEnd - baselineDuration).Seconds(), "move-s")
 	b.ReportMetric(stopProbe().Seconds()*1000, "longest-write-ms")
-	require.Empty(b, movedLoad, "the load ended before the move; raise -load-duration")
+	require.Less(b, moveEnd+cutoverMargin, *loadDuration, "the load ended before the cutover; raise -load-duration")
 
-	b.ReportMetric(float64(before.Total.WorstCell.P99), "neighbor-p99-before-ms")
-	b.ReportMetric(float64(r.requireSummary(neighborLoad).Total.WorstCell.P99), "neighbor-p99-during-ms")
-	b.ReportMetric(float64(r.requireSummary(movedLoad).Total.Region.P99), "moved-p99-ms")
+	movedLoad, neighborLoad := waitForMovedLoad(), waitForNeighborLoad()
+	for start := time.Duration(0); testing.Verbose() && start < *loadDuration; start += time.Second {
+		b.Logf("%v: moved %+v, neighbors %+v", start, summarizeInterval(movedLoad, start, start+time.Second), summarizeInterval(neighborLoad, start, start+time.Second))
+	}
+	b.ReportMetric(float64(summarizeInterval(neighborLoad, 0, baselineDuration).P99), "neighbor-p99-before-ms")
+	b.ReportMetric(float64(summarizeInterval(neighborLoad, baselineDuration, moveEnd).P99), "neighbor-p99-during-ms")
+	b.ReportMetric(float64(summarizeInterval(movedLoad, baselineDuration, moveEnd).P99), "moved-p99-ms")
+	b.ReportMetric(float64(summarizeInterval(movedLoad, baselineDuration, moveEnd+cutoverMargin).Max), "slowest-call-ms")
+	fenceStart := r.findFenceTime().Sub(loadStartTime)
+	b.ReportMetric(float64(summarizeInterval(movedLoad, fenceStart, fenceStart+cutoverMargin).Max), "slowest-cutover-call-ms")
 	b.ReportMetric(0, "ns/op")
 	if !*skipAudit {
 		r.runWithoutTimeout(append([]string{"bench", "audit"}, moved...)...)
 	}
 }
 
-// startBenchmarkRegion gives each data node cores of its own, if the machine has enough.
+var fenceLogLine = regexp.MustCompile(`time=(\S+) .*"move is fenced"`)
+
+// findFenceTime returns the time of the latest fence in the nodes' logs.
+func (r region) findFenceTime() time.Time {
+	var fenceTimes []time.Time
+	for _, node := range r.Nodes {
+		for _, match := range fenceLogLine.FindAllStringSubmatch(node.ReadLogTail(), -1) {
+			fenceTime, err := time.Parse(time.RFC3339, match[1])
+			require.NoError(r.t, err)
+			fenceTimes = append(fenceTimes, fenceTime)
+		}
+	}
+	require.NotEmpty(r.t, fenceTimes, "no node has logged a fence")
+	return slices.MaxFunc(fenceTimes, time.Time.Compare)
+}
+
 func startBenchmarkRegion(b *testing.B) region {
-	b.Setenv("GOMAXPROCS", fmt.Sprint(coresPerNode))
+	b.Setenv("GOMAXPROCS", fmt.Sprint(cmp.Or(*coresPerNode, defaultProcessorCount)))
 	r := region{devtest.Start(b, devcluster.Config{
 		Layout:        devcluster.Layout{NodeCount: dataNodeCount, RackCount: 3, CellCount: 2, GarbageGracePeriod: time.Hour},
 		DataDirectory: *dataDirectory,
 		TLS:           true,
 		NodeArguments: []string{"--cache-size", "2GiB"},
 	}), b}
-	if runtime.NumCPU() > dataNodeCount*coresPerNode {
+	if coreCount := *coresPerNode; coreCount > 0 {
 		for i, node := range r.Nodes[:dataNodeCount] {
-			cores := fmt.Sprintf("%d-%d", i*coresPerNode, (i+1)*coresPerNode-1)
-			require.NoError(b, exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", cores, fmt.Sprint(node.PID())).Run())
+			node.Kill()
+			node.PinToCores(fmt.Sprintf("%d-%d", i*coreCount, (i+1)*coreCount-1))
+			require.NoError(b, node.Start())
 		}
+		r.WaitUntil(devcluster.IsFullyReplicated)
 	}
 	r.RequireCLI("automation", "pause")
 	return r
@@ -85,24 +117,4 @@ func startBenchmarkRegion(b *testing.B) region {
 func (r region) runWithoutTimeout(arguments ...string) {
 	output, err := r.NewCommand(r.t.Context(), arguments...).CombinedOutput()
 	require.NoError(r.t, err, "%s", output[max(0, len(output)-1000):])
-}
-
-// startBench returns a channel that delivers the command's output. A failure shows in that output.
-func (r region) startBench(dataset []string, callsPerSecond int, duration time.Duration) <-chan []byte {
-	arguments := []string{"bench", "--skip-preload", "--echo-duration", "10ms", "--output", "json", "--rate", fmt.Sprint(callsPerSecond), "--duration", duration.String()}
-	result := make(chan []byte, 1)
-	go func() {
-		output, _ := r.NewCommand(r.t.Context(), slices.Concat(arguments, dataset)...).Output()
-		result <- output
-	}()
-	return result
-}
-
-func (r region) requireSummary(output <-chan []byte) (summary bench.Summary) {
-	require.NoError(r.t, json.Unmarshal(<-output, &summary))
-	require.Zero(r.t, summary.ErrorCount+summary.WrongAnswerCount, "samples: %v", summary.ErrorSamples)
-	if summary.IsVoid {
-		r.t.Logf("the generator of workload %q fell behind, so its latencies are void", summary.Workload)
-	}
-	return summary
 }

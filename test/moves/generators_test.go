@@ -1,0 +1,67 @@
+//go:build long
+
+package moves
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/bench"
+)
+
+// generatorStartDuration covers the start of a generator and its warm-up.
+const generatorStartDuration = 6 * time.Second
+
+// startGenerators offers callsPerSecond in total, and measures for -load-duration from startTime.
+// waitForResult fails the benchmark after a failed call or a wrong answer.
+func (r region) startGenerators(dataset []string, generatorCount, callsPerSecond int, startTime time.Time) (waitForResult func() *bench.Result) {
+	var running sync.WaitGroup
+	resultPaths, outputs := make([]string, generatorCount), make([][]byte, generatorCount)
+	for i := range generatorCount {
+		resultPaths[i] = filepath.Join(r.t.TempDir(), "result.json")
+		command := r.NewCommand(r.t.Context(), append([]string{
+			"bench", "--skip-preload", "--echo-duration", "10ms", "--rate", fmt.Sprint(callsPerSecond),
+			"--start-time", fmt.Sprint(startTime.Unix()), "--duration", loadDuration.String(), "--watch-cells", sourceCell.String(),
+			"--generator-count", fmt.Sprint(generatorCount), "--generator-index", fmt.Sprint(i), "--result-file", resultPaths[i],
+		}, dataset...)...)
+		// The exit code is also 1 for a void run. Any other failure shows in the result file.
+		running.Go(func() { outputs[i], _ = command.CombinedOutput() })
+	}
+	return func() *bench.Result {
+		running.Wait()
+		results := make([]bench.Result, generatorCount)
+		for i, path := range resultPaths {
+			content, err := os.ReadFile(path)
+			require.NoError(r.t, err, "%s", outputs[i])
+			require.NoError(r.t, json.Unmarshal(content, &results[i]))
+			if i > 0 {
+				require.NoError(r.t, results[0].Merge(&results[i]))
+			}
+		}
+		summary := results[0].Summarize(0)
+		require.Zero(r.t, summary.ErrorCount+summary.WrongAnswerCount, "samples: %v", summary.ErrorSamples)
+		if summary.IsVoid {
+			r.t.Logf("a generator of workload %q fell behind, so its latencies are void", summary.Workload)
+		}
+		return &results[0]
+	}
+}
+
+// summarizeInterval covers the seconds of result that overlap [start, end). It
+// returns the percentiles of the cell with the higher p99.
+func summarizeInterval(result *bench.Result, start, end time.Duration) bench.Percentiles {
+	interval := *result
+	interval.Timeline = result.Timeline[int(start.Seconds()):int(math.Ceil(end.Seconds()))]
+	window := interval.Summarize(len(interval.Timeline)).Windows[0]
+	if window.Watched.P99 > window.Other.P99 {
+		return window.Watched
+	}
+	return window.Other
+}
