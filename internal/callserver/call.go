@@ -81,7 +81,7 @@ func (c *call) prepare(executor *executor, hasher routing.Hasher, size int, now 
 func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.queue.Release(&c.ticket)
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
-	c.reply.Busy = c.executor.demand.busy.Load()
+	c.reply.Busy = result.RequestsFollowerReads || c.executor.demand.busy.Load()
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()
 	}

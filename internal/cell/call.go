@@ -36,6 +36,8 @@ type Call struct {
 	leader *Leader
 	// currentFollower is the replica whose store was current after the call began.
 	currentFollower *Cell
+	// requestsFollowerReads becomes Result.RequestsFollowerReads.
+	requestsFollowerReads bool
 	// next links the reads that share a confirmation.
 	next *Call
 }
@@ -57,6 +59,8 @@ type Result struct {
 	SpanTime time.Duration
 	// Unconfirmed, if set, is the leadership on which a read's validity depends.
 	Unconfirmed *replica.TermState
+	// RequestsFollowerReads asks the caller to spread its next reads over the replicas.
+	RequestsFollowerReads bool
 }
 
 // Submit starts calls. It performs reads on the calling goroutine, so it can
@@ -71,8 +75,9 @@ func (c *Cell) Submit(calls ...*Call) {
 
 	// The capacities keep the lists of a typical frame on the stack.
 	reads, mutations := make([]*Call, 0, 64), make([]replica.Command, 0, 32)
+	requestsFollowerReads := leader.requestsFollowerReads()
 	for _, call := range calls {
-		call.cell = c
+		call.cell, call.requestsFollowerReads = c, requestsFollowerReads
 		switch {
 		case call.HandoffProof != nil && leader.activateFor(call):
 		case call.Request.IsMutation():
@@ -93,7 +98,10 @@ func (c *Cell) Submit(calls ...*Call) {
 	}
 }
 
-func (call *Call) complete() { call.Completer.CompleteCall(&call.result) }
+func (call *Call) complete() {
+	call.result.RequestsFollowerReads = call.requestsFollowerReads
+	call.Completer.CompleteCall(&call.result)
+}
 
 func (call *Call) fail(failure *cellindexv1.Error) {
 	call.result = Result{Error: failure}

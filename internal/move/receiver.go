@@ -76,6 +76,9 @@ func (r *receiver) canStart(request *peerpb.TransferRequest) bool {
 }
 
 func (r *receiver) startRequest(request *peerpb.TransferRequest) error {
+	if request.NeedsFollowerReads {
+		r.leader.RequestFollowerReads()
+	}
 	if batch := request.GetBatch(); batch != nil {
 		return r.startImport(batch)
 	}

@@ -70,6 +70,7 @@ func (s *source) transfer(ctx context.Context) error {
 	if err := attempt.copyAndVerify(); err != nil {
 		return err
 	}
+	stream.needsFollowerReads = s.leader.NeedsFollowerReads(s.move.Span)
 	if err := attempt.catchUp(); err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ type stream struct {
 	inFlightCount   int
 	// digests holds the destination's answers to requestDigest until they are taken.
 	digests []uint64
+	// needsFollowerReads is sent with each request.
+	needsFollowerReads bool
 }
 
 // openStream connects to the destination's leader, and resumes its copy.
@@ -90,7 +92,7 @@ func (s *stream) requestDigest(scope cell.DigestScope) error {
 
 func (s *stream) send(request *peerpb.TransferRequest) error {
 	defer s.startTimeout().Stop()
-	request.Move = s.move
+	request.Move, request.NeedsFollowerReads = s.move, s.needsFollowerReads
 	err := s.client.Send(request)
 	if errors.Is(err, io.EOF) {
 		// gRPC reports why a stream ended only to Recv.

@@ -265,9 +265,11 @@ type TransferRequest struct {
 	//
 	//	*TransferRequest_Batch
 	//	*TransferRequest_Digest
-	Body          isTransferRequest_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isTransferRequest_Body `protobuf_oneof:"body"`
+	// The cutover is imminent, and the span's reads need followers. It is only a hint.
+	NeedsFollowerReads bool `protobuf:"varint,4,opt,name=needs_follower_reads,json=needsFollowerReads,proto3" json:"needs_follower_reads,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
@@ -330,6 +332,13 @@ func (x *TransferRequest) GetDigest() *TransferDigestRequest {
 		}
 	}
 	return nil
+}
+
+func (x *TransferRequest) GetNeedsFollowerReads() bool {
+	if x != nil {
+		return x.NeedsFollowerReads
+	}
+	return false
 }
 
 type isTransferRequest_Body interface {
@@ -978,11 +987,12 @@ const file_internal_peerpb_move_proto_rawDesc = "" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\f\n" +
 	"\bFINISHED\x10\x01\x12\f\n" +
-	"\bCANCELED\x10\x02\"\xc4\x01\n" +
+	"\bCANCELED\x10\x02\"\xf6\x01\n" +
 	"\x0fTransferRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x128\n" +
 	"\x05batch\x18\x02 \x01(\v2 .cellindex.peer.v1.TransferBatchH\x00R\x05batch\x12B\n" +
-	"\x06digest\x18\x03 \x01(\v2(.cellindex.peer.v1.TransferDigestRequestH\x00R\x06digestB\x06\n" +
+	"\x06digest\x18\x03 \x01(\v2(.cellindex.peer.v1.TransferDigestRequestH\x00R\x06digest\x120\n" +
+	"\x14needs_follower_reads\x18\x04 \x01(\bR\x12needsFollowerReadsB\x06\n" +
 	"\x04body\"\x80\x02\n" +
 	"\rTransferBatch\x123\n" +
 	"\x04from\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x04from\x12/\n" +

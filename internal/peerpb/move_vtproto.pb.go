@@ -84,6 +84,7 @@ func (m *TransferRequest) CloneVT() *TransferRequest {
 	}
 	r := new(TransferRequest)
 	r.Move = m.Move.CloneVT()
+	r.NeedsFollowerReads = m.NeedsFollowerReads
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isTransferRequest_Body }).CloneVT()
 	}
@@ -475,6 +476,9 @@ func (this *TransferRequest) EqualVT(that *TransferRequest) bool {
 		}
 	}
 	if !this.Move.EqualVT(that.Move) {
+		return false
+	}
+	if this.NeedsFollowerReads != that.NeedsFollowerReads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1054,6 +1058,16 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.NeedsFollowerReads {
+		i--
+		if m.NeedsFollowerReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Move != nil {
 		size, err := m.Move.MarshalToSizedBufferVT(dAtA[:i])
@@ -1767,6 +1781,9 @@ func (m *TransferRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.NeedsFollowerReads {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2534,6 +2551,26 @@ func (m *TransferRequest) UnmarshalVT(dAtA []byte) error {
 				m.Body = &TransferRequest_Digest{Digest: v}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsFollowerReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsFollowerReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
