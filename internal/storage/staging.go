@@ -152,7 +152,21 @@ func (s *Store) ingestStagedFile(state *storeState, path string) error {
 		return err
 	}
 	state.caches.recordIngestion(bounds, state.applied.index)
-	return s.db.Ingest(context.Background(), []string{linkPath})
+	if err := s.db.Ingest(context.Background(), []string{linkPath}); err != nil {
+		return err
+	}
+	s.warmTable(bounds.Start)
+	return nil
+}
+
+// warmTable opens the table that holds key, and loads its filter and top-level index
+// into the block cache while the file is still in the page cache. A follower would
+// otherwise do that for all tables of a move in its first reads after the cutover.
+// It ignores errors, which a later read meets again.
+func (s *Store) warmTable(key []byte) {
+	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
+	defer view.Close()
+	_, _, _ = view.getUncached(key)
 }
 
 // listStagedKeys returns the table key of each staged file.
