@@ -40,14 +40,14 @@ type DigestScope struct {
 // ComputeDigest hashes the stored values in scope.
 func (v MoveView) ComputeDigest(scope DigestScope) (*Digest, error) {
 	digest := NewDigest()
-	if err := v.addRangeToDigest(digest, getCursorRange(scope.StartCursor, scope.EndCursor)); err != nil {
+	if err := v.addRangeToDigest(digest, v.view.NewPacedReader(copyUrgency), getCursorRange(scope.StartCursor, scope.EndCursor)); err != nil {
 		return nil, err
 	}
 	for operation, err := range scope.JournaledKeys.All() {
 		switch {
 		case err != nil:
 		case operation.Kind == kv.OperationDeleteRange:
-			err = v.addRangeToDigest(digest, kv.Range{Start: operation.Key, End: operation.End})
+			err = v.addRangeToDigest(digest, v.view, kv.Range{Start: operation.Key, End: operation.End})
 		default:
 			err = v.addKeyToDigest(digest, operation.Key)
 		}
@@ -66,12 +66,12 @@ func (v MoveView) addKeyToDigest(digest *Digest, key []byte) error {
 	return err
 }
 
-func (v MoveView) addRangeToDigest(digest *Digest, keys kv.Range) error {
+func (v MoveView) addRangeToDigest(digest *Digest, reader kv.Reader, keys kv.Range) error {
 	for _, bounds := range index.SpanRanges(v.move.Span) {
 		if bounds = bounds.Intersect(keys); bounds.IsEmpty() {
 			continue
 		}
-		err := kv.Scan(v.view, bounds, func(key, value []byte) error {
+		err := kv.Scan(reader, bounds, func(key, value []byte) error {
 			digest.add(key, value)
 			return nil
 		})

@@ -98,7 +98,7 @@ func (v MoveView) scanKeys(bounds kv.Range, size int, visit func(key, value []by
 	if bounds.IsEmpty() {
 		return cursor, nil
 	}
-	err = kv.Scan(v.view, bounds, func(key, value []byte) error {
+	err = kv.Scan(v.view.NewPacedReader(copyUrgency), bounds, func(key, value []byte) error {
 		if size <= 0 {
 			cursor = string(key)
 			return kv.ErrStopScan

@@ -27,6 +27,15 @@ func (s *Store) NewBackgroundView() *View {
 	return view
 }
 
+// NewPacedReader returns a reader of v whose iterators yield the processor to other
+// work, with the urgency of a scheduling.Pacer. It is valid until v is closed.
+func (v *View) NewPacedReader(urgency float64) kv.Reader {
+	paced := *v
+	paced.pacer = scheduling.NewPacer(&v.store.engine.idle, func() float64 { return urgency })
+	paced.filter = nil // The copy must open no tableIterator, which Close would miss.
+	return &paced
+}
+
 type pacedIterator struct {
 	kv.Iterator
 	pacer     *scheduling.Pacer
