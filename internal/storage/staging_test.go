@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -219,4 +220,22 @@ func TestCheckTable(t *testing.T) {
 		_, err := store.CheckTable(invalid)
 		require.Error(t, err)
 	}
+}
+
+func TestIngestionLoadsTheFilterOfItsTable(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	overlay := store.NewOverlay()
+	for _, chunk := range splitTable(1, encodeTable(t, store, 0, 20, "value")) {
+		transaction := overlay.Begin()
+		require.NoError(t, transaction.WriteTableChunk(chunk))
+		applyNext(t, store, func(effects *kv.Batch) { *effects = transaction.Commit() })
+	}
+	view := store.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
+	defer view.Close()
+	_, found, err := view.Get(kv.Successor(makeKey(10)))
+	require.NoError(t, err)
+	require.False(t, found)
+	blocks := view.iterator.Stats().InternalStats
+	require.NotZero(t, blocks.BlockBytes)
+	require.Equal(t, blocks.BlockBytes, blocks.BlockBytesInCache)
 }
