@@ -84,3 +84,18 @@ An idle machine of the same kind, 10 million objects, four alternating runs. The
 | p99 of other buckets before, ms | 8.4, 4.7, 4.4, 4.2 | 4.3, 4.5, 4.3, 10.2 |
 | … during the move, ms | 98, 45, 41, 43 | 24, 23, 20, 23 |
 | Move, s | 18.0, 12.4, 12.6, 12.1 | 14.6, 14.1, 15.1, 16.1 |
+
+With 4 cores per node, one shared disk, one client and 3 million objects, nothing gained. Three alternating runs on the idle machine:
+
+| | Before | After |
+|---|---|---|
+| Slowest call at the cutover, ms | 10, 12, 9 | **117, 28, 12** |
+| Longest write, ms | 12, 10, 8 | 10, 14, 11 |
+| p99 of other buckets during the move, after 2.8 to 4.4 ms | 26, 19, 20 | 27, 19, 26 |
+| Move, s | 8.1, 5.6, 5.6 | 6.1, 5.8, 5.9 |
+
+The slower cutovers are unexplained. The suspect was a hint that a leader with enough CPU does not need. But with 11,000 calls/s from one client, on 2-core
+nodes and a disk, the slowest call took 10 to 21 ms in seven cutovers with the hint, and 10 to 37 ms in six without.
+
+In both builds the other buckets' p99 rises 6 to 9 times, where [move-tables.md](move-tables.md) has 2.2 to 3.6. That benchmark measured them only from
+about 3 to 6 s after the start of a move of 4.5 s. It now covers the whole move.
