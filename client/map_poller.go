@@ -24,10 +24,16 @@ const (
 	mapPollTimeout     = 2 * time.Second
 	// pollsPerSource amortizes a connection, yet leaves a node whose own map is stale.
 	pollsPerSource = 8
+	// maxPollSourceCount exceeds the nodes of a cell, which may all be silent.
+	maxPollSourceCount = 4
+)
 
-	// During bootstrap each further endpoint is tried bootstrapStagger later.
-	bootstrapStagger    = 25 * time.Millisecond
-	bootstrapRetryDelay = 100 * time.Millisecond
+// fetchSchedule asks each further node stagger later, and repeats a failed request after retryDelay.
+type fetchSchedule struct{ stagger, retryDelay time.Duration }
+
+var (
+	bootstrapSchedule = fetchSchedule{stagger: 25 * time.Millisecond, retryDelay: 100 * time.Millisecond}
+	pollSchedule      = fetchSchedule{stagger: 250 * time.Millisecond, retryDelay: time.Second}
 )
 
 // mapPoller keeps the routing map current. No call waits for it while a known route works.
@@ -36,19 +42,17 @@ type mapPoller struct {
 	pool       *transport.Pool
 	endpoints  []string
 	pollSignal chan struct{}
-	// sourceIndex selects the node to poll, modulo the number of candidates.
-	sourceIndex atomic.Uint32
+	// source is the address that is polled first, or nil for a random one.
+	source atomic.Pointer[string]
 }
 
 func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
-	p := &mapPoller{
+	return &mapPoller{
 		store:      mapstore.Open(mapstore.Config{Path: config.MapCacheFile, Logger: config.Logger}),
 		pool:       transport.NewPool(dialer),
 		endpoints:  slices.Clone(config.Endpoints),
 		pollSignal: make(chan struct{}, 1),
 	}
-	p.changeSource()
-	return p
 }
 
 // bootstrap returns once the store has a map, from the cache file or from the
@@ -63,25 +67,38 @@ func (p *mapPoller) bootstrap(ctx context.Context, timeout time.Duration) error 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	failures := make([]error, len(p.endpoints))
+	addresses := slices.Clone(p.endpoints)
+	shuffleAddresses(addresses)
+	if err := p.fetchFromAny(ctx, addresses, bootstrapSchedule); err != nil {
+		return fmt.Errorf("no endpoint supplied the routing map: %w", err)
+	}
+	return nil
+}
+
+// fetchFromAny makes the first node that answers the source. It fails only when ctx ends.
+func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedule fetchSchedule) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failures := make([]error, len(addresses))
+	var responder atomic.Pointer[string]
 	var attempts sync.WaitGroup
-	for position, index := range rand.Perm(len(p.endpoints)) {
+	for i, address := range addresses {
 		attempts.Go(func() {
-			for delay := time.Duration(position) * bootstrapStagger; wait.Sleep(ctx, delay); delay = bootstrapRetryDelay {
-				if err := p.fetch(ctx, p.endpoints[index]); err == nil {
-					p.sourceIndex.Store(uint32(index))
+			for delay := time.Duration(i) * schedule.stagger; wait.Sleep(ctx, delay); delay = schedule.retryDelay {
+				if err := p.fetch(ctx, address); err == nil {
+					responder.Store(&address)
 					cancel()
-				} else if failures[index] == nil || ctx.Err() == nil {
-					failures[index] = err
+				} else if failures[i] == nil || ctx.Err() == nil {
+					failures[i] = err
 				}
 			}
 		})
 	}
 	attempts.Wait()
-	if p.store.Current() != nil {
-		return nil
+	if p.source.Store(responder.Load()); responder.Load() == nil {
+		return errors.Join(ctx.Err(), errors.Join(failures...))
 	}
-	return fmt.Errorf("no endpoint supplied the routing map: %w", errors.Join(ctx.Err(), errors.Join(failures...)))
+	return nil
 }
 
 func (p *mapPoller) fetch(ctx context.Context, address string) error {
@@ -98,28 +115,33 @@ func (p *mapPoller) fetch(ctx context.Context, address string) error {
 	return nil
 }
 
-// refresh polls the current source, and chooses another if that fails.
 func (p *mapPoller) refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, mapPollTimeout)
 	defer cancel()
-	err := p.fetch(ctx, p.getSourceAddress())
-	if err != nil {
-		p.changeSource()
-	}
-	return err
+	return p.fetchFromAny(ctx, p.chooseSources(), pollSchedule)
 }
 
-// getSourceAddress chooses among the endpoints too, since a wrong map can list no reachable node.
-func (p *mapPoller) getSourceAddress() string {
-	nodes := p.store.Current().Nodes()
-	index := int(p.sourceIndex.Load() % uint32(len(p.endpoints)+len(nodes)))
-	if index < len(p.endpoints) {
-		return p.endpoints[index]
+// chooseSources includes the endpoints, since a wrong map can list no reachable node.
+func (p *mapPoller) chooseSources() (addresses []string) {
+	candidates := slices.Clone(p.endpoints)
+	for _, node := range p.store.Current().Nodes() {
+		candidates = append(candidates, node.Address)
 	}
-	return nodes[index-len(p.endpoints)].Address
+	shuffleAddresses(candidates)
+	if source := p.source.Load(); source != nil {
+		addresses = append(addresses, *source)
+	}
+	for _, candidate := range candidates {
+		if len(addresses) < maxPollSourceCount && !slices.Contains(addresses, candidate) {
+			addresses = append(addresses, candidate)
+		}
+	}
+	return addresses
 }
 
-func (p *mapPoller) changeSource() { p.sourceIndex.Store(rand.Uint32()) }
+func shuffleAddresses(addresses []string) {
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+}
 
 // requestPoll brings the next poll forward. It does not block.
 func (p *mapPoller) requestPoll() { sendSignal(p.pollSignal) }
@@ -132,9 +154,9 @@ func (p *mapPoller) run(ctx context.Context) {
 		case <-p.pollSignal:
 		case <-time.After(addJitter(mapPollInterval)):
 		}
-		// After a failure the current map stays in use, and another node is polled next.
+		// After a failure the current map stays in use, and other nodes are polled next.
 		if err := p.refresh(ctx); err == nil && pollCount%pollsPerSource == 0 {
-			p.changeSource()
+			p.source.Store(nil)
 		}
 		wait.Sleep(ctx, minMapPollInterval)
 	}

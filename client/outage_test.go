@@ -19,6 +19,14 @@ func (r *fakeRegion) stopCell(id CellID) {
 	}
 }
 
+func (r *fakeRegion) silenceCell(id CellID) {
+	r.update(func() {
+		for _, node := range r.cells[id].nodes {
+			node.silent = true
+		}
+	})
+}
+
 // offerPuts starts 100 calls per second, and ignores their results.
 func offerPuts(c *Client, account string, duration time.Duration) {
 	const interval = 10 * time.Millisecond
@@ -51,11 +59,7 @@ func TestClient_SendsFewCallsOfALostCellToTheFormerOwner(t *testing.T) {
 func TestClient_PollsLessOftenAsAnOutageLasts(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
-		region.update(func() {
-			for _, node := range region.cells[1].nodes {
-				node.silent = true
-			}
-		})
+		region.silenceCell(1)
 		offerPuts(c, account, time.Minute)
 		require.LessOrEqual(t, region.maps.pollCount.Load(), int64(55))
 	})
@@ -164,5 +168,16 @@ func TestClient_NeverRetriesCallThatWasCanceledInItsBackoff(t *testing.T) {
 		require.ErrorIs(t, err, context.Canceled)
 		time.Sleep(time.Second)
 		requireGet(t, c, account, 1)
+	})
+}
+
+func TestClient_PollsOtherNodesWhileItsMapSourceIsSilent(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{CallTimeout: 2 * time.Second})
+		region.silenceCell(1)
+		region.moveBucket(account, 2)
+		region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 2, Epoch: 2}}})
+		region.maps.lastSilentPoll.Store(region.maps.pollCount.Load() + replicaCount)
+		requirePut(t, c, account, 2)
 	})
 }

@@ -53,11 +53,15 @@ type fakeRegion struct {
 
 type countedMapStore struct {
 	*mapstore.Store
-	pollCount atomic.Int64
+	// Polls up to the number lastSilentPoll get no answer.
+	pollCount, lastSilentPoll atomic.Int64
 }
 
 func (s *countedMapStore) GetRoutingMap(ctx context.Context, request *cellindexv1.GetRoutingMapRequest) (*cellindexv1.RoutingMapUpdate, error) {
-	s.pollCount.Add(1)
+	if s.pollCount.Add(1) <= s.lastSilentPoll.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return s.Store.GetRoutingMap(ctx, request)
 }
 

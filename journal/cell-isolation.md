@@ -44,3 +44,5 @@ The remaining rise with one client is not explained. Its heap holds about 50,000
   continues from the cell that the client chose, not from the one that it was redirected to. This bug was older than the changes above.
 - A busy client probed before each tick could, and the tick then skipped the search for other owners.
 - A trial failed at once if the alternative cell was lost and its queue full, although its own cell was only holding an election.
+- The independent check paused the former owner of a bucket right after its move. Map polls waited 2 s for each paused node, so 1 of 100 clients
+  failed calls to the healthy new owner, and 9 with the control cell paused too. A poll now asks up to four nodes, 250 ms apart.
