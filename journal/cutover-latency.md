@@ -97,5 +97,9 @@ With 4 cores per node, one shared disk, one client and 3 million objects, nothin
 The slower cutovers are unexplained. The suspect was a hint that a leader with enough CPU does not need. But with 11,000 calls/s from one client, on 2-core
 nodes and a disk, the slowest call took 10 to 21 ms in seven cutovers with the hint, and 10 to 37 ms in six without.
 
-In both builds the other buckets' p99 rises 6 to 9 times, where [move-tables.md](move-tables.md) has 2.2 to 3.6. That benchmark measured them only from
+Three more pairs, from one preloaded region, repeated the regression: 14, 10 and 8 ms before, and **90, 12 and 17 ms** after. The longest write was 8 to 18 ms, so the slow
+calls are probably reads, perhaps on a follower that has not applied the last table. That is untested. The hint is kept, because the backlog without it grows with the load.
+The other buckets' p99 in these pairs was 33, 11 and 27 ms before, and 13, 11 and 46 ms after.
+
+In both builds the other buckets' p99 rises 3.6 to 15 times, where [move-tables.md](move-tables.md) has 2.2 to 3.6. That benchmark measured them only from
 about 3 to 6 s after the start of a move of 4.5 s. It now covers the whole move.
