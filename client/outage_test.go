@@ -37,8 +37,8 @@ func offerPuts(c *Client, account string, duration time.Duration) {
 }
 
 // connectAndMove returns a client that has written to a bucket in cell 1, and again after its move to cell 2.
-func connectAndMove(t *testing.T, region *fakeRegion) (_ *Client, account string) {
-	c, account := connectAndWrite(t, region, Config{})
+func connectAndMove(t *testing.T, region *fakeRegion, config Config) (_ *Client, account string) {
+	c, account := connectAndWrite(t, region, config)
 	region.moveBucket(account, 2)
 	region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 2, Epoch: 2}}})
 	require.NoError(t, c.RefreshMap(t.Context()))
@@ -49,7 +49,7 @@ func connectAndMove(t *testing.T, region *fakeRegion) (_ *Client, account string
 
 func TestClient_SendsFewCallsOfALostCellToTheFormerOwner(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, account := connectAndMove(t, region)
+		c, account := connectAndMove(t, region, Config{})
 		region.stopCell(2)
 		offerPuts(c, account, 20*time.Second)
 		require.LessOrEqual(t, len(region.takeAttempts()), 30)
@@ -111,12 +111,13 @@ func TestClient_PollsInEachRoundWhileManyCallsArrivePerTick(t *testing.T) {
 }
 
 func TestClient_FailsNoCallInAnElectionWhileTheFormerOwnerIsLost(t *testing.T) {
-	const callCount = 100
-	for _, lostCellCallCount := range []int{0, DefaultMaxCallsPerCell} {
+	const callCount, maxCallCount = 100, 1000
+	for _, lostCellCallCount := range []int{0, maxCallCount} {
 		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-			c, account := connectAndMove(t, region)
+			c, account := connectAndMove(t, region, Config{MaxCallsPerCell: maxCallCount})
 			region.stopCell(1)
 			offerPuts(c, region.findAccount(1, account), 20*time.Second)
+			time.Sleep(DefaultCallTimeout)
 			// Only calls of different accounts can fill the session.
 			for i, startedCount := 0, 0; startedCount < lostCellCallCount; i++ {
 				if other := strconv.Itoa(i); c.Locate(other, testBucket) == 1 {
