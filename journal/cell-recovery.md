@@ -147,3 +147,15 @@ A test on real processes was refused once because the cell that it had just reco
 
 `cell recreate` failed in 7 of 8 series of up to 25 test runs, because the control cell copied that setting from a data cell only in its next round. `init` now
 stores it, after which 100 runs passed. A rebuilt control cell still copies it.
+
+## Reused version IDs
+
+The independent check found 242 version IDs that were acknowledged both before and after a recovery, and a delete with one of them removed the newer write.
+
+| Option | Verdict |
+|---|---|
+| A floor from the incarnation | Not built. Incarnations of different cells are not ordered, and a `returned` span resumes in a cell that was never recovered |
+| A random jump at each change of owner or incarnation | Not built. It needs no clock, but a new field in each bucket record |
+| **The wall clock in microseconds as a floor** | Chosen. Order still comes from the counter, so a wrong clock can only bring the reuse back |
+
+A stored sequence now has 8 bytes instead of 1 to 4, as does the bucket generation in each garbage record. The cost in disk space and speed was not measured.

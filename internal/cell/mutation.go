@@ -50,7 +50,8 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 		return nil
 	}
 	scope := l.newScope(m.Key, record, entry.time)
-	scope.WallTime = entry.wallTime
+	// Only the wall clock survives the loss of a cell's state. No bucket sustains a write per microsecond.
+	scope.WallTime, scope.MinIdentifier = entry.wallTime, uint64(max(entry.wallTime.UnixMicro(), 0))
 	m.result = Result{Span: record.Span, SpanTime: scope.Time}
 	if entry.state.IsFenced(scope.Span) {
 		if scope.Span = routing.SingleKeySpan(m.Key); entry.state.IsFenced(scope.Span) {

@@ -14,7 +14,7 @@ func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU, "bucket %q already exists in account %q", b.name, b.account)
 	}
 	b.exists, b.modified = true, true
-	b.generation++
+	b.generation = max(b.generation+1, b.minIdentifier)
 	b.versioning, b.creationTimeMs = cellindexv1.Bucket_UNVERSIONED, b.wallTimeMs
 	return (&cellindexv1.CreateBucketResponse{BucketId: b.id().String()}).Envelope(), nil
 }

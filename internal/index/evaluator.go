@@ -38,7 +38,7 @@ func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *c
 	if err != nil {
 		return nil, err
 	}
-	bucket.spanTime, bucket.wallTimeMs = scope.Time, scope.WallTime.UnixMilli()
+	bucket.spanTime, bucket.wallTimeMs, bucket.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
 	previousGarbageSize := len(bucket.pendingGarbage)
 	response, err := bucket.evaluate(request)
 	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
@@ -99,9 +99,10 @@ func (e *Evaluator) loadBucket(transaction kv.Transaction, routingKey routing.Ke
 type bucketWriter struct {
 	bucketReader
 	writer kv.Writer
-	// The times of the mutation being evaluated.
-	spanTime   time.Duration
-	wallTimeMs int64
+	// These are from the Scope of the mutation being evaluated.
+	spanTime      time.Duration
+	wallTimeMs    int64
+	minIdentifier uint64
 
 	// modified is set if the bucketRecord may differ from the stored one.
 	modified bool
@@ -120,7 +121,7 @@ func (b *bucketWriter) set(storageKey, value []byte) {
 
 func (b *bucketWriter) allocateSequence() sequence {
 	b.modified = true
-	b.lastSequence++
+	b.lastSequence = max(b.lastSequence+1, sequence(b.minIdentifier))
 	return b.lastSequence
 }
 

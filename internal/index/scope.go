@@ -21,6 +21,10 @@ type Scope struct {
 	Time time.Duration
 	// WallTime is stored for display and decides no result. Reads ignore it.
 	WallTime time.Time
+	// MinIdentifier is the lowest number for a new version, upload, garbage record or
+	// bucket. A bucket's numbers increase with any value. One above those of lost writes
+	// also keeps a recovered bucket from reusing them.
+	MinIdentifier uint64
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
 	// Only ListBuckets uses BucketCache, which may be nil, and the Revision of its kv.Reader.

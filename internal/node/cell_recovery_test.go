@@ -46,6 +46,30 @@ func TestRecoverCellAfterItsMajorityIsWiped(t *testing.T) {
 	})
 }
 
+func TestRecoveredCellDoesNotReuseTheVersionIDOfALostWrite(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		bucket := r.findBucket(testCell)
+		_, err := r.client.PutBucketVersioning(t.Context(), &cellindexv1.PutBucketVersioningRequest{Account: testAccount, Bucket: bucket, Versioning: cellindexv1.Bucket_ENABLED})
+		require.NoError(t, err)
+		putVersion := func() string {
+			require.NoError(t, r.putObject(testCell, "key"))
+			response, err := r.client.GetObject(t.Context(), &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "key"})
+			require.NoError(t, err)
+			return response.Object.VersionId
+		}
+		time.Sleep(time.Second)
+		reconnect := r.c.isolate()
+		lostID := putVersion()
+		r.a.powerOff()
+		r.b.powerOff()
+		reconnect()
+
+		_, err = r.recoverCell("a", "b")
+		require.NoError(t, err)
+		require.Greater(t, putVersion(), lostID)
+	})
+}
+
 func TestDiscardedMajorityIsArchivedWhenItReturns(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		time.Sleep(time.Second)
