@@ -24,8 +24,10 @@ move, which that step of `wide` did not include, and the third was small there, 
 | 1 | The first three fixes | 1.00, 1.09, 1.15 | 1.14, 1.22, 1.28 |
 | 2 | The same; the host was contended in the first run | 1.22, 1.05, 1.08 | 0.95, 1.10, 1.17 |
 | 2 | Plus the fourth, all timers in the table, and no wait for the mutex of a lost cell | 1.04, 1.03, 1.02 | 1.07, 1.15, 1.22 |
+| 3 | Before (0387f95) | 1.00, 1.13, 1.13 | 2.07, 1.63, 1.85 |
+| 3 | With the fixes from the review (18e44fe); the host was heavily contended in the last run | 0.94, 0.99, 0.80 | 1.03, 1.14, 0.87 |
 
-The two client changes of the last row gained nothing measurable here. They stay, because they replace two scans of all calls in flight by the one mechanism.
+The two client changes of series 2 gained nothing measurable here. They stay, because they replace two scans of all calls in flight by the one mechanism.
 The remaining rise with one client is not explained. Its heap holds about 50,000 waiting calls, and garbage collection costs it as much as the ticks.
 
 ## Options for the timers

@@ -101,5 +101,7 @@ Three more pairs, from one preloaded region, repeated the regression: 14, 10 and
 calls are probably reads, perhaps on a follower that has not applied the last table. That is untested. The hint is kept, because the backlog without it grows with the load.
 The other buckets' p99 in these pairs was 33, 11 and 27 ms before, and 13, 11 and 46 ms after.
 
+Five later pairs of that benchmark differed only in the hint, and did not repeat the regression: 21, 10, 10, 9 and 11 ms with it, and 12, 19, 10, 9 and 19 without.
+
 In both builds the other buckets' p99 rises 3.6 to 15 times, where [move-tables.md](move-tables.md) has 2.2 to 3.6. That benchmark measured them only from
 about 3 to 6 s after the start of a move of 4.5 s. It now covers the whole move.

@@ -45,3 +45,7 @@ These figures are from 3401aa0 and ff769d5, when only the leader served reads. M
 | 84,800 | 178,000 | 65,500 | 10,500 | 80,600; 196,100 | 23,400, and 9,400 for etcd |
 
 The baseline b5bbf82 did 56,100 `standard` calls/s at 49.7 µs each.
+
+## A later check
+
+At 18e44fe, three runs of `standard` with 200,000 objects gave 185,900, 182,400 and 145,100 calls/s, against 44,600, 43,600 and 34,400 for etcd: 4.2x each time.
