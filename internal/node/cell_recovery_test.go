@@ -49,7 +49,7 @@ func TestRecoverCellAfterItsMajorityIsWiped(t *testing.T) {
 func TestRecoveredCellDoesNotReuseTheVersionIDOfALostWrite(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		bucket := r.findBucket(testCell)
-		_, err := r.client.PutBucketVersioning(t.Context(), &cellindexv1.PutBucketVersioningRequest{Account: testAccount, Bucket: bucket, Versioning: cellindexv1.Bucket_ENABLED})
+		_, err := r.client.PutBucketVersioning(t.Context(), &cellindexv1.PutBucketVersioningRequest{Account: testAccount, Bucket: bucket, Enabled: true})
 		require.NoError(t, err)
 		putVersion := func() string {
 			require.NoError(t, r.putObject(testCell, "key"))
