@@ -104,3 +104,5 @@ Both runs of this pair started together and compiled the linter, while the machi
 So the test adds about 48 s, which exceeds the limit on a machine this busy. Its 10,000 files stay, because it is a fault test. To offset a
 part of that, the gateway's tests share the test binary, which saves three links, and `go vet` runs only in the module with generated code.
 Their gain is not measured: other processes took a quarter of the two cores during the next run, which passed in 21 min 16 s.
+
+A later cold run, with the new tests of scrubs and recoveries, passed in 15 min 0 s at a load average of 19 to 30. It did not compile the linter.

@@ -2,6 +2,7 @@ package interfaces
 
 import (
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -14,7 +15,8 @@ import (
 func TestDataCommands(t *testing.T) {
 	started := devtest.Start(t, devcluster.Config{TLS: true})
 	testscript.Run(t, testscript.Params{
-		Dir: "testdata",
+		Dir:  "testdata",
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture-id": captureVersionID},
 		Setup: func(environment *testscript.Env) error {
 			environment.Setenv("PATH", filepath.Dir(devtest.GetBinary(t)))
 			environment.Setenv("CELLINDEX_ENDPOINTS", strings.Join(started.Endpoints(), ","))
@@ -22,4 +24,9 @@ func TestDataCommands(t *testing.T) {
 			return nil
 		},
 	})
+}
+
+// captureVersionID sets the variable arguments[0] to the version ID in the last standard output.
+func captureVersionID(script *testscript.TestScript, _ bool, arguments []string) {
+	script.Setenv(arguments[0], regexp.MustCompile(`[0-9a-f]{16}`).FindString(script.ReadFile("stdout")))
 }
