@@ -92,3 +92,11 @@ seed needed more than 8 minutes to pass fault 211. A seed does not repeat the ch
 | 11913549635117983095 | 8 min | 205 | 735,536 | 23 | 2 |
 | 7619370212399904204 | 8 min | 207 | 724,941 | 23 | 1 |
 | 12921207491466781781, `--faults corrupt,rollback,move` | 8 min | 125 | 786,604 | 63 | 4 |
+
+## The checks at 18e44fe and 5675118
+
+An independent checker recorded 2.5 million calls on one machine at 18e44fe. Its rehearsals found the slow map polls of [cell-isolation.md](cell-isolation.md), and its
+final runs the reused IDs of [cell-recovery.md](cell-recovery.md#reused-version-ids). One rehearsal also had 269 calls of a flooding client end up to 0.53 s after their timeout, undiagnosed.
+
+A second checker repeated the scenarios after the last fix, with 2.4 million calls and no violation. In both rounds the checker's script misjudged a retry of a write that a
+recovery had lost. It was corrected, and applied to the same histories. Nobody else reviewed the corrections.

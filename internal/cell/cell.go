@@ -20,7 +20,7 @@ type Config struct {
 	Store *storage.Store
 	// IsDiskFull makes the cell refuse new data. It must not block.
 	IsDiskFull func() bool
-	// WallClock supplies the modification times of objects. It decides no result.
+	// WallClock supplies displayed times and the floor of new IDs. It orders nothing.
 	WallClock func() time.Time
 	// Lead, if set, runs for each term in which the replica leads. It must
 	// return, and stop using leader, once ctx ends.

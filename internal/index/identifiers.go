@@ -47,7 +47,7 @@ func parseVersionID(field, id string) (sequence, error) {
 // bucketID identifies one creation of a bucket name.
 type bucketID struct {
 	routingKey routing.Key
-	// generation counts the creations at routingKey. 0 means that there was none.
+	// generation increases with each creation at routingKey. 0 means that there was none.
 	generation uint64
 }
 
