@@ -24,7 +24,7 @@ const (
 	mapPollTimeout     = 2 * time.Second
 	// pollsPerSource amortizes a connection, yet leaves a node whose own map is stale.
 	pollsPerSource = 8
-	// maxPollSourceCount exceeds the nodes of a cell, which may all be silent.
+	// maxPollSourceCount exceeds the nodes of a three-replica cell, which may all be silent.
 	maxPollSourceCount = 4
 )
 

@@ -27,6 +27,11 @@ func (r *fakeRegion) silenceCell(id CellID) {
 	})
 }
 
+func (r *fakeRegion) completeMove(account string, destination CellID) {
+	r.moveBucket(account, destination)
+	r.publish(routing.Change{SetRoutes: []routing.Route{{Span: r.getSpan(account), Cell: destination, Epoch: 2}}})
+}
+
 // offerPuts starts 100 calls per second, and ignores their results.
 func offerPuts(c *Client, account string, duration time.Duration) {
 	const interval = 10 * time.Millisecond
@@ -39,8 +44,7 @@ func offerPuts(c *Client, account string, duration time.Duration) {
 // connectAndMove returns a client that has written to a bucket in cell 1, and again after its move to cell 2.
 func connectAndMove(t *testing.T, region *fakeRegion, config Config) (_ *Client, account string) {
 	c, account := connectAndWrite(t, region, config)
-	region.moveBucket(account, 2)
-	region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 2, Epoch: 2}}})
+	region.completeMove(account, 2)
 	require.NoError(t, c.RefreshMap(t.Context()))
 	requirePut(t, c, account, 2)
 	region.takeAttempts()
@@ -73,8 +77,7 @@ func TestClient_ForwardsAllWaitingCallsOnceAnotherCellAnswersOne(t *testing.T) {
 		offerPuts(c, region.findAccount(1, account), 20*time.Second)
 
 		results := startPuts(c, account, callCount)
-		region.moveBucket(account, 2)
-		region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 2, Epoch: 2}}})
+		region.completeMove(account, 2)
 		require.NoError(t, c.maps.store.Set(region.maps.Current()))
 		for range callCount {
 			require.NoError(t, <-results)
@@ -176,8 +179,7 @@ func TestClient_PollsOtherNodesWhileItsMapSourceIsSilent(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{CallTimeout: 2 * time.Second})
 		region.silenceCell(1)
-		region.moveBucket(account, 2)
-		region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 2, Epoch: 2}}})
+		region.completeMove(account, 2)
 		region.maps.lastSilentPoll.Store(region.maps.pollCount.Load() + replicaCount)
 		requirePut(t, c, account, 2)
 	})

@@ -24,9 +24,9 @@ func TestClient_FollowsRedirectOnceAndForwardsProof(t *testing.T) {
 }
 
 func TestClient_FindsAnnouncedDestinationWhenSourceIsDown(t *testing.T) {
-	for name, failNode := range map[string]func(*fakeNode){
-		"silent source": func(node *fakeNode) { node.region.update(func() { node.silent = true }) },
-		"dead source":   func(node *fakeNode) { node.server.Stop() },
+	for name, failCell := range map[string]func(*fakeRegion, CellID){
+		"silent source": (*fakeRegion).silenceCell,
+		"dead source":   (*fakeRegion).stopCell,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
@@ -34,9 +34,7 @@ func TestClient_FindsAnnouncedDestinationWhenSourceIsDown(t *testing.T) {
 				region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 1, Epoch: 1, MoveDestination: 2}}})
 				require.NoError(t, c.RefreshMap(t.Context()))
 				region.moveBucket(account, 2)
-				for _, node := range region.cells[1].nodes {
-					failNode(node)
-				}
+				failCell(region, 1)
 				requirePut(t, c, account, 2)
 			})
 		})

@@ -18,16 +18,14 @@ import (
 // cannot be misled, because each operation of a Store checks its health.
 type guardedFS struct {
 	vfs.FS
-	health *health
-	warmup *warmup
-	store  *Store
+	store *Store
 }
 
 // guardChange runs change unless the store has failed, and never returns an error.
 func (fs guardedFS) guardChange(change func() error) error {
-	if fs.health.getFailure() == nil {
+	if fs.store.health.getFailure() == nil {
 		if err := change(); err != nil {
-			fs.health.fail(err)
+			fs.store.health.fail(err)
 		}
 	}
 	return nil
@@ -36,7 +34,7 @@ func (fs guardedFS) guardChange(change func() error) error {
 func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	isTable := strings.HasSuffix(path, ".sst")
 	if isTable {
-		fs.health.waitForRetry()
+		fs.store.health.waitForRetry()
 		if err := fs.store.syncStagedFiles(); err != nil {
 			return nil, err
 		}
@@ -47,7 +45,7 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		_ = fs.guardChange(func() error { return atomicfile.SyncDirectory(fs.FS, fs.PathDir(path)) })
 	}
 	var file vfs.File
-	err := fs.health.getFailure()
+	err := fs.store.health.getFailure()
 	if err == nil {
 		file, err = fs.FS.Create(path, category)
 	}
@@ -57,7 +55,7 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	case isTable:
 		return fs.store.newPacedFile(file, category), nil
 	case err != nil:
-		fs.health.fail(err)
+		fs.store.health.fail(err)
 		return vfs.NewMem().Create("discarded", category)
 	default:
 		return &metadataFile{File: file, fs: fs, path: path}, nil
@@ -65,14 +63,14 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if fs.health.getFailure() != nil {
-		fs.health.waitForRetry() // Pebble reopens a damaged table without a pause, until the store is closed.
+	if fs.store.health.getFailure() != nil {
+		fs.store.health.waitForRetry() // Pebble reopens a damaged table without a pause, until the store is closed.
 	}
 	file, err := fs.FS.Open(path, options...)
 	if err != nil {
 		return nil, err
 	}
-	return readFile{file, fs.warmup.findTable(path)}, nil
+	return readFile{file, fs.store.engine.warmup.findTable(path)}, nil
 }
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {
@@ -97,7 +95,7 @@ func (fs guardedFS) Rename(oldPath, newPath string) error {
 
 // Remove returns its error, which Pebble tolerates.
 func (fs guardedFS) Remove(path string) error {
-	if fs.health.getFailure() != nil {
+	if fs.store.health.getFailure() != nil {
 		return nil
 	}
 	fs.store.metadata.removeChecksum(path)

@@ -31,7 +31,7 @@ const (
 // measurements behind them.
 func (s *Store) newOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 guardedFS{s.engine.config.FS, s.health, s.engine.warmup, s},
+		FS:                 guardedFS{s.engine.config.FS, s},
 		Cache:              s.engine.blocks,
 		FileCache:          s.engine.files,
 		Logger:             pebbleLogger{s.logger, s.health},
