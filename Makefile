@@ -41,7 +41,7 @@ test-synctest:
 	go test -race -timeout 30m -cpu 1 $(SYNCTEST_PACKAGES)
 
 test-simulation:
-	GOGC=400 go test ./internal/simulation
+	GOGC=400 go test ./internal/testing/simulation
 
 test-long:
 	go test $(TEST_FLAGS) -tags long -timeout 3h ./...

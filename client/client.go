@@ -9,9 +9,9 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/callpb"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // CellID identifies a cell within its region.

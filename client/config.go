@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // Defaults of Config.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 const (

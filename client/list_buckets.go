@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // spansCells reports whether the answer to request is merged from several cells.

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/bootstrap"
-	"github.com/vokara/cellindex/internal/faultfs"
+	"github.com/vokara/cellindex/internal/control/bootstrap"
 	"github.com/vokara/cellindex/internal/node"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 // TestMain runs a region of one cell in this process, for the examples.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/mapstore"
-	"github.com/vokara/cellindex/internal/transport"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 const (
@@ -84,7 +84,7 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedu
 	var attempts sync.WaitGroup
 	for i, address := range addresses {
 		attempts.Go(func() {
-			for delay := time.Duration(i) * schedule.stagger; wait.Sleep(ctx, delay); delay = schedule.retryDelay {
+			for delay := time.Duration(i) * schedule.stagger; concurrent.Sleep(ctx, delay); delay = schedule.retryDelay {
 				if err := p.fetch(ctx, address); err == nil {
 					responder.Store(&address)
 					cancel()
@@ -158,7 +158,7 @@ func (p *mapPoller) run(ctx context.Context) {
 		if err := p.refresh(ctx); err == nil && pollCount%pollsPerSource == 0 {
 			p.source.Store(nil)
 		}
-		wait.Sleep(ctx, minMapPollInterval)
+		concurrent.Sleep(ctx, minMapPollInterval)
 	}
 }
 

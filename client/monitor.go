@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 )
 
 // tickInterval is the resolution of call timeouts, backoff and failure detection.
@@ -43,7 +43,7 @@ func (m *monitor) run(ctx context.Context) {
 			case <-m.wakeSignal:
 			}
 		}
-		if !wait.Sleep(ctx, tickInterval) {
+		if !concurrent.Sleep(ctx, tickInterval) {
 			return
 		}
 		m.mutex.Lock()

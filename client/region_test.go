@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/callpb"
-	"github.com/vokara/cellindex/internal/mapstore"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/transport"
-	"github.com/vokara/cellindex/internal/transport/transporttest"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
 
 const (

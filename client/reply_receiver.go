@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokara/cellindex/internal/callpb"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 const (

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (

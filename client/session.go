@@ -8,9 +8,9 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/callpb"
-	"github.com/vokara/cellindex/internal/fairqueue"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/base/fairqueue"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 type accountFlow = fairqueue.Flow[*call]

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 // The term check makes a read linearizable in one round trip, without a clock.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 func TestTermCheck_HasMajority(t *testing.T) {

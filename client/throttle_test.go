@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/callpb"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 func TestClient_HungCellUsesOnlyItsOwnLimit(t *testing.T) {

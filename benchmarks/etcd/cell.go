@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 // startCell starts a region of one cell. Its control-only nodes are off the

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 // coreAssignment holds CPU lists in the syntax of taskset.

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (
@@ -66,7 +66,7 @@ func (t *etcdTarget) waitUntilServing(ctx context.Context) error {
 	for remaining := t.connections; len(remaining) > 0; {
 		if _, err := etcdserverpb.NewKVClient(remaining[0]).Range(ctx, request); err == nil {
 			remaining = remaining[1:]
-		} else if !wait.Sleep(ctx, retryDelay) {
+		} else if !concurrent.Sleep(ctx, retryDelay) {
 			return err
 		}
 	}
@@ -86,7 +86,7 @@ func (t *etcdTarget) Submit(request *cellindexv1.Request, deadline time.Time, do
 		defer cancel()
 		bucket := etcdBucket{t, etcdserverpb.NewKVClient(connection), request.Account() + "/" + request.Bucket() + "/"}
 		response, err := bucket.execute(ctx, request)
-		for isRefusal(err) && wait.Sleep(ctx, retryDelay) {
+		for isRefusal(err) && concurrent.Sleep(ctx, retryDelay) {
 			response, err = bucket.execute(ctx, request)
 		}
 		done(response, err)

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/bench/workload"
-	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 // system is a running cluster of memberCount servers.

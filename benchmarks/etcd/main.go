@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vokara/cellindex/internal/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
 const (

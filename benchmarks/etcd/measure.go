@@ -8,9 +8,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 const (
@@ -110,9 +110,9 @@ func (e *experiment) runLoad(ctx context.Context, measured *system, config bench
 }
 
 func (s *system) measureUsage(ctx context.Context, start, end time.Time) *bench.ServerUsage {
-	wait.Sleep(ctx, time.Until(start))
+	concurrent.Sleep(ctx, time.Until(start))
 	before, startErr := devcluster.SumCPUSeconds(s.members)
-	wait.Sleep(ctx, time.Until(end))
+	concurrent.Sleep(ctx, time.Until(end))
 	after, endErr := devcluster.SumCPUSeconds(s.members)
 	if startErr != nil || endErr != nil {
 		return nil

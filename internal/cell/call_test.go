@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
-	"github.com/vokara/cellindex/internal/routing"
 )
 
 func TestUnownedKeyIsNeverReportedAsAbsent(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokara/cellindex/internal/index"
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/routing"
 	"github.com/vokara/cellindex/internal/storage"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
 )
 

@@ -1,9 +1,9 @@
 package cell
 
 import (
-	"github.com/vokara/cellindex/internal/dedup"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // exporter is one call of MoveView.Export.

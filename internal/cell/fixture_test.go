@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
-	"github.com/vokara/cellindex/internal/routing"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/vokara/cellindex/internal/index"
+	"github.com/vokara/cellindex/internal/cell/index"
 )
 
 // PrepareFollowerReads lets a later Submit answer the object reads among calls

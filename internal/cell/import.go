@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vokara/cellindex/internal/dedup"
-	"github.com/vokara/cellindex/internal/index"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/vokara/cellindex/internal/dedup"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // journal records the writes to each outgoing span, under one storage key per

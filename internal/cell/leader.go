@@ -8,14 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokara/cellindex/internal/dedup"
-	"github.com/vokara/cellindex/internal/index"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/wait"
 )
 
 // tickInterval is how often a leader logs its time, even when idle. It bounds
@@ -178,7 +178,7 @@ func (l *Leader) runTasks(ctx context.Context) {
 }
 
 func (l *Leader) runTicks() {
-	for wait.Sleep(l.term, tickInterval) {
+	for concurrent.Sleep(l.term, tickInterval) {
 		// A tick fails only with the term, or under overload, when mutations log the time.
 		_ = l.propose(func(kv.Transaction, *entry) error { return nil }).Wait(l.term)
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // followerReadRequestDuration covers a handoff and an activation. The node then

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/ownership"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/index"
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/replica"
 )
 

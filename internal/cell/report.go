@@ -3,7 +3,7 @@ package cell
 import (
 	"sync/atomic"
 
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // counters is the live form of peerpb.CellCounters.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // The first byte of the cell's own storage keys. dedup.Keyspace lies between

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokara/cellindex/internal/index"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 func (l *Leader) runStatistics() {
 	var nextScanTime time.Time
 	previousTime, previous := time.Now(), l.countCalls()
-	for wait.Sleep(l.term, statisticsInterval) {
+	for concurrent.Sleep(l.term, statisticsInterval) {
 		now, current := time.Now(), l.countCalls()
 		err := l.measureLoad(callCounts{current.reads - previous.reads, current.writes - previous.writes}, now.Sub(previousTime))
 		previousTime, previous = now, current

@@ -3,10 +3,10 @@ package cell
 import (
 	"slices"
 
-	"github.com/vokara/cellindex/internal/index"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // StartMove proposes ownership.State.StartMove.

@@ -1,9 +1,9 @@
 package cell
 
 import (
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // waitingCalls holds the calls that wait for a change of ownership. Holding them
@@ -57,7 +57,7 @@ func (l *Leader) runWaitingCalls() {
 	for {
 		calls, changed := l.replaceWaitingCalls(waitingCalls{})
 		l.cell.Submit(calls...)
-		if wait.ForClose(l.term, changed) != nil {
+		if concurrent.WaitForClose(l.term, changed) != nil {
 			return
 		}
 	}

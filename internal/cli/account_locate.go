@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/display"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 func newAccountLocateCommand(env *environment) *cobra.Command {
@@ -40,7 +40,7 @@ cells of moved buckets. It works while the control cell or those cells are down.
 			}
 			rows := table{{"CELL", "HEALTH", "HEALTHY VOTERS", "LEADER", "VOTERS"}}
 			for _, cell := range result.Cells {
-				rows.addRow(cell.Id, display.FormatHealth(cell.Health),
+				rows.addRow(cell.Id, status.FormatHealth(cell.Health),
 					fmt.Sprintf("%d of %d", cell.HealthyVoterCount, len(cell.Voters)), cell.Leader, strings.Join(cell.Voters, ","))
 			}
 			return printResult(env, result, rows.print)

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 const (

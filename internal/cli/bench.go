@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/bench"
 )
 
 // benchOptions holds the flags of a benchmark run.

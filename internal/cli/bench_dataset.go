@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
 // generatorGCPercent keeps collections of a generator's small heap out of the

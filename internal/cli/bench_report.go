@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/vokara/cellindex/internal/bench"
+	"github.com/vokara/cellindex/internal/testing/bench"
 )
 
 func newBenchReportCommand(env *environment) *cobra.Command {

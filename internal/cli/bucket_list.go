@@ -8,7 +8,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/display"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 func newBucketListCommand(env *environment) *cobra.Command {
@@ -57,5 +57,5 @@ func listAllBuckets(ctx context.Context, region *client.Client, request *cellind
 }
 
 func formatVersioning(bucket *cellindexv1.Bucket) string {
-	return display.FormatEnum(bucket.Versioning)
+	return status.FormatEnum(bucket.Versioning)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/display"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 func newBucketMoveCommand(env *environment) *cobra.Command {
@@ -60,7 +60,7 @@ func (o *waitOptions) runMoveRequest(
 			if move, err = moves.GetMove(ctx, request); err != nil {
 				return "", false, err
 			}
-			return fmt.Sprintf("%s to %s: %s, %s", move.Id, move.Destination, display.FormatEnum(move.State), describeMoveProgress(move)), move.EndTime != nil, nil
+			return fmt.Sprintf("%s to %s: %s, %s", move.Id, move.Destination, status.FormatEnum(move.State), describeMoveProgress(move)), move.EndTime != nil, nil
 		}); err != nil {
 			return err
 		}

@@ -5,7 +5,7 @@ import (
 	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 func newCellRecoverCommand(env *environment) *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/display"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 func newCellRepairSpansCommand(env *environment) *cobra.Command {
@@ -61,7 +61,7 @@ func printSpanRepairPlan(output io.Writer, plan *cellindexv1.SpanRepairPlan) err
 		if err != nil {
 			return err
 		}
-		rows.addRow(span.String(), repair.Owner, display.FormatEnum(repair.Outcome), repairLossesByOutcome[repair.Outcome])
+		rows.addRow(span.String(), repair.Owner, status.FormatEnum(repair.Outcome), repairLossesByOutcome[repair.Outcome])
 	}
 	if plan.Applied {
 		return printSections(output, []table{rows, {{"The spans are repaired."}}})

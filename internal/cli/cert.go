@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 const year = 365 * 24 * time.Hour

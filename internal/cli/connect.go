@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // clientConfig returns the client settings that the global flags imply.

@@ -13,9 +13,9 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/peer"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 // devStartTimeout is twice the time in which a region must recover from a power loss.

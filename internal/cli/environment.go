@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 // environment holds the global flags and the process resources that every

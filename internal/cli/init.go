@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/bootstrap"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/control/bootstrap"
 )
 
 const servingPollInterval = 100 * time.Millisecond
@@ -65,7 +65,7 @@ func initializeRegion(ctx context.Context, env *environment, request *cellindexv
 		return nil, err
 	}
 	response, err := cellindexv1.NewBootstrapServiceClient(connection).InitializeRegion(ctx, request, grpc.WaitForReady(true))
-	for ; err == nil; wait.Sleep(ctx, servingPollInterval) {
+	for ; err == nil; concurrent.Sleep(ctx, servingPollInterval) {
 		var region *cellindexv1.RegionStatus
 		region, err = cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})
 		if err == nil && region.Control.GetServing() && countIf(region.Cells, (*cellindexv1.CellStatus).GetServing) == len(region.Cells) {

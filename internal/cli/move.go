@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/display"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 func newMoveListCommand(env *environment) *cobra.Command {
@@ -60,7 +60,7 @@ func buildMoveTable(moves ...*cellindexv1.Move) table {
 			endTime = move.EndTime.AsTime()
 		}
 		duration := endTime.Sub(move.StartTime.AsTime()).Round(100 * time.Millisecond)
-		rows.addRow(move.Id, subject, move.Source, move.Destination, display.FormatEnum(move.State),
+		rows.addRow(move.Id, subject, move.Source, move.Destination, status.FormatEnum(move.State),
 			describeMoveProgress(move), duration.String(), cmp.Or(move.CancelReason, move.Reason))
 	}
 	return rows

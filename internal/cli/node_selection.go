@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/display"
-	"github.com/vokara/cellindex/internal/textfile"
+	"github.com/vokara/cellindex/internal/base/textfile"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const nodeSelectionUsage = " (NODE... | --rack RACK | --nodes-file FILE)"
@@ -70,7 +70,7 @@ func releaseNodes(ctx context.Context, env *environment, request *cellindexv1.Re
 		if request.DryRun {
 			verb = "Would release"
 		}
-		return printResult(env, released, printLine(fmt.Sprintf("%s from %s: %s", verb, display.FormatEnum(request.Kind), strings.Join(released.Nodes, " "))))
+		return printResult(env, released, printLine(fmt.Sprintf("%s from %s: %s", verb, status.FormatEnum(request.Kind), strings.Join(released.Nodes, " "))))
 	})
 	return released, err
 }

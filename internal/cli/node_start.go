@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokara/cellindex/internal/host"
-	"github.com/vokara/cellindex/internal/machine"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/node"
-	"github.com/vokara/cellindex/internal/verify/faults"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/node/replicahost"
+	"github.com/vokara/cellindex/internal/node/resources"
+	"github.com/vokara/cellindex/internal/testing/verify/faults"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 )
 
 func newNodeStartCommand(env *environment) *cobra.Command {
-	config := node.Config{SnapshotBytesPerSecond: host.DefaultSnapshotBytesPerSecond, ScrubBytesPerSecond: host.DefaultScrubBytesPerSecond}
+	config := node.Config{SnapshotBytesPerSecond: replicahost.DefaultSnapshotBytesPerSecond, ScrubBytesPerSecond: replicahost.DefaultScrubBytesPerSecond}
 	var faultRuleFile string
 	command := &cobra.Command{
 		Use:   "start",
@@ -56,7 +56,7 @@ its leaderships before it exits.`,
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "Free space below which writes that add data are refused (default: 2% of the disk)")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "Snapshot bytes sent per second, and received per second")
 	flags.Var((*byteSize)(&config.ScrubBytesPerSecond), "scrub-rate", "Bytes read per second to compare replicas")
-	flags.DurationVar(&config.ScrubInterval, "scrub-interval", host.DefaultScrubInterval, "Time between two comparisons of a cell's replicas")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", replicahost.DefaultScrubInterval, "Time between two comparisons of a cell's replicas")
 	flags.StringVar(&faultRuleFile, "inject-faults", "", "For \"cellindex verify\": obey the partitions in `FILE`, and simulate power loss on a signal")
 	flags.Lookup("inject-faults").Hidden = true
 	requireFlags(command, "name", "rack", "data-dir")
@@ -74,7 +74,7 @@ func runNode(ctx context.Context, env *environment, config node.Config) error {
 	if err := config.Validate(); err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	go machine.TuneGarbageCollector(ctx)
+	go resources.TuneGarbageCollector(ctx)
 	running, err := startNodeAfterPredecessor(ctx, config)
 	if err != nil {
 		return err
@@ -94,7 +94,7 @@ func startNodeAfterPredecessor(ctx context.Context, config node.Config) (*node.N
 	for {
 		running, err := node.Start(config)
 		isTaken := errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EADDRINUSE)
-		if !isTaken || !wait.Sleep(ctx, startRetryDelay) {
+		if !isTaken || !concurrent.Sleep(ctx, startRetryDelay) {
 			return running, err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/machine"
+	"github.com/vokara/cellindex/internal/node/resources"
 )
 
 // objectListing is one run of "object list".
@@ -40,7 +40,7 @@ arrive. Each page of 1,000 is a snapshot; the whole listing is not.`,
 		Example: "  cellindex object list acme/photos/2026/ --delimiter /",
 		Args:    cobra.ExactArgs(1),
 		RunE: newDataRunner(env, prefixAddress, func(ctx context.Context, region *client.Client, address dataAddress) error {
-			go machine.TuneGarbageCollector(ctx)
+			go resources.TuneGarbageCollector(ctx)
 			listing.region, listing.address, listing.prefix = region, address, address.key+listing.prefix
 			output := bufio.NewWriterSize(env.stdout, 64<<10)
 			var printer listingPrinter = &listingTable{output: output, includeVersions: listing.includeVersions}

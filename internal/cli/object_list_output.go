@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/apijson"
+	"github.com/vokara/cellindex/internal/router/apijson"
 )
 
 // listingPrinter prints a listing page by page, because a bucket can hold more

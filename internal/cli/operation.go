@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/pflag"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/display"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const progressPollInterval = 250 * time.Millisecond
@@ -39,7 +39,7 @@ func (o *waitOptions) waitUntil(ctx context.Context, env *environment, poll func
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
-	for printed := ""; ctx.Err() == nil; wait.Sleep(ctx, progressPollInterval) {
+	for printed := ""; ctx.Err() == nil; concurrent.Sleep(ctx, progressPollInterval) {
 		progress, isDone, err := poll(ctx)
 		if errors.Is(err, errControlUnavailable) {
 			progress = errControlUnavailable.Error()
@@ -70,11 +70,11 @@ func (o *operationOptions) addFlags(flags *pflag.FlagSet) {
 
 // runOperation starts request, waits for it and prints its final state.
 func (o *operationOptions) runOperation(ctx context.Context, env *environment, request *cellindexv1.StartOperationRequest) error {
-	request.Id, request.DryRun = display.FormatEnum(request.Kind)+"-"+strings.ToLower(rand.Text()[:10]), o.dryRun
+	request.Id, request.DryRun = status.FormatEnum(request.Kind)+"-"+strings.ToLower(rand.Text()[:10]), o.dryRun
 	return env.withControl(ctx, func(control *controlConnection) error {
 		operation, err := control.admin().StartOperation(ctx, request)
 		if err != nil {
-			return explainRefusal(env, display.FormatEnum(request.Kind), err)
+			return explainRefusal(env, status.FormatEnum(request.Kind), err)
 		}
 		if !o.dryRun && operation.Kind != cellindexv1.Operation_MAINTENANCE {
 			if err := o.waitUntil(ctx, env, func(ctx context.Context) (progress string, isDone bool, err error) {
@@ -120,7 +120,7 @@ func describeProgress(operation *cellindexv1.Operation) string {
 func buildOperationTable(operations ...*cellindexv1.Operation) table {
 	rows := table{{"OPERATION", "STATE", "PROGRESS", "SUBJECTS"}}
 	for _, operation := range operations {
-		rows.addRow(operation.Id, display.FormatEnum(operation.State), describeProgress(operation), strings.Join(slices.Concat(operation.Nodes, operation.Cells), " "))
+		rows.addRow(operation.Id, status.FormatEnum(operation.State), describeProgress(operation), strings.Join(slices.Concat(operation.Nodes, operation.Cells), " "))
 	}
 	return rows
 }

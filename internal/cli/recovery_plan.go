@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/display"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // recoveryOptions are the flags with which an operator confirms a loss of data.
@@ -87,7 +87,7 @@ func tabulateRecoveredSpans(spans []*cellindexv1.SpanRecovery) (table, error) {
 		if err != nil {
 			return nil, err
 		}
-		rows.addRow(span.String(), display.FormatEnum(recovered.Outcome), cmp.Or(recovered.AwaitedCell, "-"), lossesByOutcome[recovered.Outcome])
+		rows.addRow(span.String(), status.FormatEnum(recovered.Outcome), cmp.Or(recovered.AwaitedCell, "-"), lossesByOutcome[recovered.Outcome])
 	}
 	return rows, nil
 }

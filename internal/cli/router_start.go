@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/machine"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/router"
-	"github.com/vokara/cellindex/internal/wait"
 )
 
 func newRouterStartCommand(env *environment) *cobra.Command {
@@ -27,7 +27,7 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			if err := env.checkListenAddresses(listenAddress); err != nil {
 				return err
 			}
-			go machine.TuneGarbageCollector(command.Context())
+			go resources.TuneGarbageCollector(command.Context())
 			config := env.clientConfig()
 			config.MapCacheFile = mapCacheFile
 			region := connectWithRetries(command.Context(), config)
@@ -53,7 +53,7 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 func connectWithRetries(ctx context.Context, config client.Config) *client.Client {
 	for {
 		region, err := client.New(ctx, config)
-		if err == nil || !wait.Sleep(ctx, 100*time.Millisecond) {
+		if err == nil || !concurrent.Sleep(ctx, 100*time.Millisecond) {
 			return region
 		}
 		config.Logger.Warn("router has no routing map yet", "error", err)

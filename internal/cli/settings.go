@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/vokara/cellindex/internal/textfile"
+	"github.com/vokara/cellindex/internal/base/textfile"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/display"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const (
@@ -61,7 +61,7 @@ func printStatus(output io.Writer, region *cellindexv1.RegionStatus, showAll boo
 }
 
 func formatHeadline(region *cellindexv1.RegionStatus) string {
-	headline := fmt.Sprintf("%s: %d of %d cells serve, %d of %d nodes answer", strings.ToUpper(display.FormatHealth(region.Health)),
+	headline := fmt.Sprintf("%s: %d of %d cells serve, %d of %d nodes answer", strings.ToUpper(status.FormatHealth(region.Health)),
 		countIf(region.Cells, (*cellindexv1.CellStatus).GetServing), len(region.Cells),
 		countIf(region.Nodes, (*cellindexv1.NodeStatus).GetReachable), len(region.Nodes))
 	if region.AffectedAccountFraction > 0 {
@@ -94,7 +94,7 @@ func tabulateSummary(region *cellindexv1.RegionStatus) table {
 	}
 	return table{
 		{"Region:", fmt.Sprintf("%s, routing map %s, as seen from %s", region.RegionId, region.RoutingMapVersion, region.Observer)},
-		{"Control cell:", fmt.Sprintf("%s, %d of %d voters healthy", display.FormatHealth(region.Control.GetHealth()), region.Control.GetHealthyVoterCount(), len(region.Control.GetVoters()))},
+		{"Control cell:", fmt.Sprintf("%s, %d of %d voters healthy", status.FormatHealth(region.Control.GetHealth()), region.Control.GetHealthyVoterCount(), len(region.Control.GetVoters()))},
 		{"Data cells:", fmt.Sprintf("%d healthy, %d degraded, %d unavailable",
 			cellCounts[cellindexv1.Health_HEALTH_HEALTHY], cellCounts[cellindexv1.Health_HEALTH_DEGRADED], cellCounts[cellindexv1.Health_HEALTH_UNAVAILABLE])},
 		{"Worst node failure:", formatFailureImpact(region.WorstNodeFailure)},
@@ -117,7 +117,7 @@ func tabulateCells(region *cellindexv1.RegionStatus) table {
 		for _, replica := range cell.GetReplicas() {
 			replicas = append(replicas, formatReplica(replica))
 		}
-		rows.addRow(cell.GetId(), display.FormatHealth(cell.GetHealth()), cmp.Or(cell.GetLeader(), "-"), humanize.IBytes(cell.GetDiskBytes()),
+		rows.addRow(cell.GetId(), status.FormatHealth(cell.GetHealth()), cmp.Or(cell.GetLeader(), "-"), humanize.IBytes(cell.GetDiskBytes()),
 			strconv.Itoa(int(cell.GetCallsPerSecond())), strings.Join(replicas, ", "))
 	}
 	return rows

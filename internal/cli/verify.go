@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/verify"
-	"github.com/vokara/cellindex/internal/verify/faults"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/verify"
+	"github.com/vokara/cellindex/internal/testing/verify/faults"
 )
 
 // maxPrintedViolationCount applies to table output.

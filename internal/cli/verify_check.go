@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokara/cellindex/internal/transport"
-	"github.com/vokara/cellindex/internal/verify"
-	"github.com/vokara/cellindex/internal/verify/check"
-	"github.com/vokara/cellindex/internal/verify/history"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/verify"
+	"github.com/vokara/cellindex/internal/testing/verify/check"
+	"github.com/vokara/cellindex/internal/testing/verify/history"
 )
 
 func newVerifyCheckCommand(env *environment) *cobra.Command {

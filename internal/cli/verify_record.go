@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/verify"
-	"github.com/vokara/cellindex/internal/verify/load"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/testing/verify"
+	"github.com/vokara/cellindex/internal/testing/verify/load"
 )
 
 func newVerifyRecordCommand(env *environment) *cobra.Command {
@@ -68,7 +68,7 @@ func recordHistory(ctx context.Context, env *environment, config load.Config, du
 		return err
 	}
 	env.logger.Info("recording", "seed", config.Seed, "bucket_count", len(recorder.Buckets()))
-	wait.Sleep(ctx, duration)
+	concurrent.Sleep(ctx, duration)
 
 	auditContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), verify.AuditTimeout)
 	defer cancel()

@@ -10,12 +10,12 @@ import (
 	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/peer"
-	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
 // maxCreationsPerRound keeps a large addition from delaying repairs and commands.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // The time constants of a loadAverage. It falls slowly because a new leader reports

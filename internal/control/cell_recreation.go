@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/placement"
-	"github.com/vokara/cellindex/internal/recovery"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/placement"
+	"github.com/vokara/cellindex/internal/control/recovery"
 )
 
 // RecreateCell implements cellindexv1.AdminServiceServer.

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/mapstore"
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/transport"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // ReplicaCount is the number of voters of the control cell.
@@ -50,7 +50,7 @@ func New(config Config) *Controller { return &Controller{config: config} }
 func (c *Controller) Serve(ctx context.Context, running *replica.Replica) {
 	defer running.ContainPanic()
 	var err error
-	for wait.Sleep(ctx, leadershipPollInterval) {
+	for concurrent.Sleep(ctx, leadershipPollInterval) {
 		if running.TermState().Serving && !errors.Is(err, errSuperseded) {
 			err = c.lead(ctx, running)
 			c.config.Logger.Info("stopped leading the control cell", "cause", err)

@@ -1,6 +1,6 @@
 package control
 
-import "github.com/vokara/cellindex/internal/status"
+import "github.com/vokara/cellindex/internal/control/status"
 
 const (
 	// maxCopiesPerNode limits the replicas that a node sends, and those that it receives.

@@ -19,16 +19,16 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/controltest"
-	"github.com/vokara/cellindex/internal/faultnet"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/kv/kvtest"
-	"github.com/vokara/cellindex/internal/mapstore"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/placement"
+	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/placement"
-	"github.com/vokara/cellindex/internal/status"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/control/placement"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const (
@@ -101,7 +101,7 @@ func (l *leader) retryWhileTransient(ctx context.Context, check func() error) er
 		if err := check(); err == nil || attemptCount == maxCheckAttemptCount || !slices.ContainsFunc(l.cells, l.hasRecoveringVoter) {
 			return err
 		}
-		wait.Sleep(ctx, checkRetryDelay)
+		concurrent.Sleep(ctx, checkRetryDelay)
 		if err := l.observe(ctx); err != nil {
 			return err
 		}

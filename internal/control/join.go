@@ -7,11 +7,11 @@ import (
 	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/mapstore"
-	"github.com/vokara/cellindex/internal/peer"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
 const (
@@ -27,7 +27,7 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, join
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
 		routingMap, replaced := c.config.Maps.Watch()
 		if isListed(routingMap, self) {
-			if wait.ForClose(ctx, replaced) != nil {
+			if concurrent.WaitForClose(ctx, replaced) != nil {
 				return
 			}
 			delay = minJoinRetryDelay
@@ -37,7 +37,7 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, join
 		if err := c.register(ctx, self, routingMap, joinAddresses); err != nil && delay == maxJoinRetryDelay {
 			c.config.Logger.Warn("node is not registered with the control cell", "error", err)
 		}
-		if !wait.Sleep(ctx, delay) {
+		if !concurrent.Sleep(ctx, delay) {
 			return
 		}
 	}

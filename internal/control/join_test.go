@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 func newRegistration(node routing.Node) *peerpb.RegisterNodeRequest {

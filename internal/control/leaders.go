@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/vokara/cellindex/internal/placement"
-	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/control/placement"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const (

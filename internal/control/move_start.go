@@ -15,12 +15,12 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/move"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/peer"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/move"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
 // moveSpaceFactor allows for the compactions of the copied data.

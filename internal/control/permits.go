@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // reservations maps each node that may be stopped at any time to the operation

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // RecoverControl implements cellindexv1.AdminServiceServer. It derives a new

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/faultnet"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
 // copyPeaks holds the highest numbers of concurrent copies.

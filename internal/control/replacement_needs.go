@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // need is the next replacement that a cell requires.

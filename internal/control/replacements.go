@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // lostLearnerTimeout is how long a replacement waits for an unreachable destination.

@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // RepairSpans implements cellindexv1.AdminServiceServer. recordOwners then updates the map.

@@ -3,14 +3,14 @@ package node
 import (
 	"context"
 
-	"github.com/vokara/cellindex/internal/callserver"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/host"
+	"github.com/vokara/cellindex/internal/node/callserver"
+	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/routing"
 )
 
-func (n *Node) newApplication(environment host.Environment) host.Application {
+func (n *Node) newApplication(environment replicahost.Environment) replicahost.Application {
 	if environment.Cell == routing.ControlCell {
 		return n.control
 	}

@@ -10,10 +10,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/routing"
 )
 
 func (r *testRegion) recoverCell(discardedNodes ...string) (*cellindexv1.CellRecoveryPlan, error) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vokara/cellindex/internal/machine"
-	"github.com/vokara/cellindex/internal/security"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/node/resources"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // Config configures a Node. Name, Rack, ListenAddress and DataDirectory are required.
@@ -101,7 +101,7 @@ func validateDialAddress(setting, address string) error {
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default()).With("node", c.Name)
 	if c.CacheSizeBytes == 0 {
-		c.CacheSizeBytes = machine.GetMemoryBytes() / cacheDivisor
+		c.CacheSizeBytes = resources.GetMemoryBytes() / cacheDivisor
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default

@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/atomicfile"
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 const testReplicaPath = "/data/replicas/cell-001.1"

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/atomicfile"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
 )
 
 // TestNodeRecoversFromDamageToAnyOneFile damages a randomly chosen file in each round.

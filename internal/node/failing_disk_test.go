@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 func TestFailingReplicaIsQuarantinedAndRestarted(t *testing.T) {

@@ -17,22 +17,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vokara/cellindex/internal/atomicmap"
-	"github.com/vokara/cellindex/internal/callserver"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
-	"github.com/vokara/cellindex/internal/datadir"
-	"github.com/vokara/cellindex/internal/gossip"
-	"github.com/vokara/cellindex/internal/host"
-	"github.com/vokara/cellindex/internal/indexservice"
-	"github.com/vokara/cellindex/internal/mapstore"
-	"github.com/vokara/cellindex/internal/move"
-	"github.com/vokara/cellindex/internal/peer"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/node/callserver"
+	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/gossip"
+	"github.com/vokara/cellindex/internal/node/replicahost"
+	"github.com/vokara/cellindex/internal/rpc/indexservice"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
-	"github.com/vokara/cellindex/internal/transport"
-	"github.com/vokara/cellindex/internal/wait"
 )
 
 // redirectPeriod lets clients learn the new leaders from this node's replies
@@ -52,13 +51,13 @@ type Node struct {
 	caller    *peer.Caller
 	server    *transport.Server
 	engine    *storage.Engine
-	host      *host.Host
+	host      *replicahost.Host
 	gossip    *gossip.Agent
 	calls     *callserver.Server
 	control   *control.Controller
 	moves     *move.Service
 	// cells holds the data cells whose replicas may answer.
-	cells atomicmap.Map[routing.CellID, *cell.Cell]
+	cells concurrent.Map[routing.CellID, *cell.Cell]
 
 	// Close cancels ctx, stops the server, waits for goroutines, and then runs
 	// closers in reverse order.
@@ -98,7 +97,7 @@ func (n *Node) Address() string { return n.self.Address }
 // Shutdown transfers the node's leaderships, for as long as ctx allows, and closes it.
 func (n *Node) Shutdown(ctx context.Context) error {
 	n.host.TransferLeaderships(ctx)
-	wait.Sleep(ctx, redirectPeriod)
+	concurrent.Sleep(ctx, redirectPeriod)
 	return n.Close()
 }
 
@@ -144,7 +143,7 @@ func (n *Node) openDirectory() (err error) {
 
 // bindOnFirstMap binds a node that joins a region by fetching its map.
 func (n *Node) bindOnFirstMap(ctx context.Context) {
-	if routingMap, replaced := n.maps.Watch(); routingMap == nil && wait.ForClose(ctx, replaced) != nil {
+	if routingMap, replaced := n.maps.Watch(); routingMap == nil && concurrent.WaitForClose(ctx, replaced) != nil {
 		return
 	}
 	if err := n.directory.BindRegion(ctx, n.maps.Current().RegionID()); err != nil {
@@ -195,7 +194,7 @@ func (n *Node) openHost() (err error) {
 	n.engine = storage.NewEngine(storage.EngineConfig{FS: n.config.FS, CacheSize: n.config.CacheSizeBytes, Logger: n.config.Logger})
 	n.runOnExit(n.engine.Close)
 	peers := gossip.NewPeerTable()
-	n.host, err = host.Open(host.Config{
+	n.host, err = replicahost.Open(replicahost.Config{
 		Self:                   n.self,
 		Directory:              n.directory,
 		Engine:                 n.engine,

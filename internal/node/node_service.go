@@ -10,16 +10,16 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/machine"
-	"github.com/vokara/cellindex/internal/move"
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/move"
+	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/routing"
 )
 
 // Report describes the node and its replicas. It performs no I/O.
 func (n *Node) Report() *peerpb.NodeReport {
-	usage := machine.GetProcessUsage()
+	usage := resources.GetProcessUsage()
 	report := &peerpb.NodeReport{
 		Name:              n.self.Name,
 		Rack:              n.self.Rack,

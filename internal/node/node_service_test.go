@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 func (m *testMachine) newServiceClient() peerpb.NodeServiceClient {

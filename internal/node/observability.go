@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/vokara/cellindex/internal/console"
-	"github.com/vokara/cellindex/internal/metrics"
-	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/node/console"
+	"github.com/vokara/cellindex/internal/node/metrics"
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 // handleObservability adds the metrics, the console and the profiler to mux.

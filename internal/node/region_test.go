@@ -16,12 +16,12 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/faultnet"
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/status"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
 const (

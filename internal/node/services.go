@@ -6,17 +6,17 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/bootstrap"
-	"github.com/vokara/cellindex/internal/callpb"
-	"github.com/vokara/cellindex/internal/callserver"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
-	"github.com/vokara/cellindex/internal/host"
-	"github.com/vokara/cellindex/internal/indexservice"
-	"github.com/vokara/cellindex/internal/move"
-	"github.com/vokara/cellindex/internal/peer"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/status"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/control/bootstrap"
+	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/node/callserver"
+	"github.com/vokara/cellindex/internal/node/replicahost"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/indexservice"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // registerServices lists everything that the node serves on its main port.
@@ -30,7 +30,7 @@ func (n *Node) registerServices() error {
 	n.moves = move.NewService(move.Config{GetMap: n.maps.Current, Pool: movePool, Caller: peer.NewCaller(movePool), Logger: n.config.Logger})
 
 	n.server.Handle(callpb.Protocol, n.calls.Accept)
-	n.server.Handle(host.RaftProtocol, n.host.AcceptRaftStream)
+	n.server.Handle(replicahost.RaftProtocol, n.host.AcceptRaftStream)
 
 	server := n.server.GRPC()
 	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.calls.Do))

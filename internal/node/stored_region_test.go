@@ -20,8 +20,8 @@ import (
 	"google.golang.org/protobuf/testing/protocmp"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/atomicfile"
-	"github.com/vokara/cellindex/internal/bootstrap"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/control/bootstrap"
 )
 
 var storedRegionOutput = flag.String("write-stored-region", "", "new `FILE` for a region in the current format; never replace an existing one")

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // NoControlEpoch is the control epoch of an order that the cell gives itself,
@@ -112,7 +112,7 @@ func (r *Replica) waitUntil(ctx context.Context, lead *leadership, condition fun
 		if satisfied {
 			return nil
 		}
-		if !wait.Sleep(ctx, interval) {
+		if !concurrent.Sleep(ctx, interval) {
 			return ctx.Err()
 		}
 	}

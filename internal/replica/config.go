@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/raftlog"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
 // Timeouts count ticks instead of reading a clock, so a process that resumes

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
-	"github.com/vokara/cellindex/internal/wait"
 )
 
 // counterHistory checks that a counter is linearizable: no increment's value
@@ -87,12 +87,12 @@ func (h *counterHistory) runClients(ctx context.Context, n *node, r *replica.Rep
 	var clients sync.WaitGroup
 	for _, interval := range []time.Duration{23 * time.Millisecond, 37 * time.Millisecond} {
 		clients.Go(func() {
-			for wait.Sleep(ctx, interval) {
+			for concurrent.Sleep(ctx, interval) {
 				clients.Go(func() { h.readCounter(n, r) })
 			}
 		})
 		clients.Go(func() {
-			for wait.Sleep(ctx, interval) {
+			for concurrent.Sleep(ctx, interval) {
 				h.incrementCounter(r)
 			}
 		})

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // readIndexTicks is how long a follower waits for one round to complete.

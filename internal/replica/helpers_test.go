@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )

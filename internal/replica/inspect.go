@@ -5,9 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/raftlog"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
 // Inspection describes the state from which Recover would start.

@@ -3,7 +3,7 @@ package replica
 import (
 	"fmt"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
 )
 

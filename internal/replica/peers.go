@@ -3,7 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/quorum"
 
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // maxLagTicks is the age of the oldest commit that a healthy member may lack.

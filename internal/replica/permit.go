@@ -8,8 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/quorum"
 
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // GrantPermit records that the permit's nodes may be stopped. It fails with

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/quorum"
 
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // maxTermChecksInFlight limits the unconfirmed rounds for which the leader sends

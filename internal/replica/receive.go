@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // maxBacklogSize bounds the bytes that wait for a follower's log and store.

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // startReconcilerLocked runs reconcileDescriptor if the leader has work for it.
@@ -21,7 +21,7 @@ func (r *Replica) startReconcilerLocked() {
 		err := r.reconcileDescriptor(lead)
 		if err != nil && lead.ctx.Err() == nil {
 			r.logger.Debug("membership change is waiting", "reason", err)
-			wait.Sleep(lead.ctx, electionTimeout)
+			concurrent.Sleep(lead.ctx, electionTimeout)
 		}
 		r.updateLeadership(lead, func() { lead.reconciling = false })
 		return nil

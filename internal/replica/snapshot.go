@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 const snapshotRetryDelay = time.Second
@@ -129,7 +129,7 @@ func (r *Replica) startSnapshotLocked(replicaID uint64) {
 		}
 		if err != nil && ctx.Err() == nil {
 			r.logger.Warn("sending a snapshot failed", "recipient", replicaID, "error", err)
-			wait.Sleep(ctx, snapshotRetryDelay)
+			concurrent.Sleep(ctx, snapshotRetryDelay)
 		}
 		r.updateLeadership(lead, func() {
 			peer.cancelSnapshot = nil

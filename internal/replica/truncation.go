@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/vokara/cellindex/internal/kv"
+import "github.com/vokara/cellindex/internal/base/kv"
 
 const (
 	// A replica retains flushed entries for a lagging member up to the size of its

@@ -4,7 +4,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/vokara/cellindex/internal/apijson"
+	"github.com/vokara/cellindex/internal/router/apijson"
 )
 
 // jsonCodec is the connect.Codec for the content subtype that it names. Unlike

@@ -25,9 +25,9 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/indexservice"
-	"github.com/vokara/cellindex/internal/security"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/rpc/indexservice"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 const (

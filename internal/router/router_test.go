@@ -22,9 +22,9 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/indexservice"
-	"github.com/vokara/cellindex/internal/security"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/rpc/indexservice"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // executeStub answers GetObject for the key "k", blocks on the key "slow" until

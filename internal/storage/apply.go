@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vokara/cellindex/internal/hugepage"
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 // rangeDeletionCost is what a range deletion counts toward the flush threshold.
@@ -64,7 +64,7 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 // Pebble does not expose the memtable, but the value just written points into it.
 func (s *Store) adviseMemtableHugePages() {
 	if value, closer, err := s.db.Get(appliedKey); err == nil {
-		hugepage.Advise(&value[0], int(float64(max(s.sizeUntilFlush, 0))*memtableSize/maxStoreUnflushedSize))
+		rowcache.AdviseHugePages(&value[0], int(float64(max(s.sizeUntilFlush, 0))*memtableSize/maxStoreUnflushedSize))
 		_ = closer.Close()
 	}
 }

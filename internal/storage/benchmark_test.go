@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/bench/workload"
-	"github.com/vokara/cellindex/internal/index"
-	"github.com/vokara/cellindex/internal/index/indextest"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/index/indextest"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
 var (

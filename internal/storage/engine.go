@@ -19,7 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vokara/cellindex/internal/scheduling"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/rangecache"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )

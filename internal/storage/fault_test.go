@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/faultfs"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/kv/kvtest"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 func makeEntryEffects(index uint64) (effects kv.Batch) {

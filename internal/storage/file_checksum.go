@@ -7,7 +7,7 @@ import (
 	"maps"
 	"sync"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // fileChecksum describes the first Size bytes of a file that only grows.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vokara/cellindex/internal/atomicfile"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
 )
 
 // guardedFS is the file system of one store's Pebble database.

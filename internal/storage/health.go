@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // backgroundRetryDelay separates the attempts of a failing flush or compaction,
@@ -67,7 +67,7 @@ func (h *health) delayRetry() { h.isRetryDelayed.Store(true) }
 
 func (h *health) waitForRetry() {
 	if h.isRetryDelayed.Swap(false) {
-		wait.Sleep(h.closing, backgroundRetryDelay)
+		concurrent.Sleep(h.closing, backgroundRetryDelay)
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/kv/kvtest"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/kv/kvtest"
 )
 
 var (

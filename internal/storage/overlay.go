@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // Overlay lets a leader read the effects that it has evaluated and the store has

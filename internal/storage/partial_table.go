@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // PartialTableKeyspace is the first byte of the Key of every kv.TableChunk.

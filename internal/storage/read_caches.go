@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/rangecache"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (
@@ -58,7 +58,7 @@ func (r *reclaimer) scheduleLocked() {
 
 func (r *reclaimer) reclaimAfterDelay() {
 	flushedIndex := r.store.FlushedIndex()
-	if !wait.Sleep(r.store.health.closing, minReclaimDelay+rand.N(maxReclaimDelay-minReclaimDelay)) {
+	if !concurrent.Sleep(r.store.health.closing, minReclaimDelay+rand.N(maxReclaimDelay-minReclaimDelay)) {
 		return
 	}
 	ranges, deletedSize := r.selectOccupied(r.takeRanges())
@@ -78,7 +78,7 @@ func (r *reclaimer) reclaimAfterDelay() {
 
 func (r *reclaimer) reclaimRanges(ranges []kv.Range) {
 	flushed, err := r.store.db.AsyncFlush()
-	if err != nil || wait.ForClose(r.store.health.closing, flushed) != nil || !wait.Sleep(r.store.health.closing, tableDeletionDelay) {
+	if err != nil || concurrent.WaitForClose(r.store.health.closing, flushed) != nil || !concurrent.Sleep(r.store.health.closing, tableDeletionDelay) {
 		return
 	}
 	if remaining, size := r.selectOccupied(ranges); r.isWorthReclaiming(size) {

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"golang.org/x/time/rate"
 
-	"github.com/vokara/cellindex/internal/scrubio"
+	"github.com/vokara/cellindex/internal/storage/scrubio"
 )
 
 // fileVerifiers maps the path of each live file of one kind to its verification.

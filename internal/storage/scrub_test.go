@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 func flipByte(t *testing.T, store *Store, path string, offset int64) {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // sortedWrites lists sets and deletions of one transaction in key order, by their

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/faultfs"
-	"github.com/vokara/cellindex/internal/kv"
-	"github.com/vokara/cellindex/internal/kv/kvtest"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 // encodeTable returns a table of the keys [first, end) with one value.

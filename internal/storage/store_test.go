@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // Each entry sets all keys to its index, so a view must see one number, and no

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vokara/cellindex/internal/dutycycle"
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -60,14 +60,14 @@ func (i *rangeIterator) Close() error {
 // heuristics miss those in the memtable and those that are few for their table.
 type sweeper struct {
 	store   *Store
-	limiter *dutycycle.Limiter
+	limiter *scheduling.DutyCycleLimiter
 	// running is locked for the duration of a sweep.
 	running sync.Mutex
 	done    sync.WaitGroup
 }
 
 func newSweeper(store *Store) *sweeper {
-	return &sweeper{store: store, limiter: dutycycle.NewLimiter(sweepTimeShare, sweepBurst)}
+	return &sweeper{store: store, limiter: scheduling.NewDutyCycleLimiter(sweepTimeShare, sweepBurst)}
 }
 
 // requestSweep may ignore the request, which the next slow scan repeats.

@@ -17,14 +17,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/control/controltest"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/security"
-	"github.com/vokara/cellindex/internal/transport"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 // region has real control-only processes, each limited to one core, and simulated
@@ -197,7 +197,7 @@ func (r *region) sendHeartbeats(ctx context.Context, regionID string, node *mach
 		if routing.ParseVersion(response.GetRecipient().GetRoutingMapVersion()).Compare(knownVersion) > 0 {
 			_, _ = cellindexv1.NewRoutingServiceClient(connection).GetRoutingMap(roundContext, &cellindexv1.GetRoutingMapRequest{KnownVersion: knownVersion.Proto()})
 		}
-		wait.Sleep(roundContext, time.Second)
+		concurrent.Sleep(roundContext, time.Second)
 		cancel()
 	}
 }

@@ -23,7 +23,7 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 const pollInterval = 25 * time.Millisecond

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/bench/workload"
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 // Each benchmark runs its scenario once. Use -benchtime 1x, and -count to repeat it.

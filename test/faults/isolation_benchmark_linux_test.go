@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 // BenchmarkCellIsolation loses one cell repeatedly, with one replica per 1-core node. It logs the

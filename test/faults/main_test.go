@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 // faultedCell is the cell at which faults are aimed.

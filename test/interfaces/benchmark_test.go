@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 const (

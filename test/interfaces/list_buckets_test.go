@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 func (r *region) listAllBuckets(t *testing.T, timeout time.Duration, request *cellindexv1.ListBucketsRequest) (names []string, isPartial bool, err error) {

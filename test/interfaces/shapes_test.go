@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (

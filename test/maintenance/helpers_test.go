@@ -15,11 +15,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/bench/workload"
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/verify/verifytest"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/verify/verifytest"
 )
 
 const (

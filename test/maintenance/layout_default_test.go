@@ -4,7 +4,7 @@ package maintenance
 
 import (
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 const (

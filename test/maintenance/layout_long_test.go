@@ -6,7 +6,7 @@ import (
 	"flag"
 
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 const callTimeout = client.DefaultCallTimeout

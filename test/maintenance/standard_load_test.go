@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/bench"
-	"github.com/vokara/cellindex/internal/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
 // maxLoadDuration outlasts every scenario.

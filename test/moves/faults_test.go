@@ -18,12 +18,12 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/verify/faults"
-	"github.com/vokara/cellindex/internal/verify/verifytest"
-	"github.com/vokara/cellindex/internal/wait"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/verify/faults"
+	"github.com/vokara/cellindex/internal/testing/verify/verifytest"
 )
 
 // faultDuration exceeds the longest write delay that a move may cause, so a
@@ -174,7 +174,7 @@ func (r region) startWriteProbe(bucket string) (stop func() (longestDelay time.D
 	var probe errgroup.Group
 	var longestDelay time.Duration
 	probe.Go(func() error {
-		for wait.Sleep(ctx, 5*time.Millisecond) {
+		for concurrent.Sleep(ctx, 5*time.Millisecond) {
 			startTime := time.Now()
 			_, err := connected.AbortMultipartUpload(ctx, request)
 			if longestDelay = max(longestDelay, time.Since(startTime)); !errors.Is(err, cellindexv1.Error_NO_SUCH_UPLOAD) && ctx.Err() == nil {

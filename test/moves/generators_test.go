@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/bench"
+	"github.com/vokara/cellindex/internal/testing/bench"
 )
 
 // generatorStartDuration covers the start of a generator and its warm-up.

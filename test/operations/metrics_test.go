@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/security"
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 // testMetrics checks that the alert rules use only metrics that a leader exports.

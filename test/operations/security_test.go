@@ -19,10 +19,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
-	_ "github.com/vokara/cellindex/internal/peerpb" // Registers the peer services.
-	"github.com/vokara/cellindex/internal/security"
+	_ "github.com/vokara/cellindex/internal/base/peerpb" // Registers the peer services.
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/ownership"
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
-	"github.com/vokara/cellindex/internal/transport"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 func TestOperatorRepairsARouteToACellThatForgotItsActivation(t *testing.T) {

@@ -2,31 +2,67 @@ package structure
 
 import (
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-func TestImportsPointOneWay(t *testing.T) {
-	const module, raft = "github.com/vokara/cellindex/", "go.etcd.io/raft/v3"
-	const control, index, pebble = module + "internal/control", module + "internal/index", "github.com/cockroachdb/pebble/v2"
+const module = "github.com/vokara/cellindex/"
+
+// groups lists the package groups of docs/architecture.md from the top down.
+var groups = []string{
+	"cmd", "internal/cli", "internal/testing", "internal/router", "internal/node", "client", "internal/control",
+	"internal/cell", "internal/replica", "internal/storage", "internal/rpc", "internal/base", "api",
+}
+
+func listPackages(t *testing.T, arguments ...string) []string {
+	output, err := exec.Command("go", append([]string{"list"}, arguments...)...).Output()
+	require.NoError(t, err)
+	return strings.Split(strings.TrimSpace(string(output)), "\n")
+}
+
+func findGroupIndex(t *testing.T, importPath string) int {
+	index := slices.IndexFunc(groups, func(group string) bool {
+		return strings.HasPrefix(importPath+"/", module+group+"/")
+	})
+	require.NotEqual(t, -1, index, "%s belongs to no group", importPath)
+	return index
+}
+
+func TestImportsPointToTheSameOrALowerGroup(t *testing.T) {
+	const format = `{{.ImportPath}} {{join .Imports " "}}`
+	for _, line := range listPackages(t, "-f", format, module+"internal/...", module+"client/...", module+"api/...") {
+		importer, imports, _ := strings.Cut(line, " ")
+		for imported := range strings.FieldsSeq(imports) {
+			if strings.HasPrefix(imported, module) {
+				assert.LessOrEqual(t, findGroupIndex(t, importer), findGroupIndex(t, imported),
+					"%s imports %s", importer, imported)
+			}
+		}
+	}
+}
+
+func TestPackagesAvoidForbiddenDependencies(t *testing.T) {
+	const (
+		raft    = "go.etcd.io/raft/v3"
+		pebble  = "github.com/cockroachdb/pebble/v2"
+		control = module + "internal/control"
+		index   = module + "internal/cell/index"
+	)
 	for importer, forbidden := range map[string][]string{
-		"client":              {control, raft, pebble},
-		"internal/router":     {control, raft, pebble},
-		"internal/callserver": {control},
-		"internal/cell":       {control},
-		"internal/move":       {control},
-		"internal/host":       {control, index},
-		"internal/replica":    {control, index},
-		"internal/storage":    {index, raft},
-		"internal/index":      {raft, pebble},
-		"internal/placement":  {control, raft},
+		"client":                     {control, raft, pebble},
+		"internal/router":            {control, raft, pebble},
+		"internal/node/callserver":   {control},
+		"internal/node/replicahost":  {control, index},
+		"internal/storage":           {raft},
+		"internal/cell/index":        {raft, pebble},
+		"internal/control/placement": {control, raft},
 	} {
-		output, err := exec.Command("go", "list", "-deps", module+importer).Output()
-		require.NoError(t, err)
-		for _, dependency := range strings.Fields(string(output)) {
-			require.NotContains(t, forbidden, dependency, "dependency of %s", importer)
+		for _, dependency := range listPackages(t, "-deps", module+importer) {
+			assert.NotContains(t, forbidden, dependency, "dependency of %s", importer)
 		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/verify/check"
-	"github.com/vokara/cellindex/internal/verify/faults"
+	"github.com/vokara/cellindex/internal/testing/verify/check"
+	"github.com/vokara/cellindex/internal/testing/verify/faults"
 )
 
 func TestEveryFault(t *testing.T) {
@@ -55,7 +55,7 @@ func TestVerifyFindsPlantedBugs(t *testing.T) {
 		expected check.Guarantee
 	}{
 		{"SkippedSync", []edit{
-			{"internal/raftlog/segment.go", "s.file.SyncData()", "error(nil)"},
+			{"internal/storage/raftlog/segment.go", "s.file.SyncData()", "error(nil)"},
 		}, "power-loss", check.Durability},
 		{"ReadWithoutConfirmation", []edit{
 			{"internal/cell/read.go", "l.getReplica().ConfirmRead(term.Term, unconfirmed.completeList)", "unconfirmed.completeList(nil)"},
@@ -64,7 +64,7 @@ func TestVerifyFindsPlantedBugs(t *testing.T) {
 			{"internal/cell/mutation.go", "found || err != nil", "found && err != nil"},
 		}, "kill", check.ExactlyOnce},
 		{"RejectedLocationLeaked", []edit{
-			{"internal/index/evaluator.go", "bucket.discardOfferedLocation(request)", ""},
+			{"internal/cell/index/evaluator.go", "bucket.discardOfferedLocation(request)", ""},
 		}, "kill", check.Durability},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

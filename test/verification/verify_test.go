@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/devcluster"
-	"github.com/vokara/cellindex/internal/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/verify"
-	"github.com/vokara/cellindex/internal/verify/faults"
-	"github.com/vokara/cellindex/internal/verify/history"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/verify"
+	"github.com/vokara/cellindex/internal/testing/verify/faults"
+	"github.com/vokara/cellindex/internal/testing/verify/history"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/index/indextest"
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/cell/index/indextest"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
-	"github.com/vokara/cellindex/internal/routing"
 )
 
 // GarbageGracePeriod is the grace period of every test cell.

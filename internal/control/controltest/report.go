@@ -3,8 +3,8 @@ package controltest
 import (
 	"slices"
 
-	"github.com/vokara/cellindex/internal/peerpb"
-	"github.com/vokara/cellindex/internal/routing"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // These values give a report the size that it has in a busy region.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vokara/cellindex/internal/peerpb"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/storage"
-	"github.com/vokara/cellindex/internal/wait"
 )
 
 // inboxCapacity is the number of undelivered messages beyond which a node loses them.
@@ -91,7 +91,7 @@ func (endpoint) Flush(string) {}
 
 func (e endpoint) SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Snapshot) error {
 	to, fate := e.node.group.route(e.node, address, nil)
-	if fate.Drop || !wait.Sleep(ctx, fate.Delay) {
+	if fate.Drop || !concurrent.Sleep(ctx, fate.Delay) {
 		return fmt.Errorf("%s is unreachable", address)
 	}
 	return to.receiveSnapshot(ctx, header.CloneVT(), snapshot)
@@ -102,7 +102,7 @@ func (n *Node) deliverMessages(ctx context.Context) {
 		select {
 		case next := <-n.inbox:
 			if delay := time.Until(next.due); delay > 0 {
-				wait.Sleep(ctx, delay)
+				concurrent.Sleep(ctx, delay)
 			}
 			if replica := n.Replica(); replica != nil {
 				replica.Step(next.senderAddress, next.message)

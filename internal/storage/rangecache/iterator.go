@@ -3,7 +3,7 @@ package rangecache
 import (
 	"bytes"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // scan describes what an iterator reads.

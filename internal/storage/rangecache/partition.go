@@ -7,7 +7,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (

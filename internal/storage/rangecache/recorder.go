@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // maxRunSize bounds the linear search of a seek, and the copy that follows a write.

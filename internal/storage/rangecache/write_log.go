@@ -1,6 +1,6 @@
 package rangecache
 
-import "github.com/vokara/cellindex/internal/kv"
+import "github.com/vokara/cellindex/internal/base/kv"
 
 // writeLogLength covers the writes that a busy store applies during a batch of reads.
 const writeLogLength = 2048

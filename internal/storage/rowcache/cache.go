@@ -10,8 +10,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
-	"github.com/vokara/cellindex/internal/hugepage"
-	"github.com/vokara/cellindex/internal/kv"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (
@@ -38,7 +37,7 @@ func New(size int64) *Cache {
 	ringSize := shardSize - indexSize
 	indexes, rings := memory[:indexSize*shardCount], memory[indexSize*shardCount:]
 	// Only the indexes: all rings would touch their next huge page at about the same time.
-	hugepage.Advise(&indexes[0], len(indexes))
+	AdviseHugePages(&indexes[0], len(indexes))
 	for i := range c.shards {
 		c.shards[i].setMemory(indexes[i*indexSize:][:indexSize], rings[i*ringSize:][:ringSize])
 	}

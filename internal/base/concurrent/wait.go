@@ -1,0 +1,25 @@
+package concurrent
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration. It returns false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// WaitForClose waits until signal is closed. It returns ctx.Err() if ctx ends first.
+func WaitForClose(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,91 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/dchest/siphash"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Identity recognizes the attempts of one mutation. Its encoding is stored.
+type Identity struct {
+	key routing.Key
+	// requestHash covers key and the request ID.
+	requestHash [2]uint64
+	// fingerprint covers every field except the commit deadline. It exposes a
+	// request ID that is reused for a different request.
+	fingerprint uint64
+}
+
+var encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Identify returns the identity of a mutation whose routing key is key.
+func Identify(key routing.Key, request *cellindexv1.Request) Identity {
+	buffer := encodingBuffers.Get().(*[]byte)
+	defer encodingBuffers.Put(buffer)
+
+	identity := Identity{key: key}
+	*buffer = append((*buffer)[:0], request.RequestID()...)
+	identity.requestHash[0], identity.requestHash[1] = siphash.Hash128(
+		binary.BigEndian.Uint64(key[:8]), binary.BigEndian.Uint64(key[8:]), *buffer)
+
+	size := request.SizeVT()
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	// Only a missing required field makes this fail, and proto3 has none.
+	_, _ = request.MarshalToSizedBufferVT(*buffer)
+	identity.fingerprint = computeFingerprint(*buffer)
+	return identity
+}
+
+// methodLayout names the fields of a request message that are not hashed in order.
+type methodLayout struct {
+	deadlineField protowire.Number
+	// mapFields are encoded in random order.
+	mapFields []protowire.Number
+}
+
+// methodLayouts is keyed by the field numbers of the Request envelope.
+var methodLayouts = sync.OnceValue(func() map[protowire.Number]methodLayout {
+	layouts := map[protowire.Number]methodLayout{}
+	methods := (*cellindexv1.Request)(nil).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
+	for i := range methods.Len() {
+		var layout methodLayout
+		fields := methods.Get(i).Message().Fields()
+		for j := range fields.Len() {
+			if field := fields.Get(j); field.IsMap() {
+				layout.mapFields = append(layout.mapFields, field.Number())
+			} else if field.Name() == "commit_deadline" {
+				layout.deadlineField = field.Number()
+			}
+		}
+		layouts[methods.Get(i).Number()] = layout
+	}
+	return layouts
+})
+
+func computeFingerprint(envelope []byte) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	method, _, tagSize := protowire.ConsumeTag(envelope)
+	fields, _ := protowire.ConsumeBytes(envelope[tagSize:])
+	layout := methodLayouts()[method]
+	ordered, unordered := uint64(method), uint64(0)
+	for {
+		number, _, size := protowire.ConsumeField(fields)
+		switch {
+		case size < 0:
+			return ordered + unordered
+		case slices.Contains(layout.mapFields, number):
+			unordered += xxhash.Sum64(fields[:size])
+		case number != layout.deadlineField:
+			ordered = bits.RotateLeft64(ordered*oddMultiplier, 31) + xxhash.Sum64(fields[:size])
+		}
+		fields = fields[size:]
+	}
+}

@@ -1,0 +1,146 @@
+package index
+
+import (
+	"errors"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// bucketRecord is the state of one routing key.
+//
+// Invariant: once written, the record is never deleted and its names never
+// change. Deleting the bucket only clears exists. That keeps bucket IDs, version
+// IDs and garbage record IDs unique, lets ResolveLocation answer for a deleted
+// bucket, and lets nameCache work without invalidation.
+type bucketRecord struct {
+	account, name  []byte
+	exists         bool
+	versioning     cellindexv1.Bucket_Versioning
+	generation     uint64
+	creationTimeMs int64
+	lastSequence   sequence
+	usage          usage
+}
+
+// tally counts items and their total size.
+type tally struct {
+	count, bytes int64
+}
+
+func (t *tally) add(other tally)      { t.count, t.bytes = t.count+other.count, t.bytes+other.bytes }
+func (t *tally) subtract(other tally) { t.add(tally{-other.count, -other.bytes}) }
+
+func (t tally) encode(buffer []byte) []byte {
+	return appendInteger(appendInteger(buffer, t.count), t.bytes)
+}
+
+func (d *decoder) readTally() tally { return tally{d.readInteger(), d.readInteger()} }
+
+// usage counts what is stored under a routing key.
+type usage struct {
+	current, noncurrent, parts, garbage             tally
+	deleteMarkerCount, uploadCount, completionCount int64
+}
+
+func (r *bucketRecord) encode(buffer []byte) []byte {
+	buffer = appendField(appendField(buffer, r.account), r.name)
+	buffer = append(buffer, selectFlag(r.exists, 1), byte(r.versioning))
+	buffer = appendInteger(buffer, r.generation)
+	buffer = appendInteger(buffer, r.creationTimeMs)
+	buffer = appendInteger(buffer, r.lastSequence)
+	for _, counted := range [...]tally{r.usage.current, r.usage.noncurrent, r.usage.parts, r.usage.garbage} {
+		buffer = counted.encode(buffer)
+	}
+	buffer = appendInteger(buffer, r.usage.deleteMarkerCount)
+	buffer = appendInteger(buffer, r.usage.uploadCount)
+	return appendInteger(buffer, r.usage.completionCount)
+}
+
+// decode overwrites r. The names alias encoded.
+func (r *bucketRecord) decode(encoded []byte) error {
+	d := decoder{remaining: encoded}
+	r.readHeader(&d)
+	r.lastSequence = d.readSequence()
+	r.usage = usage{
+		current: d.readTally(), noncurrent: d.readTally(), parts: d.readTally(), garbage: d.readTally(),
+		deleteMarkerCount: d.readInteger(), uploadCount: d.readInteger(), completionCount: d.readInteger(),
+	}
+	return d.finish("bucket record", encoded)
+}
+
+// decodeHeader is like decode, but skips lastSequence and usage, which no listing returns.
+func (r *bucketRecord) decodeHeader(encoded []byte) error {
+	d := decoder{remaining: encoded}
+	r.readHeader(&d)
+	d.readRemainder()
+	return d.finish("bucket record", encoded)
+}
+
+func (r *bucketRecord) readHeader(d *decoder) {
+	r.account, r.name = d.readField(), d.readField()
+	r.exists, r.versioning = d.readByte() != 0, cellindexv1.Bucket_Versioning(d.readByte())
+	r.generation, r.creationTimeMs = d.readUnsigned(), d.readInteger()
+}
+
+// isStored reports whether the routing key has been bound to a name.
+func (r *bucketRecord) isStored() bool { return len(r.name) > 0 }
+
+func (r *bucketRecord) existsIn(account string) bool { return r.exists && string(r.account) == account }
+
+// checkNames rejects a request whose names hash to the routing key of other names.
+func (r *bucketRecord) checkNames(account, name string) error {
+	if r.isStored() && (string(r.account) != account || string(r.name) != name) {
+		return cellindexv1.Errorf(cellindexv1.Error_ROUTING_KEY_COLLISION,
+			"bucket %q of account %q has the routing key of another bucket; choose a different name", name, account)
+	}
+	return nil
+}
+
+// bucketReader reads the data under one routing key.
+type bucketReader struct {
+	bucketRecord
+	reader     kv.Reader
+	routingKey routing.Key
+}
+
+// load reads the bucket record, which is zero if none is stored.
+func (b *bucketReader) load(reader kv.Reader, routingKey routing.Key) error {
+	*b = bucketReader{reader: reader, routingKey: routingKey}
+	encoded, found, err := reader.Get(encodeBucketKey(routingKey))
+	if err != nil || !found {
+		return err
+	}
+	return b.decode(encoded)
+}
+
+// decodeScanned sets b from an entry of the bucket keyspace.
+func (b *bucketReader) decodeScanned(storageKey, value []byte) error {
+	return errors.Join(b.decodeKey(storageKey), b.decode(value))
+}
+
+func (b *bucketReader) decodeKey(storageKey []byte) error {
+	if len(storageKey) != keyPrefixSize {
+		return newCorruptionError("bucket key", storageKey)
+	}
+	b.routingKey = routing.Key(storageKey[1:])
+	return nil
+}
+
+func (b *bucketReader) id() bucketID { return bucketID{b.routingKey, b.generation} }
+
+func (b *bucketReader) toListed() listedBucket {
+	return listedBucket{name: string(b.name), id: b.id(), creationTimeMs: b.creationTimeMs, versioning: b.versioning}
+}
+
+// open loads the bucket with the given names, which must exist.
+func (b *bucketReader) open(reader kv.Reader, routingKey routing.Key, account, name string) error {
+	if err := b.load(reader, routingKey); err != nil {
+		return err
+	}
+	if err := b.checkNames(account, name); err != nil || b.exists {
+		return err
+	}
+	return newNoSuchBucket(account, name)
+}

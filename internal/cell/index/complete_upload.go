@@ -1,0 +1,194 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/md5"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+const (
+	// completionRetention is the span time for which a completion can be repeated.
+	completionRetention = 24 * time.Hour
+	// maxExpiredPerCompletion is above 1 so that expiry outpaces insertion.
+	maxExpiredPerCompletion = 8
+)
+
+func (b *bucketWriter) completeMultipartUpload(request *cellindexv1.CompleteMultipartUploadRequest) (*cellindexv1.Response, error) {
+	upload, err := b.findUpload(request.Key, request.UploadId)
+	if errors.Is(err, cellindexv1.Error_NO_SUCH_UPLOAD) {
+		return b.repeatCompletion(request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	assembled, err := assembleParts(b.openParts(upload.sequence), request.Parts)
+	if err != nil {
+		return nil, err
+	}
+	latest, err := b.findLatest(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	if err := latest.checkWriteConditions(request.Key, request.IfMatch, request.IfNoneMatch); err != nil {
+		return nil, err
+	}
+
+	next := version{size: assembled.size, etag: parseETag(assembled.etag), upload: upload.sequence, partCount: int64(len(request.Parts))}
+	if next.attributes, err = replaceChecksum(upload.attributes, request.Checksum); err != nil {
+		return nil, err
+	}
+	if err := b.addVersion(request.Key, latest, &next); err != nil {
+		return nil, err
+	}
+	b.closeUpload(request.Key, &upload)
+	b.writer.Set(encodePartKey(b.routingKey, upload.sequence, manifestPartNumber), assembled.manifest)
+	for _, part := range assembled.unlisted {
+		b.writer.Delete(encodePartKey(b.routingKey, upload.sequence, part.number))
+		b.discardLocation(b.generation, part.location, part.size)
+	}
+	response := &cellindexv1.CompleteMultipartUploadResponse{VersionId: next.formatID(), Etag: assembled.etag, Size: assembled.size}
+	if err := b.recordCompletion(upload.sequence, request, response); err != nil {
+		return nil, err
+	}
+	return response.Envelope(), nil
+}
+
+// assembly is the object that a list of parts forms.
+type assembly struct {
+	size     int64
+	etag     string
+	manifest manifest
+	unlisted []partRecord
+}
+
+// assembleParts merges the stored parts with the listed ones; both ascend by number.
+func assembleParts(stored partSet, listed []*cellindexv1.CompletedPart) (assembly, error) {
+	var result assembly
+	var tooSmall error
+	digests := md5.New()
+	remaining := listed
+	err := stored.scan(1, func(part *partRecord) error {
+		if len(remaining) == 0 || part.number < remaining[0].PartNumber {
+			result.unlisted = append(result.unlisted, partRecord{number: part.number, size: part.size, location: bytes.Clone(part.location)})
+			return nil
+		}
+		if part.number != remaining[0].PartNumber || !part.etag.matches(remaining[0].Etag) {
+			return kv.ErrStopScan
+		}
+		if remaining = remaining[1:]; len(remaining) > 0 && part.size < minPartSize && tooSmall == nil {
+			tooSmall = cellindexv1.Errorf(cellindexv1.Error_ENTITY_TOO_SMALL,
+				"part %d has %d bytes, expected at least %d in every part but the last", part.number, part.size, minPartSize)
+		}
+		if part.etag.format == etagVerbatim {
+			part.etag.digest = md5.Sum([]byte(trimQuotes(part.etag.verbatim)))
+		}
+		digests.Write(part.etag.digest[:])
+		result.size += part.size
+		result.manifest = result.manifest.appendPart(part)
+		return nil
+	})
+	if err != nil {
+		return assembly{}, err
+	}
+	if len(remaining) > 0 {
+		return assembly{}, cellindexv1.Errorf(cellindexv1.Error_INVALID_PART,
+			"the upload has no part %d with ETag %q", remaining[0].PartNumber, remaining[0].Etag)
+	}
+	result.etag = fmt.Sprintf("%x-%d", digests.Sum(nil), len(listed))
+	return result, tooSmall
+}
+
+func replaceChecksum(encodedAttributes []byte, checksum string) ([]byte, error) {
+	if checksum == "" {
+		return encodedAttributes, nil
+	}
+	decoded, err := decodeAttributes(encodedAttributes)
+	if decoded.system == nil {
+		decoded.system = &cellindexv1.SystemMetadata{}
+	}
+	decoded.system.Checksum = checksum
+	return decoded.encode(nil), err
+}
+
+// completionRecord lets a completion be repeated under a new request ID, as S3
+// clients do after a timeout.
+type completionRecord struct {
+	expiry        time.Duration
+	requestDigest []byte
+	response      *cellindexv1.CompleteMultipartUploadResponse
+}
+
+func (c *completionRecord) encode(buffer []byte) []byte {
+	buffer = appendField(appendInteger(buffer, c.expiry), c.requestDigest)
+	return appendInteger(appendField(appendField(buffer, c.response.VersionId), c.response.Etag), c.response.Size)
+}
+
+func decodeCompletion(encoded []byte) (completionRecord, error) {
+	d := decoder{remaining: encoded}
+	completion := completionRecord{
+		expiry:        time.Duration(d.readInteger()),
+		requestDigest: d.readField(),
+		response:      &cellindexv1.CompleteMultipartUploadResponse{VersionId: d.readString(), Etag: d.readString(), Size: d.readInteger()},
+	}
+	return completion, d.finish("completion", encoded)
+}
+
+func hashCompletionRequest(request *cellindexv1.CompleteMultipartUploadRequest) []byte {
+	digest := sha256.New()
+	buffer := appendField(nil, request.Key)
+	for _, part := range request.Parts {
+		buffer = appendField(appendInteger(buffer, part.PartNumber), trimQuotes(part.Etag))
+		digest.Write(buffer)
+		buffer = buffer[:0]
+	}
+	return digest.Sum(nil)
+}
+
+// recordCompletion also deletes a few expired records, which bounds their
+// number by the bucket's busiest retention period without a background task.
+func (b *bucketWriter) recordCompletion(upload sequence, request *cellindexv1.CompleteMultipartUploadRequest, response *cellindexv1.CompleteMultipartUploadResponse) error {
+	var expiredKeys [][]byte
+	err := kv.Scan(b.reader, encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)), func(storageKey, value []byte) error {
+		oldest, err := decodeCompletion(value)
+		if err == nil && (oldest.expiry >= b.spanTime || len(expiredKeys) == maxExpiredPerCompletion) {
+			return kv.ErrStopScan
+		}
+		expiredKeys = append(expiredKeys, bytes.Clone(storageKey))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, storageKey := range expiredKeys {
+		b.writer.Delete(storageKey)
+	}
+	completion := completionRecord{b.spanTime + completionRetention, hashCompletionRequest(request), response}
+	b.set(encodeSequenceKey(completionKeyspace, b.routingKey, upload), completion.encode(b.valueBuffer))
+	b.usage.completionCount += 1 - int64(len(expiredKeys))
+	return nil
+}
+
+func (b *bucketWriter) repeatCompletion(request *cellindexv1.CompleteMultipartUploadRequest) (*cellindexv1.Response, error) {
+	rejection := newNoSuchUpload(request.Key, request.UploadId)
+	upload, valid := parseSequence(request.UploadId)
+	if !valid {
+		return nil, rejection
+	}
+	encoded, found, err := b.reader.Get(encodeSequenceKey(completionKeyspace, b.routingKey, upload))
+	if err != nil || !found {
+		return nil, cmp.Or(err, rejection)
+	}
+	completion, err := decodeCompletion(encoded)
+	if err != nil || completion.expiry < b.spanTime || !bytes.Equal(completion.requestDigest, hashCompletionRequest(request)) {
+		return nil, cmp.Or(err, rejection)
+	}
+	return completion.response.Envelope(), nil
+}

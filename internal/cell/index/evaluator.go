@@ -1,0 +1,178 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Evaluator turns batches of mutations into writes. It defers the bucket record
+// and the garbage records to Flush, so that they cost two storage keys per bucket
+// and batch, not per mutation.
+//
+// The zero Evaluator is ready for use. It is not safe for concurrent use.
+type Evaluator struct {
+	// batch holds the buckets that the current batch has loaded. They are also
+	// the first len(batch) elements of writers; the others are kept for reuse.
+	batch   map[routing.Key]*bucketWriter
+	writers []*bucketWriter
+	// pendingGarbageSize is the total size of the writers' pendingGarbage.
+	pendingGarbageSize int
+}
+
+// Evaluate writes the effects of a valid mutation to transaction. The effects
+// are complete only after Flush.
+//
+// A rejection, of type *cellindexv1.Error, can have effects too: the offered
+// location becomes garbage. After any other error the caller must discard the
+// batch's writes and call Reset.
+func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+	if acknowledgement := request.GetAcknowledgeGarbage(); acknowledgement != nil {
+		return e.acknowledgeGarbage(transaction, scope.Span, acknowledgement)
+	}
+	bucket, err := e.loadBucket(transaction, scope.Key)
+	if err != nil {
+		return nil, err
+	}
+	bucket.spanTime, bucket.wallTimeMs, bucket.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
+	previousGarbageSize := len(bucket.pendingGarbage)
+	response, err := bucket.evaluate(request)
+	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
+		bucket.discardOfferedLocation(request)
+	}
+	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
+	return response, err
+}
+
+// DeferredSize returns the size of the garbage records that Flush would write.
+func (e *Evaluator) DeferredSize() int { return e.pendingGarbageSize }
+
+// Flush ends the batch by adding its deferred writes to writer. They must commit
+// atomically with those of Evaluate.
+func (e *Evaluator) Flush(writer kv.Writer) {
+	for _, bucket := range e.writers[:len(e.batch)] {
+		bucket.writer = writer
+		bucket.flushGarbage()
+		if bucket.modified {
+			bucket.set(encodeBucketKey(bucket.routingKey), bucket.encode(bucket.valueBuffer))
+		}
+	}
+	e.Reset()
+}
+
+// Reset ends the batch and drops its deferred writes.
+func (e *Evaluator) Reset() {
+	for _, bucket := range e.writers[:len(e.batch)] {
+		*bucket = bucketWriter{valueBuffer: bucket.valueBuffer, pendingGarbage: bucket.pendingGarbage[:0]}
+	}
+	clear(e.batch)
+	e.pendingGarbageSize = 0
+}
+
+func (e *Evaluator) loadBucket(transaction kv.Transaction, routingKey routing.Key) (*bucketWriter, error) {
+	bucket := e.batch[routingKey]
+	if bucket == nil {
+		if e.batch == nil {
+			e.batch = map[routing.Key]*bucketWriter{}
+		}
+		if len(e.batch) == len(e.writers) {
+			e.writers = append(e.writers, new(bucketWriter))
+		}
+		bucket = e.writers[len(e.batch)]
+		if err := bucket.load(transaction, routingKey); err != nil {
+			return nil, err
+		}
+		e.batch[routingKey] = bucket
+	}
+	bucket.reader, bucket.writer = transaction, transaction
+	return bucket, nil
+}
+
+// bucketWriter evaluates one batch's mutations of a routing key.
+//
+// Invariant: a method that rejects a request does so before its first write, so
+// there is nothing to roll back.
+type bucketWriter struct {
+	bucketReader
+	writer kv.Writer
+	// These are from the Scope of the mutation being evaluated.
+	spanTime      time.Duration
+	wallTimeMs    int64
+	minIdentifier uint64
+
+	// modified is set if the bucketRecord may differ from the stored one.
+	modified bool
+	// pendingGarbage holds the encoded items of the next garbage chunk.
+	pendingGarbage      []byte
+	pendingGarbageCount int
+	// valueBuffer is empty. Values are encoded into its capacity and passed to set.
+	valueBuffer []byte
+}
+
+// set writes a value that was appended to valueBuffer.
+func (b *bucketWriter) set(storageKey, value []byte) {
+	b.writer.Set(storageKey, value)
+	b.valueBuffer = value[:0]
+}
+
+func (b *bucketWriter) allocateSequence() sequence {
+	b.modified = true
+	b.lastSequence = max(b.lastSequence+1, sequence(b.minIdentifier))
+	return b.lastSequence
+}
+
+func (b *bucketWriter) evaluate(request *cellindexv1.Request) (*cellindexv1.Response, error) {
+	if err := b.checkBucket(request); err != nil {
+		return nil, err
+	}
+	switch body := request.GetBody().(type) {
+	case *cellindexv1.Request_PutObject:
+		return b.putObject(body.PutObject)
+	case *cellindexv1.Request_DeleteObject:
+		return b.deleteObject(body.DeleteObject)
+	case *cellindexv1.Request_DeleteObjects:
+		return b.deleteObjects(body.DeleteObjects)
+	case *cellindexv1.Request_PutObjectTagging:
+		return b.putObjectTagging(body.PutObjectTagging)
+	case *cellindexv1.Request_CreateBucket:
+		return b.createBucket()
+	case *cellindexv1.Request_DeleteBucket:
+		return b.deleteBucket()
+	case *cellindexv1.Request_PutBucketVersioning:
+		return b.putBucketVersioning(body.PutBucketVersioning), nil
+	case *cellindexv1.Request_CreateMultipartUpload:
+		return b.createMultipartUpload(body.CreateMultipartUpload), nil
+	case *cellindexv1.Request_UploadPart:
+		return b.uploadPart(body.UploadPart)
+	case *cellindexv1.Request_CompleteMultipartUpload:
+		return b.completeMultipartUpload(body.CompleteMultipartUpload)
+	case *cellindexv1.Request_AbortMultipartUpload:
+		return b.abortMultipartUpload(body.AbortMultipartUpload)
+	default:
+		return nil, fmt.Errorf("method %q is not a mutation", request.Method())
+	}
+}
+
+// checkBucket rejects a request for a bucket other than the stored one. If none
+// is stored, it takes the request's names, since even a rejection can write the record.
+func (b *bucketWriter) checkBucket(request *cellindexv1.Request) error {
+	account, name := request.Account(), request.Bucket()
+	if !b.isStored() {
+		b.account, b.name = []byte(account), []byte(name)
+	}
+	if err := b.checkNames(account, name); err != nil || request.GetCreateBucket() != nil {
+		return err
+	}
+	if !b.exists {
+		return newNoSuchBucket(account, name)
+	}
+	if expectedID := request.BucketID(); expectedID != "" && expectedID != b.id().String() {
+		return cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_BUCKET,
+			"bucket_id is %s, but bucket %q of account %q has ID %s", expectedID, name, account, b.id())
+	}
+	return nil
+}

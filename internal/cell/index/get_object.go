@@ -1,0 +1,88 @@
+package index
+
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// getObjectReply holds the nested messages of a response in one allocation.
+type getObjectReply struct {
+	envelope cellindexv1.Response
+	body     cellindexv1.Response_GetObject
+	response cellindexv1.GetObjectResponse
+	object   cellindexv1.Object
+}
+
+func (r *Reader) getObject(view kv.Reader, routingKey routing.Key, request *cellindexv1.GetObjectRequest) (*cellindexv1.Response, error) {
+	target, err := r.findRequestedEntry(view, routingKey, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.checkReadConditions(request); err != nil {
+		return nil, err
+	}
+	reply := new(getObjectReply)
+	reply.envelope.Body, reply.body.GetObject, reply.response.Object = &reply.body, &reply.response, &reply.object
+	if err := target.describe(request.Key, &reply.object); err != nil {
+		return nil, err
+	}
+	if request.PartNumber != 0 || request.Range != nil {
+		if reply.response.Parts, err = selectParts(partSet{view, routingKey, target.upload}, target.partCount, request); err != nil {
+			return nil, err
+		}
+	}
+	return &reply.envelope, nil
+}
+
+// findRequestedEntry reads one storage key in the common case: the current
+// version of a key in a recently read bucket.
+func (r *Reader) findRequestedEntry(view kv.Reader, routingKey routing.Key, request *cellindexv1.GetObjectRequest) (entry, error) {
+	names := boundNames{routingKey, request.Account, request.Bucket}
+	readCurrentFirst := request.VersionId == "" && r.names.contains(names)
+	if readCurrentFirst {
+		if current, err := readEntry(view, encodeCurrentKey(routingKey, request.Key)); err != nil || current.found {
+			return current, err
+		}
+	}
+	var bucket bucketReader
+	if err := bucket.open(view, routingKey, request.Account, request.Bucket); err != nil {
+		return entry{}, err
+	}
+	if readCurrentFirst {
+		return bucket.findLatestMarker(request.Key)
+	}
+	r.names.add(names)
+	return bucket.findEntry(request.Key, request.VersionId)
+}
+
+func (e *entry) checkReadConditions(request *cellindexv1.GetObjectRequest) error {
+	markerReason := cellindexv1.Error_NO_SUCH_KEY
+	if request.VersionId != "" {
+		markerReason = cellindexv1.Error_METHOD_NOT_ALLOWED
+	}
+	if err := e.checkIsObject(request.Key, request.VersionId, markerReason); err != nil {
+		return err
+	}
+	if err := e.checkIfMatch(request.Key, request.VersionId, request.IfMatch); err != nil {
+		return err
+	}
+	return e.checkIfNoneMatch(request.Key, request.IfNoneMatch, cellindexv1.Error_NOT_MODIFIED)
+}
+
+// describe fills object from v.
+func (v *version) describe(key string, object *cellindexv1.Object) error {
+	decoded, err := decodeAttributes(v.attributes)
+	object.Key = key
+	object.VersionId = v.formatID()
+	object.Size = v.size
+	object.Etag = v.etag.String()
+	object.Location = v.location
+	object.LastModifiedMs = v.lastModifiedMs
+	object.PartCount = int32(v.partCount)
+	object.ContentType = decoded.contentType
+	object.SystemMetadata = decoded.system
+	object.UserMetadata = decoded.user
+	object.Tags = decoded.tags
+	return err
+}

@@ -1,0 +1,83 @@
+package index
+
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// listObjects reads the bucket record only if the page does not prove that the bucket exists.
+func (r *Reader) listObjects(view kv.Reader, routingKey routing.Key, request *cellindexv1.ListObjectsRequest) (*cellindexv1.Response, error) {
+	bucket := bucketReader{reader: view, routingKey: routingKey}
+	response, err := bucket.listObjects(request)
+	if err != nil {
+		return nil, err
+	}
+	names := boundNames{routingKey, request.Account, request.Bucket}
+	if len(response.Objects)+len(response.CommonPrefixes) == 0 || !r.names.contains(names) {
+		if err := bucket.open(view, routingKey, request.Account, request.Bucket); err != nil {
+			return nil, err
+		}
+		r.names.add(names)
+	}
+	return response.Envelope(), nil
+}
+
+func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *cellindexv1.ListObjectsResponse, err error) {
+	query := listing{request.Prefix, request.Delimiter, request.StartAfter, resolvePageSize(request.MaxKeys)}
+	if request.ContinuationToken != "" {
+		if query.marker, err = decodeContinuationToken(request.ContinuationToken); err != nil {
+			return nil, err
+		}
+	}
+	iterator, err := b.iterateCurrent(query.prefix)
+	if err != nil {
+		return nil, err
+	}
+	objects := &objectCursor{iterator: iterator, routingKey: b.routingKey, marker: query.marker, result: newSummaryEncoder()}
+	found, err := query.collectPage(objects)
+	if err != nil {
+		return nil, err
+	}
+	response := &cellindexv1.ListObjectsResponse{CommonPrefixes: found.commonPrefixes, IsTruncated: found.isTruncated}
+	objects.result.attachSummaries(response)
+	if found.isTruncated {
+		if response.NextMarker = found.lastCommonPrefix; response.NextMarker == "" {
+			response.NextMarker = string(objects.result.lastKey)
+		}
+		response.NextContinuationToken = encodeContinuationToken(response.NextMarker)
+	}
+	return response, nil
+}
+
+func (b *bucketReader) iterateCurrent(prefix string) (kv.Iterator, error) {
+	end := encodeCurrentKey(b.routingKey, prefix+afterUTF8)
+	return kv.NewPageIterator(b.reader, kv.Range{Start: end[:len(end)-len(afterUTF8)], End: end})
+}
+
+// objectCursor iterates over current versions.
+type objectCursor struct {
+	iterator   kv.Iterator
+	routingKey routing.Key
+	marker     string
+	result     summaryEncoder
+}
+
+func (c *objectCursor) seekStart() bool { return c.seek(c.marker + "\x00") }
+func (c *objectCursor) next() bool      { return c.iterator.Next() }
+func (c *objectCursor) key() []byte     { return c.iterator.Key()[keyPrefixSize:] }
+func (c *objectCursor) close() error    { return c.iterator.Close() }
+
+func (c *objectCursor) seek(key string) bool {
+	return c.iterator.SeekGE(encodeCurrentKey(c.routingKey, key))
+}
+
+func (c *objectCursor) collect() error {
+	var current version
+	if err := current.decode(c.iterator.Value()); err != nil {
+		return err
+	}
+	const isLatest = false // Only ListObjectVersions sets it.
+	c.result.addSummary(c.key(), &current, isLatest)
+	return nil
+}

@@ -1,0 +1,41 @@
+package index
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+const nameCacheSlotCount = 1 << 13
+
+// nameCache remembers names that a stored bucket record has confirmed, so that
+// GET and LIST need not read the record: a current version implies that its bucket
+// exists, and only a routing key collision remains to be excluded. A record's
+// names never change, so entries are never invalidated.
+//
+// It is direct-mapped and holds 64-bit fingerprints under a secret seed.
+type nameCache [nameCacheSlotCount]atomic.Uint64
+
+type boundNames struct {
+	routingKey      routing.Key
+	account, bucket string
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+func (c *nameCache) findSlot(names boundNames) (slot *atomic.Uint64, fingerprint uint64) {
+	bucketHash := binary.BigEndian.Uint64(names.routingKey[8:])
+	return &c[bucketHash%nameCacheSlotCount], maphash.Comparable(fingerprintSeed, names)
+}
+
+func (c *nameCache) contains(names boundNames) bool {
+	slot, fingerprint := c.findSlot(names)
+	return slot.Load() == fingerprint
+}
+
+func (c *nameCache) add(names boundNames) {
+	slot, fingerprint := c.findSlot(names)
+	slot.Store(fingerprint)
+}

@@ -1,0 +1,90 @@
+package index
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync/atomic"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+const (
+	bucketHintCount = 1 << 12
+	// One prefetch in hintRefreshPeriod reads the bucket record despite a hint.
+	hintRefreshPeriod = 32
+
+	// A hint is part of a routing key, with these flags in its lowest bits.
+	hintIsSet            = 1 << 0
+	hintHasDeleteMarkers = 1 << 1
+)
+
+// Prefetcher warms the caches for mutations. It remembers the buckets whose
+// records it has recently read, and skips those records, which are still cached.
+// A wrong hint only moves a read into Evaluate.
+//
+// The zero Prefetcher is ready for use. It is safe for concurrent use.
+type Prefetcher struct {
+	hints [bucketHintCount]atomic.Uint32
+}
+
+// Prefetch performs the reads that Evaluate is likely to make for a valid
+// mutation, so that they are cached by the time of the ordered step. It ignores
+// errors, which Evaluate meets again.
+func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request) {
+	var bucket bucketReader
+	if !p.openBucket(&bucket, reader, routingKey) {
+		return
+	}
+	switch body := request.GetBody().(type) {
+	case *cellindexv1.Request_PutObject:
+		bucket.prefetchEntry(body.PutObject.Key, "")
+	case *cellindexv1.Request_DeleteObject:
+		bucket.prefetchEntry(body.DeleteObject.Key, body.DeleteObject.VersionId)
+	case *cellindexv1.Request_DeleteObjects:
+		for _, object := range body.DeleteObjects.Objects {
+			bucket.prefetchEntry(object.Key, object.VersionId)
+		}
+	case *cellindexv1.Request_PutObjectTagging:
+		bucket.prefetchEntry(body.PutObjectTagging.Key, body.PutObjectTagging.VersionId)
+	case *cellindexv1.Request_UploadPart:
+		if upload, err := bucket.findUpload(body.UploadPart.Key, body.UploadPart.UploadId); err == nil {
+			_, _, _ = bucket.openParts(upload.sequence).find(body.UploadPart.PartNumber)
+		}
+	case *cellindexv1.Request_AbortMultipartUpload:
+		_, _ = bucket.findUpload(body.AbortMultipartUpload.Key, body.AbortMultipartUpload.UploadId)
+	case *cellindexv1.Request_CompleteMultipartUpload:
+		bucket.prefetchEntry(body.CompleteMultipartUpload.Key, "")
+		if upload, err := bucket.findUpload(body.CompleteMultipartUpload.Key, body.CompleteMultipartUpload.UploadId); err == nil {
+			_ = bucket.openParts(upload.sequence).scan(1, func(*partRecord) error { return nil })
+		}
+	}
+}
+
+// openBucket sets the fields of bucket that select which keys are read, and
+// reports whether the bucket is likely to exist.
+func (p *Prefetcher) openBucket(bucket *bucketReader, reader kv.Reader, routingKey routing.Key) bool {
+	slot := &p.hints[binary.BigEndian.Uint32(routingKey[8:])%bucketHintCount]
+	hint := binary.BigEndian.Uint32(routingKey[12:])&^hintHasDeleteMarkers | hintIsSet
+	stored := slot.Load()
+	if stored&^hintHasDeleteMarkers == hint && rand.Uint32()%hintRefreshPeriod != 0 {
+		bucket.reader, bucket.routingKey = reader, routingKey
+		if stored&hintHasDeleteMarkers != 0 {
+			bucket.usage.deleteMarkerCount = 1
+		}
+		return true
+	}
+	if bucket.load(reader, routingKey) != nil || !bucket.exists {
+		return false
+	}
+	if bucket.usage.deleteMarkerCount > 0 {
+		hint |= hintHasDeleteMarkers
+	}
+	if hint != stored { // A store would take the cache line from the other cores.
+		slot.Store(hint)
+	}
+	return true
+}
+
+func (b *bucketReader) prefetchEntry(key, versionID string) { _, _ = b.findEntry(key, versionID) }

@@ -1,0 +1,33 @@
+package index
+
+import (
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Scope is what the cell knows about a request that the request does not say.
+type Scope struct {
+	// Key is the routing key of the request.
+	Key routing.Key
+	// Span contains Key and bounds a span-scoped request. The cell owns all of
+	// it and, if the request is a mutation, accepts writes to all of it.
+	Span routing.Span
+	// Time is the span time.
+	//
+	// Invariant for ResolveLocation: every mutation that the kv.Reader does not
+	// reflect is evaluated at Time or later. Otherwise a location could be
+	// reported as unreferenced and then be committed.
+	Time time.Duration
+	// WallTime is stored for display and decides no result. Reads ignore it.
+	WallTime time.Time
+	// MinIdentifier is the lowest number for a new version, upload, garbage record or
+	// bucket. A bucket's numbers increase with any value. One above those of lost writes
+	// also keeps a recovered bucket from reusing them.
+	MinIdentifier uint64
+	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
+	GarbageGracePeriod time.Duration
+	// Only ListBuckets uses BucketCache, which may be nil, and the Revision of its kv.Reader.
+	BucketCache *BucketCache
+	Revision    Revision
+}

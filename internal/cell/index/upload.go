@@ -1,0 +1,141 @@
+package index
+
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// uploadRecord is an open multipart upload.
+type uploadRecord struct {
+	sequence    sequence
+	initiatedMs int64
+	parts       tally
+	attributes  []byte
+}
+
+func (u *uploadRecord) encode(buffer []byte) []byte {
+	buffer = appendInteger(appendInteger(buffer, u.sequence), u.initiatedMs)
+	return append(u.parts.encode(buffer), u.attributes...)
+}
+
+func decodeUpload(encoded []byte) (uploadRecord, error) {
+	d := decoder{remaining: encoded}
+	upload := uploadRecord{sequence: d.readSequence(), initiatedMs: d.readInteger(), parts: d.readTally(), attributes: d.readRemainder()}
+	return upload, d.finish("upload", encoded)
+}
+
+// findUpload returns NO_SUCH_UPLOAD unless uploadID is an open upload of key.
+func (b *bucketReader) findUpload(key, uploadID string) (uploadRecord, error) {
+	if upload, valid := parseSequence(uploadID); valid {
+		encoded, found, err := b.reader.Get(encodeUploadKey(b.routingKey, key, upload))
+		if err != nil {
+			return uploadRecord{}, err
+		}
+		if found {
+			return decodeUpload(encoded)
+		}
+	}
+	return uploadRecord{}, newNoSuchUpload(key, uploadID)
+}
+
+func (b *bucketWriter) writeUpload(key string, upload *uploadRecord) {
+	b.set(encodeUploadKey(b.routingKey, key, upload.sequence), upload.encode(b.valueBuffer))
+}
+
+// closeUpload removes upload and leaves its parts to the caller.
+func (b *bucketWriter) closeUpload(key string, upload *uploadRecord) {
+	b.writer.Delete(encodeUploadKey(b.routingKey, key, upload.sequence))
+	b.usage.uploadCount--
+	b.usage.parts.subtract(upload.parts)
+	b.modified = true
+}
+
+func (b *bucketWriter) createMultipartUpload(request *cellindexv1.CreateMultipartUploadRequest) *cellindexv1.Response {
+	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags}
+	upload := uploadRecord{sequence: b.allocateSequence(), initiatedMs: b.wallTimeMs, attributes: requested.encode(nil)}
+	b.writeUpload(request.Key, &upload)
+	b.usage.uploadCount++
+	return (&cellindexv1.CreateMultipartUploadResponse{UploadId: upload.sequence.String()}).Envelope()
+}
+
+func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cellindexv1.Response, error) {
+	upload, err := b.findUpload(request.Key, request.UploadId)
+	if err != nil {
+		return nil, err
+	}
+	replaced, found, err := b.openParts(upload.sequence).find(request.PartNumber)
+	if err != nil {
+		return nil, err
+	}
+	growth := tally{1, request.Size}
+	if found {
+		growth.subtract(tally{1, replaced.size})
+		b.discardLocation(b.generation, replaced.location, replaced.size)
+	}
+	part := partRecord{
+		size:           request.Size,
+		lastModifiedMs: b.wallTimeMs,
+		etag:           parseETag(request.Etag),
+		location:       request.Location,
+		checksum:       []byte(request.Checksum),
+	}
+	b.set(encodePartKey(b.routingKey, upload.sequence, request.PartNumber), part.encode(b.valueBuffer))
+	upload.parts.add(growth)
+	b.writeUpload(request.Key, &upload)
+	b.usage.parts.add(growth)
+	b.modified = true
+	return (&cellindexv1.UploadPartResponse{}).Envelope(), nil
+}
+
+func (b *bucketWriter) abortMultipartUpload(request *cellindexv1.AbortMultipartUploadRequest) (*cellindexv1.Response, error) {
+	upload, err := b.findUpload(request.Key, request.UploadId)
+	if err != nil {
+		return nil, err
+	}
+	b.closeUpload(request.Key, &upload)
+	b.discardParts(upload.sequence, upload.parts)
+	return (&cellindexv1.AbortMultipartUploadResponse{}).Envelope(), nil
+}
+
+func (b *bucketWriter) abortAllUploads() error {
+	bounds := encodeSpanRange(uploadKeyspace, routing.SingleKeySpan(b.routingKey))
+	var uploads []uploadRecord
+	err := kv.Scan(b.reader, bounds, func(_, value []byte) error {
+		upload, err := decodeUpload(value)
+		uploads = append(uploads, upload)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, upload := range uploads {
+		b.discardParts(upload.sequence, upload.parts)
+	}
+	b.usage.uploadCount, b.usage.parts = 0, tally{}
+	return b.clearKeyspace(uploadKeyspace, int64(len(uploads)))
+}
+
+func (b *bucketReader) listParts(request *cellindexv1.ListPartsRequest) (*cellindexv1.Response, error) {
+	upload, err := b.findUpload(request.Key, request.UploadId)
+	if err != nil {
+		return nil, err
+	}
+	response := &cellindexv1.ListPartsResponse{}
+	limit := resolvePageSize(request.MaxParts)
+	if limit == 0 || request.PartNumberMarker >= maxPartNumber {
+		return response.Envelope(), nil
+	}
+	err = b.openParts(upload.sequence).scan(request.PartNumberMarker+1, func(part *partRecord) error {
+		if len(response.Parts) == limit {
+			response.IsTruncated, response.NextPartNumberMarker = true, response.Parts[limit-1].PartNumber
+			return kv.ErrStopScan
+		}
+		response.Parts = append(response.Parts, part.describe())
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response.Envelope(), nil
+}

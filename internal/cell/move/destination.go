@@ -1,0 +1,71 @@
+package move
+
+import (
+	"context"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
+// decisionPollInterval is how often a destination asks the source about a move.
+const decisionPollInterval = 500 * time.Millisecond
+
+// runDestination ends an incoming move as its source decides. It never acts on a
+// timeout: the source may have handed the span off just before it fell silent.
+func (w *worker) runDestination(ctx context.Context) {
+	for concurrent.Sleep(ctx, decisionPollInterval) {
+		if err := w.followDecision(ctx); err != nil && ctx.Err() == nil {
+			w.logger.Warn("cannot resolve an incoming move", "error", err)
+		}
+	}
+}
+
+func (w *worker) followDecision(ctx context.Context) error {
+	decision, err := callLeader(ctx, w.config, w.move.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.MoveDecision, error) {
+		return source.GetMoveDecision(ctx, w.move.Proto())
+	})
+	switch {
+	case err != nil:
+		return err
+	case decision.Canceled:
+		return w.leader.Discard(w.move).Wait(ctx)
+	case len(decision.Proof) > 0:
+		return w.leader.Activate(w.move, decision.Proof).Wait(ctx)
+	default:
+		return nil
+	}
+}
+
+// AcceptMove implements peerpb.TransferServiceServer.
+func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb.MoveProgress, error) {
+	return handle(ctx, s, request.Destination, request, func(ctx context.Context, t *term, move ownership.Move) (*peerpb.MoveProgress, error) {
+		if err := t.leader.Accept(move).Wait(ctx); err != nil {
+			return nil, err
+		}
+		view := t.leader.OpenView(move)
+		defer view.Close()
+		progress, err := view.ReadProgress()
+		return progress.Proto(), err
+	})
+}
+
+// ActivateMove implements peerpb.TransferServiceServer.
+func (s *Service) ActivateMove(ctx context.Context, request *peerpb.ActivateMoveRequest) (*peerpb.ActivateMoveResponse, error) {
+	return handle(ctx, s, request.Move.GetDestination(), request.Move, func(ctx context.Context, t *term, move ownership.Move) (*peerpb.ActivateMoveResponse, error) {
+		return &peerpb.ActivateMoveResponse{}, t.leader.Activate(move, request.Proof).Wait(ctx)
+	})
+}
+
+// Transfer implements peerpb.TransferServiceServer. The source ends the stream by canceling it.
+func (s *Service) Transfer(stream peerpb.TransferService_TransferServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	_, err = handle(stream.Context(), s, first.Move.GetDestination(), first.Move, func(ctx context.Context, t *term, move ownership.Move) (*struct{}, error) {
+		return nil, (&receiver{term: t, move: move, stream: stream, importer: t.leader.NewImporter(move)}).run(ctx, first)
+	})
+	return err
+}

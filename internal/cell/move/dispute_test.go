@@ -1,0 +1,55 @@
+package move
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/celltest"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
+func (r *region) inspectSource() ownership.ReplicaState {
+	view := r.cells[1].WaitForLeader().Store().NewView()
+	defer view.Close()
+	var writes kv.Batch
+	for _, keyspace := range cell.OwnershipKeyspaces {
+		require.NoError(r.t, kv.Scan(view, kv.PrefixRange([]byte{keyspace}), func(key, value []byte) error {
+			writes.Set(key, value)
+			return nil
+		}))
+	}
+	state, err := cell.ParseReplicaState(writes, 1)
+	require.NoError(r.t, err)
+	return state
+}
+
+func TestDestinationServesItsCompleteCopyIfTheSourceLosesWrites(t *testing.T) {
+	for command, readSurvivor := range map[string]func(*region) ownership.ReplicaState{
+		"recover":  (*region).inspectSource,
+		"recreate": func(*region) ownership.ReplicaState { return ownership.ReplicaState{State: ownership.NewState(1)} },
+	} {
+		t.Run(command, func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				survivor := readSurvivor(r)
+				w := r.startWriter(bucketKey)
+				w.stop()
+				r.startUntil(bucketMove, "move is prepared")
+				crashNodes(r.cells[1].Nodes()...)
+
+				recovery, err := ownership.Recover(survivor, ownership.Evidence{
+					Routes:  []routing.Route{{Span: bucketSpan, Cell: 1, Epoch: 1, MoveDestination: 2}},
+					Serving: []*ownership.State{ownership.NewState(2)},
+				})
+				require.NoError(t, err)
+				effects, err := cell.RecoveryEffects(recovery)
+				require.NoError(t, err)
+				r.cells[1] = celltest.Start(t, celltest.Options{ID: 1, ExtraEffects: effects, Lead: r.lead})
+				w.finish(2)
+			})
+		})
+	}
+}

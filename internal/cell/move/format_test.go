@@ -1,0 +1,61 @@
+package move
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// fakeNode serves the part of a node's report that a source reads.
+type fakeNode struct {
+	peerpb.UnimplementedNodeServiceServer
+	name                      string
+	isOutdated, isUnreachable atomic.Bool
+}
+
+func (n *fakeNode) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*peerpb.NodeReport, error) {
+	switch {
+	case n.isUnreachable.Load():
+		return nil, errPartitioned
+	case n.isOutdated.Load():
+		return &peerpb.NodeReport{Name: n.name}, nil
+	default:
+		return &peerpb.NodeReport{Name: n.name, MoveFormatVersion: FormatVersion}, nil
+	}
+}
+
+func (r *region) forbidBatches() {
+	r.inspectBatch.Store(new(func(*peerpb.TransferBatch) { r.t.Error("the source sent a batch") }))
+}
+
+func TestSourceSendsNothingToACellWithAnotherFormat(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		w := r.startWriter(bucketKey)
+		r.forbidBatches()
+		r.nodes["node-2"].isUnreachable.Store(true)
+		r.nodes["node-3"].isUnreachable.Store(true)
+		r.reconcile(bucketMove, "")
+		time.Sleep(2 * retryInterval)
+
+		r.nodes["node-3"].isOutdated.Store(true)
+		r.nodes["node-3"].isUnreachable.Store(false)
+		require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), "node-3 has version 0")
+		w.finish(1)
+	})
+}
+
+func TestNextLeaderOfTheSourceChecksTheFormatAgain(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		r.nodes["node-2"].isUnreachable.Store(true)
+		r.startUntil(bucketMove, "move is copying")
+		r.nodes["node-3"].isOutdated.Store(true)
+		crashNodes(r.cells[1].WaitForLeader())()
+		require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), errFormatMismatch.Error())
+		r.waitUntilNoMoveRemains()
+	})
+}

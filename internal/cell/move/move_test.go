@@ -1,0 +1,280 @@
+package move
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+)
+
+var (
+	bucketKey  = routing.Key{1}
+	bucketSpan = routing.SingleKeySpan(bucketKey)
+	bucketMove = newMove(bucketSpan, 1, 2)
+)
+
+// withSlowCopy makes the copy of a writer's bucket take a few seconds.
+func withSlowCopy(move ownership.Move) ownership.Move {
+	move.BytesPerSecond = 4000
+	return move
+}
+
+func crashNodes(nodes ...*replicatest.Node) (repair func()) {
+	for _, node := range nodes {
+		node.Crash()
+	}
+	return func() {
+		for _, node := range nodes {
+			node.Restart()
+		}
+	}
+}
+
+func (r *region) isolateLeader(id routing.CellID) (repair func()) {
+	r.cells[id].Isolate(r.cells[id].WaitForLeader())
+	return func() { r.cells[id].SetFilter(nil) }
+}
+
+func TestMoveSurvivesEachFaultAtEachStep(t *testing.T) {
+	// The time is simulated, so the delays follow from the protocol's timeouts.
+	const faultDuration, maxWriteDelay = 4 * time.Second, 2500 * time.Millisecond
+	faults := map[string]func(*region) (repair func()){
+		"source leader crash":          func(r *region) func() { return crashNodes(r.cells[1].WaitForLeader()) },
+		"source leader isolation":      func(r *region) func() { return r.isolateLeader(1) },
+		"destination leader crash":     func(r *region) func() { return crashNodes(r.cells[2].WaitForLeader()) },
+		"destination leader isolation": func(r *region) func() { return r.isolateLeader(2) },
+		"destination crash":            func(r *region) func() { return crashNodes(r.cells[2].Nodes()...) },
+		"power loss":                   func(r *region) func() { return crashNodes(append(r.cells[1].Nodes(), r.cells[2].Nodes()...)...) },
+		"partition between the cells": func(r *region) func() {
+			r.isPartitioned.Store(true)
+			return func() { r.isPartitioned.Store(false) }
+		},
+	}
+	for _, step := range []string{"copying", "verified", "fenced", "prepared", "handed off", "activated"} {
+		dependsOnDestination := step == "prepared" || step == "handed off" || step == "activated"
+		for name, inject := range faults {
+			t.Run(name+" when "+step, func(t *testing.T) {
+				runInRegion(t, func(t *testing.T, r *region) {
+					w := r.startWriter(bucketKey)
+					resume := r.startUntil(bucketMove, "move is "+step)
+					repair := inject(r)
+					resume()
+					time.Sleep(faultDuration)
+					repair()
+
+					r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+					r.waitUntilNoMoveRemains()
+					w.finish(2)
+					if name != "power loss" && (name != "destination crash" || !dependsOnDestination) {
+						require.LessOrEqual(t, w.longestDelay, maxWriteDelay)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestInterruptedCopyResumes(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		var firstBatchCount atomic.Int32
+		r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
+			if len(batch.From.Cursor) == 0 {
+				firstBatchCount.Add(1)
+			}
+		}))
+		w, move := r.startWriter(bucketKey), withSlowCopy(bucketMove)
+		r.cells[1].WaitUntil("some keys are copied", func() bool { return r.reconcile(move, "").CopiedKeyCount > 3 })
+		require.Equal(t, ownership.Copying, r.reconcile(move, "").Phase)
+		crashNodes(append(r.cells[1].Nodes(), r.cells[2].Nodes()...)...)()
+
+		r.requireOutcome(move, peerpb.TransferStatus_FINISHED)
+		w.finish(2)
+		require.EqualValues(t, 1, firstBatchCount.Load())
+	})
+}
+
+func TestConcurrentMovesThenOneWideMoveBack(t *testing.T) {
+	runInRegion(t, func(_ *testing.T, r *region) {
+		spans := routing.SplitEvenly(3)
+		var writers []*writer
+		for _, span := range spans {
+			writers = append(writers, r.startWriter(span.Last))
+		}
+		for _, span := range spans {
+			r.reconcile(newMove(span, 1, 2), "")
+		}
+		for _, span := range spans {
+			r.requireOutcome(newMove(span, 1, 2), peerpb.TransferStatus_FINISHED)
+		}
+		r.requireOutcome(newMove(routing.Span{First: spans[1].First, Last: spans[2].Last}, 2, 3), peerpb.TransferStatus_FINISHED)
+		for i, expectedOwner := range []routing.CellID{2, 1, 1} {
+			writers[i].finish(expectedOwner)
+		}
+	})
+}
+
+func TestSourceIsNotNeededAfterTheMove(t *testing.T) {
+	runInRegion(t, func(_ *testing.T, r *region) {
+		w := r.startWriter(bucketKey)
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+		time.Sleep(time.Second)
+		crashNodes(r.cells[1].Nodes()...)
+		w.finish(2)
+	})
+}
+
+// replaceInValues returns a valid table that differs from a complete one.
+func (r *region) replaceInValues(table []byte, original, replacement string) []byte {
+	reader, err := sstable.NewMemReader(table, sstable.ReaderOptions{})
+	require.NoError(r.t, err)
+	defer reader.Close()
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	require.NoError(r.t, err)
+	defer iterator.Close()
+	encoder := r.cells[1].WaitForLeader().Store().NewTableEncoder()
+	var sets kv.Batch
+	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
+		sets.Set(pair.K.UserKey, bytes.ReplaceAll(pair.InPlaceValue(), []byte(original), []byte(replacement)))
+	}
+	require.NoError(r.t, encoder.AddKeys(sets))
+	require.NoError(r.t, encoder.Close())
+	return encoder.TakeOutput()
+}
+
+func TestCanceledMoveLeavesTheSourceServingAndCanBeRepeated(t *testing.T) {
+	for expectedReason, cause := range map[string]func(*region){
+		"by operator": func(r *region) {
+			resume := r.startUntil(bucketMove, "move is prepared")
+			r.reconcile(bucketMove, "by operator")
+			resume()
+		},
+		"disk of cell-002 is full": func(r *region) { r.cells[2].IsDiskFull.Store(true) },
+		errDigestMismatch.Error(): func(r *region) {
+			r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
+				if len(batch.TableChunk) > 0 {
+					batch.TableChunk = r.replaceInValues(batch.TableChunk, "etag", "ETAG")
+				}
+			}))
+		},
+	} {
+		t.Run(expectedReason, func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				w := r.startWriter(bucketKey)
+				cause(r)
+				require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), expectedReason)
+				r.waitUntilNoMoveRemains()
+
+				r.inspectBatch.Store(nil)
+				r.cells[2].IsDiskFull.Store(false)
+				repeated := bucketMove
+				repeated.ID = "repeated"
+				r.requireOutcome(repeated, peerpb.TransferStatus_FINISHED)
+				w.finish(2)
+			})
+		})
+	}
+}
+
+func TestCorruptJournaledWriteCancelsTheCopy(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
+			batch.Changes = bytes.ReplaceAll(batch.Changes, []byte("etag"), []byte("ETAG"))
+		}))
+		w := r.startWriter(bucketKey)
+		require.Contains(t, r.requireOutcome(withSlowCopy(bucketMove), peerpb.TransferStatus_CANCELED), "the digest of keys written at")
+		r.waitUntilNoMoveRemains()
+		w.finish(1)
+	})
+}
+
+// rewriteJournaledObjects replaces each journaled write of an object.
+func (r *region) rewriteJournaledObjects(rewrite func(kv.Operation, *kv.Batch)) {
+	r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
+		var changes kv.Batch
+		for operation, err := range kv.Batch(batch.Changes).All() {
+			require.NoError(r.t, err)
+			if operation.Key[0] != dedup.Keyspace && bytes.Contains(operation.Value, []byte("etag")) {
+				rewrite(operation, &changes)
+			} else {
+				operation.ApplyTo(&changes)
+			}
+		}
+		batch.Changes = changes
+	}))
+}
+
+// Each fault follows the digest of the whole span, which a large move does not have.
+func TestDamagedJournaledWriteCancelsTheCutover(t *testing.T) {
+	for fault, rewrite := range map[string]func(kv.Operation, *kv.Batch){
+		"dropped":   func(kv.Operation, *kv.Batch) {},
+		"corrupted": func(write kv.Operation, output *kv.Batch) { output.Set(write.Key, bytes.ToUpper(write.Value)) },
+	} {
+		t.Run(fault+" at the fence", func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				w := r.startWriter(bucketKey)
+				resume := r.startUntil(bucketMove, "move is verified")
+				r.rewriteJournaledObjects(rewrite)
+				time.Sleep(200 * time.Millisecond)
+				resume()
+				require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), "the digest of keys written at")
+				w.finish(1)
+			})
+		})
+		t.Run(fault+" by an attempt that failed before its digest", func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				w := r.startWriter(bucketKey)
+				resume := r.startUntil(bucketMove, "move is verified")
+				r.rewriteJournaledObjects(func(write kv.Operation, output *kv.Batch) {
+					rewrite(write, output)
+					r.isPartitioned.Store(true)
+				})
+				_, err := (&writer{region: r, key: bucketKey, cell: 1}).call(newPutRequest("written once"))
+				require.NoError(t, err)
+				resume()
+				time.Sleep(2 * fenceTimeout)
+
+				secondFence := &breakpoint{"move is fenced", make(chan struct{}), nil}
+				r.breakpoint.Store(secondFence)
+				r.inspectBatch.Store(nil)
+				require.True(t, r.isPartitioned.Swap(false))
+				require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), "the digest of keys written at")
+				require.Same(t, secondFence, r.breakpoint.Load(), "the source fenced again")
+				w.stop()
+				require.NoError(t, <-w.result)
+			})
+		})
+	}
+}
+
+func TestCancelAfterHandoffHasNoEffect(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		resume := r.startUntil(bucketMove, "move is handed off")
+		require.Equal(t, ownership.HandedOff, r.reconcile(bucketMove, "too late").Phase)
+		resume()
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+		require.Equal(t, peerpb.TransferStatus_FINISHED, r.reconcile(bucketMove, "too late").State)
+	})
+}
+
+func TestConvergence(t *testing.T) {
+	recordRounds := func(batchCounts ...int) (err error) {
+		var c convergence
+		for _, batchCount := range batchCounts {
+			err = c.recordRound(batchCount)
+		}
+		return err
+	}
+	require.NoError(t, recordRounds(1, 4000, 2000, 1000, 500, 250, 125, 64), "the backlog of an outage shrinks")
+	require.NoError(t, recordRounds(70, 80, 90, 1, 100, 110, 120), "bursts end")
+	require.ErrorIs(t, recordRounds(70, 80, 90, 85, 100, 110, 120), errNotConverging)
+}

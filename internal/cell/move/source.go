@@ -1,0 +1,93 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
+const (
+	// retryInterval separates attempts, and so gives writes time between two fences.
+	retryInterval = 500 * time.Millisecond
+	// stallTimeout cancels a move whose destination commits nothing. It bounds the
+	// journal that the source accumulates.
+	stallTimeout = 10 * time.Minute
+)
+
+// source is the worker of an outgoing move.
+type source struct {
+	*worker
+	// progressTime is when the destination last committed a batch.
+	progressTime time.Time
+}
+
+// runSource takes an outgoing move from its committed phase to its end, which cancels ctx.
+func (w *worker) runSource(ctx context.Context) {
+	s := &source{worker: w, progressTime: time.Now()}
+	// A fence that this loop finds is left over from a failed cutover, by this
+	// leader or an earlier one. Writes are waiting, so it is removed before the pause.
+	for pause := time.Duration(0); ; pause = retryInterval {
+		err := s.removeFence(ctx)
+		if !concurrent.Sleep(ctx, pause) {
+			return
+		}
+		if err == nil {
+			err = s.runAttempt(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("move attempt failed", "error", err)
+		}
+	}
+}
+
+func (s *source) getOutgoing() ownership.Outgoing {
+	state, _ := s.leader.Ownership()
+	outgoing, _ := state.FindOutgoing(s.move)
+	return outgoing
+}
+
+func (s *source) removeFence(ctx context.Context) error {
+	if s.getOutgoing().Phase != ownership.Fenced {
+		return nil
+	}
+	return s.leader.Unfence(s.move).Wait(ctx)
+}
+
+func (s *source) runAttempt(ctx context.Context) error {
+	if s.getOutgoing().Phase == ownership.Copying {
+		if err := s.transfer(ctx); err != nil {
+			return s.cancelIfPermanent(ctx, err)
+		}
+	}
+	request := &peerpb.ActivateMoveRequest{Move: s.move.Proto(), Proof: s.getOutgoing().Proof}
+	_, err := callLeader(ctx, s.config, s.move.Destination, func(ctx context.Context, destination peerpb.TransferServiceClient) (*peerpb.ActivateMoveResponse, error) {
+		return destination.ActivateMove(ctx, request)
+	})
+	if err != nil {
+		return fmt.Errorf("activate the span in %v: %w", s.move.Destination, err)
+	}
+	s.logger.InfoContext(ctx, "move is activated")
+	return s.leader.Finish(s.move).Wait(ctx)
+}
+
+// cancelIfPermanent cancels the move if another attempt would not overcome failure.
+func (s *source) cancelIfPermanent(ctx context.Context, failure error) error {
+	switch {
+	case errors.Is(failure, errDigestMismatch), errors.Is(failure, errFormatMismatch), errors.Is(failure, errNotConverging), errors.Is(failure, cell.ErrCopyRegressed):
+	case cellindexv1.AsError(failure).Reason == cellindexv1.Error_DISK_FULL:
+		failure = cellindexv1.AsError(failure)
+	case time.Since(s.progressTime) > stallTimeout:
+		failure = fmt.Errorf("no progress for %v: %w", stallTimeout, failure)
+	default:
+		return failure
+	}
+	s.logger.Error("canceling move", "reason", failure)
+	return s.leader.Cancel(s.move.ID, failure.Error()).Wait(ctx)
+}

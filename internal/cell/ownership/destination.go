@@ -1,0 +1,116 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Receipt is what a destination records with each batch of an incoming move. It
+// is stored apart from the State because it changes so often. The zero Receipt
+// means that nothing has arrived.
+type Receipt struct {
+	Progress
+	// TimeOffset is the source's cell time minus the destination's. The
+	// destination uses it to convert the expiry times of copied retry results.
+	//
+	// Invariant: it never decreases after the first batch. A result has then
+	// expired only if the destination's time plus TimeOffset is past its expiry.
+	TimeOffset time.Duration
+	// SourceIncarnation is the log to which Sequence belongs, or 0 if unknown.
+	SourceIncarnation Incarnation
+}
+
+// Advance records a batch that turns the copy at from into the copy at to.
+// Comparing from makes batches of any number of senders safe in any order.
+func (r Receipt) Advance(from, to Progress, sourceTime, now time.Duration) (Receipt, error) {
+	if from != r.Progress {
+		return r, newRefusal("batch starts at %v, expected %v", from, r.Progress)
+	}
+	offset := sourceTime - now
+	if r != (Receipt{}) {
+		offset = max(offset, r.TimeOffset)
+	}
+	r.Progress, r.TimeOffset = to, offset
+	return r, nil
+}
+
+// Accept reserves the span of move for a copy. It changes nothing if move is
+// already accepted.
+func (s *State) Accept(move Move) (*State, error) {
+	if slices.Contains(s.Incoming, move) {
+		return s, nil
+	}
+	if move.Destination != s.Cell {
+		return nil, newRefusal("%v does not lead to %v", move, s.Cell)
+	}
+	if err := s.checkNewMove(move); err != nil {
+		return nil, err
+	}
+	next := s.clone()
+	next.Incoming = append(next.Incoming, move)
+	return next, nil
+}
+
+// Activate makes the cell the owner of the span of move. now is its cell time.
+// It changes nothing if the cell has already activated move.
+func (s *State) Activate(move Move, proof []byte, receipt Receipt, now time.Duration) (*State, error) {
+	verified, err := verifyHandoff(move, proof)
+	if err != nil {
+		return nil, err
+	}
+	if record := s.FindRecord(move.Span.First); record != nil && record.Epoch >= move.Epoch {
+		return s, nil
+	}
+	next, err := s.removeIncoming(move)
+	if err != nil {
+		return nil, err
+	}
+	if !receipt.Includes(verified.fenceSequence) {
+		return nil, newRefusal("the copy of %v is at %v, expected all keys and sequence %d", move, receipt.Progress, verified.fenceSequence)
+	}
+
+	// Span time would continue from the handoff, but retry results may have
+	// expired here since then. It skips ahead until their deadlines have passed.
+	offset := verified.sourceTime - now
+	skippedTime := min(max(receipt.TimeOffset-offset, 0), MaxDeadlineDistance)
+	for _, record := range verified.records {
+		record.Cell, record.Epoch = s.Cell, move.Epoch
+		record.TimeOffset += offset + skippedTime
+		record.SkippedTime += skippedTime
+		next.setRecord(record)
+	}
+	return next, nil
+}
+
+// Discard ends a move that the source's Decision reports as canceled. The caller
+// deletes the copy in the same entry.
+func (s *State) Discard(move Move) (*State, error) { return s.removeIncoming(move) }
+
+// FindIncoming returns the incoming move that contains key, and whether there is one.
+func (s *State) FindIncoming(key routing.Key) (Move, bool) {
+	for _, move := range s.Incoming {
+		if move.Span.Contains(key) {
+			return move, true
+		}
+	}
+	return Move{}, false
+}
+
+// CheckIncoming refuses a move that the cell is not receiving.
+func (s *State) CheckIncoming(move Move) error {
+	if !slices.Contains(s.Incoming, move) {
+		return newRefusal("%v is not receiving %v", s.Cell, move)
+	}
+	return nil
+}
+
+func (s *State) removeIncoming(move Move) (*State, error) {
+	if err := s.CheckIncoming(move); err != nil {
+		return nil, err
+	}
+	next := s.clone()
+	next.Incoming = slices.DeleteFunc(next.Incoming, func(incoming Move) bool { return incoming == move })
+	return next, nil
+}

@@ -1,0 +1,207 @@
+package ownership
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Dispute is a span whose owner a recovered cell cannot determine alone. The cell
+// neither serves nor deletes the span until it has read the state of Peer.
+type Dispute struct {
+	// Record names the latest owner that was known at the recovery.
+	Record
+	Peer routing.CellID
+	// NextPeer, if set, had the newest copy at the recovery. It replaces Peer where the cell would otherwise serve.
+	NextPeer routing.CellID
+	Copy
+	// IsOffer means that the cell has passed the span to Peer, which has yet to record that.
+	IsOffer bool
+}
+
+// ListOpenMoves returns the moves between s and the recovered cell that can still
+// change the owner of its dispute.
+func (s *State) ListOpenMoves(recovered routing.CellID, dispute Dispute) []Move {
+	return slices.DeleteFunc(s.ListMoves(), func(move Move) bool { return !dispute.isOpenMove(recovered, move) })
+}
+
+func (d Dispute) isOpenMove(recovered routing.CellID, move Move) bool {
+	isOpen := move.Epoch > d.Epoch || (move.Epoch == d.Epoch && move.Destination == recovered)
+	return isOpen && move.involves(recovered) && move.Span.Overlaps(d.Span)
+}
+
+// Revoke ends an open move at the request of the recovered cell, which has
+// forgotten the move and so can never activate it. A source that has handed the
+// span off takes it back. A destination compares receipt with rivals, the disputes
+// of the recovered cell. Revoke changes nothing if move is not running.
+func (s *State) Revoke(move Move, receipt Receipt, rivals ...Dispute) (*State, error) {
+	if s.CheckIncoming(move) == nil {
+		return s.revokeIncoming(move, receipt, rivals)
+	}
+	outgoing, found := s.FindOutgoing(move)
+	if !found {
+		return s, nil
+	}
+	records, err := outgoing.listSurrenderedRecords()
+	if err != nil {
+		return nil, err
+	}
+	next := s.clone()
+	next.Outgoing[s.findOutgoingID(move.ID)] = Outgoing{Move: move}
+	for _, record := range records {
+		record.Epoch = move.Epoch + 1
+		next.setRecord(record)
+	}
+	return next.Cancel(move.ID, fmt.Sprintf("%v was recovered without the activation", move.Destination))
+}
+
+// revokeIncoming disputes the keys of which the source has lost writes that the copy has.
+func (s *State) revokeIncoming(move Move, receipt Receipt, rivals []Dispute) (*State, error) {
+	next, err := s.Discard(move)
+	if err != nil {
+		return nil, err
+	}
+	imported := receipt.describeCopy(move)
+	for _, rival := range clipDisputes(rivals, move.Span) {
+		if rival.Cell != move.Source || !imported.isNewerThan(rival.Copy, rival.Epoch) {
+			continue
+		}
+		spans := []routing.Span{rival.Span}
+		for _, record := range s.Records {
+			if record.Epoch > rival.Epoch {
+				spans = subtractSpan(spans, record.Span)
+			}
+		}
+		rival.TimeOffset += receipt.TimeOffset
+		for _, rival.Span = range spans {
+			next.addDispute(Dispute{Record: rival.Record, Peer: move.Source, Copy: imported})
+		}
+	}
+	return next, nil
+}
+
+// Resolve decides dispute. peer is a state that dispute.Peer had after the recovery.
+// The caller deletes the data of the relinquished spans in the same entry.
+//
+// The highest epoch wins. If peer disputes the same keys, both cells compare the
+// same two epochs, so only the winner decides and the other waits for its record.
+// A winner first offers the keys to a peer that has a newer copy.
+func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished []routing.Span, err error) {
+	if !slices.Contains(s.Disputes, dispute) {
+		return nil, nil, newRefusal("%v does not dispute span %v", s.Cell, dispute.Span)
+	}
+	if err := peer.checkSettled(s.Cell, dispute); err != nil {
+		return nil, nil, err
+	}
+	next = s.clone()
+	next.Disputes = slices.DeleteFunc(next.Disputes, func(other Dispute) bool { return other == dispute })
+	if next.setRecord(dispute.Record); dispute.IsOffer {
+		// This remains only where the peer has lost its copy in another recovery.
+		next.setRecord(dispute.passTo(s.Cell))
+	}
+	for _, record := range peer.clipRecords(dispute.Span) {
+		if record.Cell == peer.Cell {
+			// A serving owner prevails over the epoch of a forgotten activation.
+			next.setRecord(record)
+		} else if record.Epoch >= dispute.Epoch {
+			next.setRecord(dispute.merge(record))
+		}
+	}
+	for _, rival := range clipDisputes(peer.Disputes, dispute.Span) {
+		switch record := dispute.merge(rival.Record); {
+		case record.Cell == peer.Cell:
+			return nil, nil, newRefusal("%v must first resolve its dispute of span %v", peer.Cell, rival.Span)
+		case record.Cell == s.Cell && rival.Peer == s.Cell && dispute.prefersCopy(rival.Copy, record.Epoch):
+			next.addDispute(Dispute{Record: record.passTo(peer.Cell), Peer: peer.Cell, Copy: dispute.Copy, IsOffer: true})
+		default:
+			next.setRecord(record)
+		}
+	}
+	next.awaitThirdCells(dispute)
+	relinquished, err = next.listRelinquished(dispute, peer)
+	return next, relinquished, err
+}
+
+// awaitThirdCells continues a resolved dispute where a third cell can have a newer
+// copy than s, or is a later owner that can have lost its own.
+func (s *State) awaitThirdCells(resolved Dispute) {
+	for _, record := range s.clipRecords(resolved.Span) {
+		switch {
+		case record.Cell == s.Cell && resolved.NextPeer != noCell:
+			s.addDispute(Dispute{Record: record, Peer: resolved.NextPeer, Copy: resolved.Copy})
+		case record.Cell != s.Cell && record.Cell != resolved.Peer && resolved.HasData:
+			s.addDispute(Dispute{Record: record, Peer: record.Cell, Copy: resolved.Copy})
+		}
+	}
+}
+
+// prefersCopy reports whether the peer's copy is the newest. Only one of latestEpoch,
+// which a revoked move can reveal, is newer than that of NextPeer.
+func (d Dispute) prefersCopy(peerCopy Copy, latestEpoch routing.Epoch) bool {
+	return peerCopy.isNewerThan(d.Copy, latestEpoch) && (d.NextPeer == noCell || peerCopy.Version.Epoch >= latestEpoch)
+}
+
+func (s *State) addDispute(dispute Dispute) {
+	s.deleteRecords(dispute.Span)
+	s.Disputes = append(s.Disputes, dispute)
+}
+
+// listRelinquished returns the spans of a resolved dispute whose data s no longer
+// needs. It refuses to give up data on the word of the routing map alone.
+func (s *State) listRelinquished(dispute Dispute, peer *State) (spans []routing.Span, err error) {
+	for _, record := range s.clipRecords(dispute.Span) {
+		if !dispute.HasData || record.Cell == s.Cell {
+			continue
+		}
+		if record.Cell == peer.Cell && !peer.coversSpan(record.Span, func(known *Record) bool { return known.Epoch >= record.Epoch }) {
+			return nil, newRefusal("%v does not confirm epoch %d of span %v", peer.Cell, record.Epoch, record.Span)
+		}
+		spans = append(spans, record.Span)
+	}
+	return spans, nil
+}
+
+// passTo returns the record with which owner succeeds the owner of r.
+func (r Record) passTo(owner routing.CellID) Record {
+	r.Cell, r.Epoch = owner, r.Epoch+1
+	return r
+}
+
+// IsDisputed reports whether any key of span is in dispute.
+func (s *State) IsDisputed(span routing.Span) bool { return len(clipDisputes(s.Disputes, span)) > 0 }
+
+// merge returns the record of the span of other, with the later of the two owners.
+func (d Dispute) merge(other Record) Record {
+	record := d.Record
+	if record.Span = other.Span; other.Epoch > record.Epoch {
+		record.Cell, record.Epoch = other.Cell, other.Epoch
+	}
+	return record
+}
+
+// checkSettled refuses a state in which a move can still pass the span of dispute
+// to or from the recovered cell, or which records a later owner that is not activated.
+func (s *State) checkSettled(recovered routing.CellID, dispute Dispute) error {
+	unsettled := s.ListOpenMoves(recovered, dispute)
+	for _, outgoing := range s.Outgoing {
+		if outgoing.Phase == HandedOff && outgoing.Span.Overlaps(dispute.Span) && outgoing.Epoch > dispute.Epoch {
+			unsettled = append(unsettled, outgoing.Move)
+		}
+	}
+	if len(unsettled) > 0 {
+		return newRefusal("%v must end first", unsettled[0])
+	}
+	return nil
+}
+
+// clipDisputes returns the disputes that overlap span, clipped to it.
+func clipDisputes(disputes []Dispute, span routing.Span) (clipped []Dispute) {
+	for _, dispute := range disputes {
+		var overlaps bool
+		if dispute.Span, overlaps = dispute.Span.Intersect(span); overlaps {
+			clipped = append(clipped, dispute)
+		}
+	}
+	return clipped
+}

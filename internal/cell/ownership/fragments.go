@@ -1,0 +1,164 @@
+package ownership
+
+import (
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// noCell is never a data cell.
+const noCell = routing.ControlCell
+
+// fragment is a span about all of whose keys a recovery knows the same.
+type fragment struct {
+	// Dispute holds the latest known owner. Its Peer is the other cell of an earlier dispute.
+	Dispute
+	// survivorEpoch is the latest epoch that the surviving replica knows.
+	survivorEpoch routing.Epoch
+	// movePeer is the other cell of a move that could change the owner, to moveEpoch.
+	movePeer  routing.CellID
+	moveEpoch routing.Epoch
+	// copyHolder stores newestCopy without serving it, unless the recovered cell does.
+	copyHolder routing.CellID
+	newestCopy Copy
+	// isStoredByServingCell means that a serving cell owns the span, or has not finished its move.
+	isStoredByServingCell bool
+	// isRelevant means that clients or other cells may ask the recovered cell about the span.
+	isRelevant bool
+}
+
+// setOwner also ends any offer, whose outcome the new owner supersedes.
+func (f *fragment) setOwner(cell routing.CellID, epoch routing.Epoch) {
+	f.Cell, f.Epoch, f.IsOffer = cell, epoch, false
+}
+
+// fragmentTable collects what a recovery knows.
+type fragmentTable struct {
+	spanTable[fragment]
+}
+
+// listFragments returns sorted fragments that cover every key.
+func (t *fragmentTable) listFragments() (fragments []fragment) {
+	for _, row := range t.listRows() {
+		row.facts.Span = row.span
+		fragments = append(fragments, row.facts)
+	}
+	return fragments
+}
+
+// addSurvivor starts the table from survivor, whose activated records are records.
+func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
+	known := slices.Clone(survivor.Disputes)
+	for _, record := range records {
+		known = append(known, Dispute{Record: record})
+	}
+	for _, dispute := range known {
+		span := dispute.Span
+		dispute.Span = routing.Span{}
+		t.update(span, func(f *fragment) { f.Dispute, f.survivorEpoch, f.isRelevant = dispute, dispute.Epoch, true })
+	}
+	for _, stored := range survivor.listCompleteCopies() {
+		t.update(stored.span, func(f *fragment) { f.Copy, f.newestCopy = stored.Copy, stored.Copy })
+	}
+	for move, receipt := range survivor.Receipts {
+		t.update(move.Span, func(f *fragment) { f.TimeOffset = receipt.TimeOffset })
+	}
+}
+
+// addOwners records the latest activation of each key.
+func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
+	routes := slices.Clone(evidence.Routes)
+	for _, state := range evidence.listStates() {
+		for _, dispute := range state.Disputes {
+			routes = append(routes, dispute.toRoute())
+			if dispute.Peer != self {
+				continue
+			}
+			t.update(dispute.Span, func(f *fragment) {
+				// A stopped replica can lack an offer that its cell has made or accepted.
+				canBeOffered := (dispute.Cell == state.Cell && !dispute.HasData) || (dispute.Cell == self && !f.HasData)
+				if f.isRelevant = true; canBeOffered && f.Peer == noCell && f.survivorEpoch <= dispute.Epoch {
+					f.Peer = state.Cell
+				}
+			})
+		}
+	}
+	for _, state := range evidence.Serving {
+		routes = append(routes, state.ListActivatedRoutes()...)
+	}
+	// A cell records another as the owner only after that one has committed its activation.
+	for _, state := range evidence.Stopped {
+		routes = append(routes, slices.DeleteFunc(state.ListActivatedRoutes(), func(route routing.Route) bool { return route.Cell == state.Cell })...)
+	}
+	for _, route := range routes {
+		t.update(route.Span, func(f *fragment) {
+			if f.isRelevant = f.isRelevant || route.Cell == self; route.Epoch > f.Epoch {
+				f.setOwner(route.Cell, route.Epoch)
+			}
+		})
+	}
+	// A serving owner also prevails over a higher epoch, which can come from an
+	// incarnation that an earlier recovery has discarded.
+	for _, state := range evidence.Serving {
+		for _, record := range state.ListOwned() {
+			t.update(record.Span, func(f *fragment) { f.setOwner(record.Cell, record.Epoch) })
+		}
+	}
+}
+
+// addMoves records, for each key, the first of moves that its latest activation has not ended.
+func (t *fragmentTable) addMoves(self routing.CellID, moves []Move) {
+	for _, move := range moves {
+		t.update(move.Span, func(f *fragment) {
+			if f.isRelevant = true; f.movePeer == noCell && move.Epoch > f.Epoch {
+				f.movePeer, f.moveEpoch = move.getPeer(self), move.Epoch
+			}
+		})
+	}
+}
+
+// addRevocableMoves records the unfinished moves to self whose activation only other
+// cells know. A dispute of any key of such a move returns all of them to the source.
+func (t *fragmentTable) addRevocableMoves(self routing.CellID, evidence Evidence) {
+	for _, move := range evidence.listMoves(NewState(self)) {
+		t.update(move.Span, func(f *fragment) {
+			if f.movePeer == noCell && move.Destination == self && move.Epoch == f.Epoch && f.survivorEpoch < f.Epoch {
+				f.movePeer, f.moveEpoch = move.Source, move.Epoch
+			}
+		})
+	}
+}
+
+// addUnconfirmedMoves records the moves from or to self that only the records of stopped cells imply.
+// It follows addMoves, because a third cell can have a record of a move without being able to end it.
+func (t *fragmentTable) addUnconfirmedMoves(self routing.CellID, stopped []ReplicaState) {
+	for _, state := range stopped {
+		for _, record := range state.Records {
+			t.update(record.Span, func(f *fragment) {
+				if (f.Cell == self || record.Cell == self) && record.Epoch > max(f.Epoch, f.moveEpoch) {
+					f.movePeer, f.moveEpoch = state.Cell, record.Epoch
+				}
+			})
+		}
+	}
+}
+
+// addOtherCopies records which other cells store each key.
+func (t *fragmentTable) addOtherCopies(evidence Evidence) {
+	states := slices.Clone(evidence.Stopped)
+	for _, state := range evidence.Serving {
+		states = append(states, ReplicaState{State: &State{Cell: state.Cell, Disputes: state.Disputes}})
+		for _, stored := range (ReplicaState{State: &State{Cell: state.Cell, Records: state.Records, Outgoing: state.Outgoing}}).listCompleteCopies() {
+			t.update(stored.span, func(f *fragment) { f.isStoredByServingCell = true })
+		}
+	}
+	for _, state := range states {
+		for _, stored := range state.listCompleteCopies() {
+			t.update(stored.span, func(f *fragment) {
+				if stored.isNewerThan(f.newestCopy, f.Epoch) {
+					f.copyHolder, f.newestCopy = state.Cell, stored.Copy
+				}
+			})
+		}
+	}
+}

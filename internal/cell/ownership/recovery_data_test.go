@@ -1,0 +1,151 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+const modelKeyCount = 3
+
+// acknowledgedWrite is a node of the tree of all writes to one key, which branches
+// where a cell has served an outdated copy.
+type acknowledgedWrite struct {
+	previous *acknowledgedWrite
+	// isLost means that a destroyed replica held the write, and no reachable replica did.
+	isLost bool
+}
+
+// keyCopy is what a replica stores of one key. The zero keyCopy is no data.
+type keyCopy struct {
+	latest    *acknowledgedWrite
+	isPartial bool
+}
+
+func (c keyCopy) contains(expected *acknowledgedWrite) bool {
+	write := c.latest
+	for write != nil && write != expected {
+		write = write.previous
+	}
+	return write != nil
+}
+
+// modelReplica adds data to the ownership of a replica.
+type modelReplica struct {
+	ReplicaState
+	copies [modelKeyCount]keyCopy
+}
+
+func (r *modelReplica) getCopies(span routing.Span) []keyCopy {
+	return r.copies[span.First[15] : span.Last[15]+1]
+}
+
+func getModelKey(keyIndex int) routing.Key { return routing.Key{15: byte(keyIndex)} }
+
+// getUsableCopy returns the copy in holder that can make up for a loss in another cell. Awaited cells
+// are chosen at a recovery, so there is none while an earlier dispute of the key involves a third cell.
+func (m *regionModel) getUsableCopy(holder *recoverableCell, keyIndex int, lost routing.CellID) keyCopy {
+	for _, c := range m.cells {
+		for _, dispute := range slices.Concat(c.Disputes, c.getReachableReplica().Disputes) {
+			involvesThirdCell := c != holder || dispute.Peer != lost
+			if involvesThirdCell && c.Cell != lost && holder.Cell != lost && dispute.Span.Contains(getModelKey(keyIndex)) {
+				return keyCopy{}
+			}
+		}
+	}
+	return holder.getReachableReplica().copies[keyIndex]
+}
+
+func (c *recoverableCell) getReachableReplica() *modelReplica {
+	return cmp.Or(c.survivor, &c.modelReplica)
+}
+
+// updateCopies mirrors what package cell does to the data when the state of c becomes next.
+// c then acknowledges a write to each key that accepts one.
+func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
+	for _, move := range c.ListMoves() {
+		if !slices.Contains(next.ListMoves(), move) {
+			m.deleteCopies(c, next.ListUnusedSpans(move)...)
+		}
+	}
+	for i := range c.copies {
+		key, stored := getModelKey(i), &c.copies[i]
+		if move, found := next.FindIncoming(key); found && !slices.Contains(c.Incoming, move) {
+			m.expect(*stored == keyCopy{}, "%v imports key %d over an earlier copy", c, i)
+			*stored = keyCopy{isPartial: true}
+		}
+		if next.FindOwned(key) != nil && !next.IsFenced(routing.SingleKeySpan(key)) {
+			m.expect(!stored.isPartial, "%v serves a partial copy of key %d", c, i)
+			m.expect(stored.latest != nil || c.isPlannedEmpty(key) || m.isExempt[i], "%v serves key %d empty, which its plan did not show", c, i)
+			stored.latest = &acknowledgedWrite{previous: stored.latest}
+		}
+	}
+}
+
+func (c *recoverableCell) isPlannedEmpty(key routing.Key) bool {
+	return slices.ContainsFunc(c.plan, func(planned *cellindexv1.SpanRecovery) bool {
+		span, err := routing.ParseSpan(planned.Span)
+		return err == nil && span.Contains(key) && planned.Outcome == cellindexv1.SpanRecovery_EMPTY
+	})
+}
+
+// deleteCopies requires that another cell stores each deleted write that is not lost.
+func (m *regionModel) deleteCopies(c *recoverableCell, spans ...routing.Span) {
+	deleted := c.copies
+	for _, span := range spans {
+		clear(c.getCopies(span))
+	}
+	for i := range deleted {
+		for _, write := range m.listMissingWrites(deleted[i], func(other *recoverableCell) keyCopy { return other.copies[i] }) {
+			m.expect(write.isLost || m.isExempt[i], "%v deletes the last copy of a write to key %d", c, i)
+		}
+	}
+}
+
+// recordLoss follows the replacement of destroyed by another replica of its cell.
+func (m *regionModel) recordLoss(destroyed modelReplica) {
+	for i, stored := range destroyed.copies {
+		for _, write := range m.listMissingWrites(stored, func(c *recoverableCell) keyCopy { return m.getUsableCopy(c, i, destroyed.Cell) }) {
+			write.isLost = true
+		}
+	}
+}
+
+// listMissingWrites returns the writes of removed that the selected copy of no cell contains.
+func (m *regionModel) listMissingWrites(removed keyCopy, selectCopy func(*recoverableCell) keyCopy) (missing []*acknowledgedWrite) {
+	for write := removed.latest; write != nil; write = write.previous {
+		if slices.ContainsFunc(m.cells, func(c *recoverableCell) bool { return selectCopy(c).contains(write) }) {
+			break
+		}
+		missing = append(missing, write)
+	}
+	return missing
+}
+
+// checkSettledCopies requires that only owners store data. With deleteCopies, that
+// leaves each write that is not lost in the copy that is served.
+func (m *regionModel) checkSettledCopies() {
+	for _, c := range m.cells {
+		for i, stored := range c.copies {
+			m.expect(stored == keyCopy{} || c.FindOwned(getModelKey(i)) != nil, "%v stores key %d without owning it", c, i)
+		}
+	}
+}
+
+// exemptKeys allows the loss of any write to span. The message that ends a move
+// says that its sender has the data, which is false if it outlasts the sender's loss and recovery.
+func (m *regionModel) exemptKeys(span routing.Span) {
+	for i := range m.isExempt {
+		m.isExempt[i] = m.isExempt[i] || span.Contains(getModelKey(i))
+	}
+}
+
+// expect records the first violation. format takes a cell and a key index.
+func (m *regionModel) expect(condition bool, format string, c *recoverableCell, keyIndex int) {
+	if !condition && m.violation == nil {
+		m.violation = fmt.Errorf(format, c.Cell, keyIndex)
+	}
+}

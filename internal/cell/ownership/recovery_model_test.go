@@ -1,0 +1,387 @@
+package ownership
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// regionModel moves spans of three keys between three cells. A cell can stop at
+// any time, and then returns as it was, or is recovered from any earlier state of
+// its incarnation or from none. Each key must have at most one owner, and its data
+// must keep the invariants of recovery_data_test.go.
+type regionModel struct {
+	random *rand.Rand
+	cells  []*recoverableCell
+	// routes has one element for each key. orders are the running moves. Both belong to the control cell.
+	routes []routing.Route
+	orders []Move
+	// messages can be delivered at any time and any number of times.
+	messages []func()
+	// trace is formatted only after a failure.
+	trace []func() string
+	// One step in stopPeriod stops a cell, and one control round in controlPeriod runs.
+	stopPeriod, controlPeriod int
+	// violation is the first violation of an invariant on data.
+	violation error
+	isExempt  [modelKeyCount]bool
+}
+
+type recoverableCell struct {
+	model *regionModel
+	modelReplica
+	history []modelReplica
+	// plan is what the operator saw at the recovery that started this incarnation.
+	plan []*cellindexv1.SpanRecovery
+	// survivor is what a survey finds while the cell is stopped, and nil otherwise.
+	survivor *modelReplica
+	// isUnreachable means that a survey finds no replica, and the cell can still return.
+	// isDestroyed means that it cannot.
+	isUnreachable, isDestroyed bool
+	// attemptCount numbers the attempts to resolve disputes. Only the latest can commit.
+	attemptCount int
+}
+
+func newRegionModel(seed uint64) *regionModel {
+	m := &regionModel{random: rand.New(rand.NewPCG(seed, 0)), stopPeriod: 20, controlPeriod: 1}
+	var initial [3]modelReplica
+	for i := range modelKeyCount {
+		initial[0].copies[i].latest = &acknowledgedWrite{}
+		m.routes = append(m.routes, routing.Route{Span: routing.SingleKeySpan(getModelKey(i)), Cell: 1, Epoch: routing.InitialEpoch})
+	}
+	for _, state := range []*State{NewState(1, routing.Span{Last: m.routes[2].Span.Last}), NewState(2), NewState(3)} {
+		m.cells = append(m.cells, &recoverableCell{})
+		m.startIncarnation(m.getCell(state.Cell), initial[state.Cell-1], Recovery{State: state})
+	}
+	return m
+}
+
+func (c *recoverableCell) isServing() bool { return c.survivor == nil }
+
+func (m *regionModel) startIncarnation(c *recoverableCell, survivor modelReplica, recovery Recovery) {
+	survivor.State, survivor.Incarnation = NewState(recovery.State.Cell), c.Incarnation+1
+	*c = recoverableCell{model: m, modelReplica: survivor, attemptCount: c.attemptCount, plan: recovery.Spans}
+	m.deleteCopies(c, recovery.PartialCopies...)
+	c.commit(recovery.State, nil)
+}
+
+func (c *recoverableCell) commit(next *State, err error) bool {
+	if err != nil || !c.isServing() {
+		return false
+	}
+	if next != c.State {
+		c.model.updateCopies(c, next)
+		receipts := map[Move]Receipt{}
+		for _, move := range next.Incoming {
+			receipts[move] = c.Receipts[move]
+		}
+		c.ReplicaState = ReplicaState{next, receipts, c.Incarnation, c.Sequence + 1}
+		c.history, c.Receipts = append(c.history, c.modelReplica), maps.Clone(receipts)
+		c.model.trace = append(c.model.trace, func() string { return fmt.Sprint("  commit ", *next) })
+	}
+	return true
+}
+
+func (m *regionModel) getCell(id routing.CellID) *recoverableCell { return m.cells[id-1] }
+
+func (m *regionModel) getRoutes(span routing.Span) []routing.Route {
+	return m.routes[span.First[15] : span.Last[15]+1]
+}
+
+func (m *regionModel) announceMove(destination *recoverableCell) {
+	first := m.random.IntN(len(m.routes))
+	span := routing.Span{First: m.routes[first].Span.First, Last: m.routes[first+m.random.IntN(len(m.routes)-first)].Span.Last}
+	order := Move{ID: fmt.Sprint("move-", len(m.trace)), Span: span, Source: m.routes[first].Cell, Destination: destination.Cell}
+	routes := m.getRoutes(span)
+	for _, route := range routes {
+		if route.Cell != order.Source || route.Cell == order.Destination || route.MoveDestination != noCell {
+			return
+		}
+		order.Epoch = max(order.Epoch, route.Epoch+1)
+	}
+	if source := m.getCell(order.Source); source.isServing() && source.CheckOwned(span) == nil && destination.isServing() {
+		for i := range routes {
+			routes[i].MoveDestination = order.Destination
+		}
+		m.orders, m.trace = append(m.orders, order), append(m.trace, func() string { return fmt.Sprint(order, " with epoch ", order.Epoch) })
+	}
+}
+
+// runControlRound mirrors what the control cell does with the report of c.
+func (m *regionModel) runControlRound(c *recoverableCell) {
+	if !c.isServing() {
+		return
+	}
+	m.orders = slices.DeleteFunc(m.orders, func(order Move) bool { return order.Source == c.Cell && m.reconcileMove(c, order) })
+	for _, claim := range c.ListActivatedRoutes() {
+		for i, route := range m.getRoutes(claim.Span) {
+			if route.Epoch < claim.Epoch && route.MoveDestination != claim.Cell {
+				m.getRoutes(claim.Span)[i] = routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch}
+			}
+		}
+	}
+}
+
+func (m *regionModel) tryControlRound(c *recoverableCell) {
+	// Moves still start at the full rate, so that there are spans to dispute.
+	canStartMove := slices.ContainsFunc(m.orders, func(order Move) bool { return order.Source == c.Cell && c.CheckOwned(order.Span) == nil })
+	if m.controlPeriod == 1 || m.random.IntN(m.controlPeriod) == 0 || canStartMove {
+		m.runControlRound(c)
+	}
+}
+
+func (m *regionModel) reconcileMove(source *recoverableCell, order Move) (hasEnded bool) {
+	if source.findOutgoingID(order.ID) >= 0 || source.IsDisputed(order.Span) {
+		return false
+	}
+	copy(order.Secret[:], fmt.Sprint(m.random.Uint64()))
+	if source.commit(source.StartMove(order)) {
+		return false
+	}
+	for i, route := range m.getRoutes(order.Span) {
+		if route.Epoch >= order.Epoch {
+			continue
+		}
+		if route.MoveDestination = noCell; source.HasHandedOff(order) {
+			route.Cell, route.Epoch = order.Destination, order.Epoch
+		}
+		m.getRoutes(order.Span)[i] = route
+	}
+	return true
+}
+
+// advanceMoves takes one step of each move of c.
+func (m *regionModel) advanceMoves(c *recoverableCell) {
+	for _, move := range c.ListMoves() {
+		peer := m.getCell(move.getPeer(c.Cell))
+		switch outgoing, isSource := c.FindOutgoing(move); {
+		case !c.isServing():
+		case !isSource:
+			if peer.isServing() && peer.Decide(move).Canceled {
+				c.commit(c.Discard(move))
+			}
+		case outgoing.Phase == HandedOff:
+			if peer.commit(peer.Activate(move, outgoing.Proof, peer.Receipts[move], 0)) {
+				m.sendEnd(c, move, func() (*State, error) { return c.Finish(move) })
+			}
+		case outgoing.Phase == Fenced:
+			c.commit(c.HandOff(move, Progress{Cursor: EndCursor, Sequence: outgoing.FenceSequence}, 0))
+			proof := c.FindProof(move.Span.First)
+			m.send(func() { peer.commit(peer.Activate(move, proof, peer.Receipts[move], 0)) })
+		case peer.commit(peer.Accept(move)):
+			peer.Receipts[move] = Receipt{Progress: Progress{Cursor: EndCursor, Sequence: c.Sequence + 1}, SourceIncarnation: c.Incarnation}
+			copy(peer.getCopies(move.Span), c.getCopies(move.Span))
+			peer.commit(peer.clone(), nil)
+			c.commit(c.Fence(move, c.Sequence+1))
+		}
+	}
+}
+
+// sendEnd sends the message with which recipient ends move.
+func (m *regionModel) sendEnd(recipient *recoverableCell, move Move, transition func() (*State, error)) {
+	sender := m.getCell(move.getPeer(recipient.Cell))
+	incarnation := sender.Incarnation
+	m.send(func() {
+		if sender.Incarnation != incarnation && recipient.isServing() && slices.Contains(recipient.ListMoves(), move) {
+			m.exemptKeys(move.Span)
+		}
+		recipient.commit(transition())
+	})
+}
+
+func (m *regionModel) advanceDisputes(c *recoverableCell) {
+	c.attemptCount++
+	for _, dispute := range c.Disputes {
+		peer := m.getCell(dispute.Peer)
+		if !c.isServing() || !peer.isServing() {
+			continue
+		}
+		peerState, disputes, attemptNumber := peer.State, c.Disputes, c.attemptCount
+		for _, move := range peerState.ListOpenMoves(c.Cell, dispute) {
+			m.sendEnd(peer, move, func() (*State, error) { return peer.Revoke(move, peer.Receipts[move], disputes...) })
+		}
+		m.send(func() {
+			if next, relinquished, err := c.Resolve(dispute, peerState); err == nil && c.isServing() && c.attemptCount == attemptNumber {
+				m.deleteCopies(c, relinquished...)
+				c.commit(next, nil)
+			}
+		})
+	}
+}
+
+func (m *regionModel) send(deliver func()) { m.messages = append(m.messages, deliver) }
+
+func (m *regionModel) stopCell(c *recoverableCell) {
+	if c.isServing() {
+		survivors := append(slices.Clip(c.history), modelReplica{ReplicaState: ReplicaState{State: NewState(c.Cell)}})
+		position := m.random.IntN(len(survivors))
+		c.survivor, c.isUnreachable = &survivors[position], position == len(c.history)
+		stopped := *c
+		m.trace = append(m.trace, func() string { return fmt.Sprintf("stop %v\n  leaving %v", *stopped.State, *stopped.survivor.State) })
+	}
+}
+
+func (m *regionModel) restartCell(c *recoverableCell) {
+	if c.isServing() {
+		return
+	}
+	majority, survivor := c.modelReplica, *c.survivor
+	if m.random.IntN(4) == 0 && !c.isDestroyed {
+		c.survivor, c.isUnreachable = nil, false
+		m.recordLoss(survivor)
+		m.trace = append(m.trace, func() string { return fmt.Sprint("resume ", c.Cell) })
+		return
+	}
+	evidence := m.collectEvidence(c)
+	recovery, err := Recover(survivor.ReplicaState, evidence)
+	if refusal, ok := errors.AsType[*UnreachableCellError](err); ok {
+		// The operator either waits for the cell, or starts its nodes without their disks.
+		if other := m.getCell(refusal.Unreachable); m.random.IntN(2) == 0 {
+			other.isUnreachable, other.isDestroyed = false, true
+		}
+		return
+	}
+	for _, other := range m.cells {
+		// An attempt does not outlast both the loss and the recovery of a cell.
+		other.attemptCount++
+	}
+	mustCommit(recovery.State, err)
+	m.trace = append(m.trace, func() string { return fmt.Sprint("recover ", c.Cell, " with routes ", evidence.Routes) })
+	m.startIncarnation(c, survivor, recovery)
+	m.recordLoss(majority)
+}
+
+func (m *regionModel) collectEvidence(recovered *recoverableCell) Evidence {
+	evidence := Evidence{Routes: slices.Clone(m.routes)}
+	for _, other := range m.cells {
+		switch {
+		case other == recovered:
+		case other.isServing():
+			evidence.Serving = append(evidence.Serving, other.State)
+		default:
+			evidence.Stopped = append(evidence.Stopped, other.survivor.ReplicaState)
+			if other.isUnreachable {
+				evidence.Unreachable = append(evidence.Unreachable, other.Cell)
+			}
+		}
+	}
+	return evidence
+}
+
+func (m *regionModel) takeRandomStep() {
+	steps := []func(*recoverableCell){m.announceMove, m.tryControlRound, m.advanceMoves, m.advanceMoves, m.advanceDisputes, m.restartCell}
+	switch c := m.cells[m.random.IntN(len(m.cells))]; {
+	case m.random.IntN(m.stopPeriod) == 0:
+		m.stopCell(c)
+	case m.random.IntN(4) == 0 && len(m.messages) > 0:
+		// Recent messages are the most likely to have an effect.
+		m.messages[max(0, len(m.messages)-1-int(3*m.random.ExpFloat64()))]()
+	default:
+		steps[m.random.IntN(len(steps))](c)
+	}
+}
+
+// settle restarts every cell, and runs until every move and dispute should have ended.
+func (m *regionModel) settle() {
+	for slices.ContainsFunc(m.cells, func(c *recoverableCell) bool { return !c.isServing() }) {
+		m.runRound()
+	}
+	for range 11 {
+		m.runRound()
+	}
+}
+
+func (m *regionModel) runRound() {
+	for _, c := range m.cells {
+		m.restartCell(c)
+		m.runControlRound(c)
+		m.advanceMoves(c)
+		m.advanceDisputes(c)
+	}
+	m.deliverMessages()
+}
+
+func (m *regionModel) deliverMessages() {
+	for _, deliver := range m.messages {
+		deliver()
+	}
+	m.messages = nil
+}
+
+func (m *regionModel) listOwners(route routing.Route) (owners []routing.CellID) {
+	for _, c := range m.cells {
+		if c.isServing() && c.FindOwned(route.Span.First) != nil {
+			owners = append(owners, c.Cell)
+		}
+	}
+	return owners
+}
+
+func (m *regionModel) checkExclusiveOwnership() error {
+	for _, route := range m.routes {
+		if owners := m.listOwners(route); len(owners) > 1 {
+			return fmt.Errorf("key %v has the owners %v", route.Span, owners)
+		}
+	}
+	return nil
+}
+
+func (m *regionModel) run(stepCount int) error {
+	for range stepCount {
+		m.takeRandomStep()
+		if err := errors.Join(m.violation, m.checkExclusiveOwnership()); err != nil {
+			return err
+		}
+	}
+	m.settle()
+	return m.checkSettled()
+}
+
+func (m *regionModel) checkSettled() error {
+	for _, c := range m.cells {
+		if len(c.Disputes)+len(c.ListMoves()) > 0 {
+			return fmt.Errorf("%v has not settled", c.Cell)
+		}
+	}
+	for _, route := range m.routes {
+		if owners := m.listOwners(route); !slices.Equal(owners, []routing.CellID{route.Cell}) {
+			return fmt.Errorf("route %v ends with the owners %v", route, owners)
+		}
+	}
+	m.checkSettledCopies()
+	return m.violation
+}
+
+func (m *regionModel) formatTrace() string {
+	var lines []string
+	for _, format := range m.trace {
+		lines = append(lines, format())
+	}
+	for _, c := range m.cells {
+		lines = append(lines, fmt.Sprintf("end %v", *c.State))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func runRecoveryModels(t *testing.T, seedCount uint64) {
+	for seed := range seedCount {
+		m := newRegionModel(seed)
+		if err := m.run(10 + int(seed%400)); err != nil {
+			require.NoError(t, err, "seed %d:\n%s", seed, m.formatTrace())
+		}
+	}
+}
+
+func TestEachKeyHasOneOwnerAfterRandomRecoveries(t *testing.T) {
+	t.Parallel()
+	runRecoveryModels(t, 500)
+}

@@ -1,0 +1,128 @@
+package ownership
+
+import (
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Repair gives a span one owner, with an epoch above every claim in the region.
+type Repair struct {
+	routing.Route
+	// Outcome is KEPT, OUTDATED or EMPTY.
+	Outcome cellindexv1.SpanRecovery_Outcome
+	// Assignments must be committed in order. That of the owner is last, so by then
+	// no other dispute can make its cell an owner.
+	Assignments []Assignment
+}
+
+// regionClaims is what all cells and the routing map say about one key.
+type regionClaims struct {
+	mappedCell, owner, secondOwner routing.CellID
+	ownerEpoch                     routing.Epoch
+	// rivalEpoch is the highest of the claims that differ from the owner's.
+	rivalEpoch routing.Epoch
+	// copyHolder disputes the key with newestCopy.
+	copyHolder           routing.CellID
+	newestCopy           Copy
+	isDisputed, isMoving bool
+}
+
+// PlanRepairs finds the spans that no further transition would make available. They
+// arise when both cells of a move forget an activation that a third cell has recorded.
+// states must list every data cell. A span is skipped while it moves.
+func PlanRepairs(routes []routing.Route, states []*State) (repairs []Repair, err error) {
+	if err := checkDisputesBlocked(states); err != nil {
+		return nil, err
+	}
+	for _, row := range tabulateClaims(routes, states) {
+		claims := row.facts
+		if claims.secondOwner != noCell && !claims.isMoving {
+			return nil, newRefusal("%v and %v both serve span %v", claims.secondOwner, claims.owner, row.span)
+		}
+		if claims.isMoving || claims.mappedCell == noCell || (claims.ownerEpoch > claims.rivalEpoch && !claims.isDisputed) {
+			continue
+		}
+		repair := Repair{Route: routing.Route{Span: row.span, Epoch: max(claims.ownerEpoch, claims.rivalEpoch) + 1}}
+		repair.Cell, repair.Outcome = claims.chooseOwner()
+		for _, state := range states {
+			assignment := Assignment{Recipient: state.Cell, Route: repair.Route, ExpectedClaims: state.listClaims(row.span)}
+			if state.Cell == repair.Cell {
+				repair.Assignments = append(repair.Assignments, assignment)
+			} else if state.IsDisputed(row.span) {
+				repair.Assignments = slices.Insert(repair.Assignments, 0, assignment)
+			}
+		}
+		repairs = append(repairs, repair)
+	}
+	return repairs, nil
+}
+
+func (c regionClaims) chooseOwner() (routing.CellID, cellindexv1.SpanRecovery_Outcome) {
+	switch {
+	case c.owner != noCell:
+		return c.owner, cellindexv1.SpanRecovery_KEPT
+	case c.copyHolder != noCell:
+		return c.copyHolder, cellindexv1.SpanRecovery_OUTDATED
+	default:
+		return c.mappedCell, cellindexv1.SpanRecovery_EMPTY
+	}
+}
+
+// checkDisputesBlocked refuses states in which a dispute can still advance by itself.
+func checkDisputesBlocked(states []*State) error {
+	for _, state := range states {
+		for _, dispute := range state.Disputes {
+			canAdvance := func(peer *State) bool {
+				if peer.Cell != dispute.Peer {
+					return false
+				}
+				_, _, err := state.Resolve(dispute, peer)
+				return err == nil || len(peer.ListOpenMoves(state.Cell, dispute)) > 0
+			}
+			if slices.ContainsFunc(states, canAdvance) {
+				return newRefusal("%v is still resolving its dispute of span %v", state.Cell, dispute.Span)
+			}
+		}
+	}
+	return nil
+}
+
+func tabulateClaims(routes []routing.Route, states []*State) []spanRow[regionClaims] {
+	var table spanTable[regionClaims]
+	claims := slices.Clone(routes)
+	for _, route := range routes {
+		table.update(route.Span, func(c *regionClaims) { c.mappedCell, c.isMoving = route.Cell, route.MoveDestination != noCell })
+	}
+	for _, state := range states {
+		claims = append(claims, state.listClaims(routing.FullSpan)...)
+		for _, record := range state.ListOwned() {
+			table.update(record.Span, func(c *regionClaims) { c.secondOwner, c.owner, c.ownerEpoch = c.owner, record.Cell, record.Epoch })
+		}
+	}
+	for _, claim := range claims {
+		table.update(claim.Span, func(c *regionClaims) {
+			if claim.Cell != c.owner || claim.Epoch != c.ownerEpoch {
+				c.rivalEpoch = max(c.rivalEpoch, claim.Epoch)
+			}
+		})
+	}
+	for _, state := range states {
+		for _, dispute := range state.Disputes {
+			table.update(dispute.Span, func(c *regionClaims) {
+				// An announced move neither starts nor ends while its source disputes the span.
+				c.isDisputed, c.isMoving = true, c.isMoving && state.Cell != c.mappedCell
+				if dispute.isNewerThan(c.newestCopy, c.rivalEpoch) {
+					c.copyHolder, c.newestCopy = state.Cell, dispute.Copy
+				}
+			})
+		}
+	}
+	for _, state := range states {
+		for _, move := range state.ListMoves() {
+			table.update(move.Span, func(c *regionClaims) { c.isMoving = true })
+		}
+	}
+	return table.listRows()
+}

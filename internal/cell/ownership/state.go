@@ -1,0 +1,163 @@
+package ownership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// MaxDeadlineDistance bounds how far ahead of span time the commit deadline of
+// an accepted mutation can be.
+const MaxDeadlineDistance = 2 * time.Minute
+
+// ErrRefused is wrapped by the error of a transition that the state does not allow.
+var ErrRefused = errors.New("refused")
+
+func newRefusal(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, arguments...))
+}
+
+// Record is what a cell knows about a span that it owns or has owned.
+type Record struct {
+	Span routing.Span
+	// Cell is the cell itself, or a later owner of the span.
+	Cell  routing.CellID
+	Epoch routing.Epoch
+	// TimeOffset is the span's time minus its owner's cell time.
+	TimeOffset time.Duration
+	// SkippedTime is the sum of the forward jumps of the span's time. It extends
+	// the garbage grace period, which a jump would otherwise shorten.
+	SkippedTime time.Duration
+}
+
+// State lists the spans and moves of one cell.
+//
+// Invariant: the spans of all outgoing and incoming moves are disjoint, and no
+// incoming move overlaps an owned span. Deleting the data of a finished or
+// discarded move therefore never deletes data that is in use.
+type State struct {
+	Cell routing.CellID
+	// Records is sorted and disjoint. The epoch of a routing key never decreases.
+	Records  []Record
+	Outgoing []Outgoing
+	Incoming []Move
+	// Canceled holds the most recent cancellations, oldest first.
+	Canceled []Cancellation
+	// Disputes overlap no record and no move.
+	Disputes []Dispute
+}
+
+// NewState returns the state of a new cell that owns disjoint spans.
+func NewState(cell routing.CellID, spans ...routing.Span) *State {
+	state := &State{Cell: cell}
+	for _, span := range spans {
+		state.setRecord(Record{Span: span, Cell: cell, Epoch: routing.InitialEpoch})
+	}
+	return state
+}
+
+// FindRecord returns the record that contains key, or nil.
+func (s *State) FindRecord(key routing.Key) *Record {
+	lower, upper := 0, len(s.Records)
+	for lower < upper {
+		middle := (lower + upper) / 2
+		switch record := &s.Records[middle]; {
+		case record.Span.Last.Compare(key) < 0:
+			lower = middle + 1
+		case record.Span.First.Compare(key) > 0:
+			upper = middle
+		default:
+			return record
+		}
+	}
+	return nil
+}
+
+// FindOwned returns the record that contains key if the cell owns key, or nil.
+func (s *State) FindOwned(key routing.Key) *Record {
+	if record := s.FindRecord(key); record != nil && record.Cell == s.Cell {
+		return record
+	}
+	return nil
+}
+
+// ListOwned returns the records of the spans that the cell owns.
+func (s *State) ListOwned() []Record {
+	return slices.DeleteFunc(slices.Clone(s.Records), func(record Record) bool { return record.Cell != s.Cell })
+}
+
+// IsFenced reports whether a move has stopped the writes to any key of span.
+func (s *State) IsFenced(span routing.Span) bool {
+	for i := range s.Outgoing {
+		if outgoing := &s.Outgoing[i]; outgoing.Phase == Fenced && outgoing.Span.Overlaps(span) {
+			return true
+		}
+	}
+	return false
+}
+
+// clipRecords returns the records that overlap span, clipped to it.
+func (s *State) clipRecords(span routing.Span) []Record {
+	var clipped []Record
+	for _, record := range s.Records {
+		var overlaps bool
+		if record.Span, overlaps = record.Span.Intersect(span); overlaps {
+			clipped = append(clipped, record)
+		}
+	}
+	return clipped
+}
+
+// CheckOwned refuses a span of which the cell does not own every key.
+func (s *State) CheckOwned(span routing.Span) error {
+	if !s.coversSpan(span, func(record *Record) bool { return record.Cell == s.Cell }) {
+		return newRefusal("%v does not own all of span %v", s.Cell, span)
+	}
+	return nil
+}
+
+// HasHandedOff reports whether all of the span of move has passed to its destination.
+func (s *State) HasHandedOff(move Move) bool {
+	return s.coversSpan(move.Span, func(record *Record) bool { return record.Cell == move.Destination && record.Epoch >= move.Epoch })
+}
+
+// coversSpan reports whether every key of span has a record that matches.
+func (s *State) coversSpan(span routing.Span, matches func(*Record) bool) bool {
+	for record := s.FindRecord(span.First); record != nil && matches(record); record = s.FindRecord(record.Span.Last.Next()) {
+		if record.Span.Contains(span.Last) {
+			return true
+		}
+	}
+	return false
+}
+
+// setRecord replaces what s records about the span of replacement.
+func (s *State) setRecord(replacement Record) {
+	s.deleteRecords(replacement.Span)
+	s.Records = append(s.Records, replacement)
+	sortRecords(s.Records)
+}
+
+// deleteRecords replaces Records by a new slice without the keys of span.
+func (s *State) deleteRecords(span routing.Span) {
+	var records []Record
+	for _, record := range s.Records {
+		for _, record.Span = range record.Span.Subtract(span) {
+			records = append(records, record)
+		}
+	}
+	s.Records = records
+}
+
+func sortRecords(records []Record) {
+	slices.SortFunc(records, func(a, b Record) int { return a.Span.First.Compare(b.Span.First) })
+}
+
+// clone returns a copy that a transition may modify. It shares Records, which
+// setRecord replaces as a whole.
+func (s *State) clone() *State {
+	return &State{s.Cell, s.Records, slices.Clone(s.Outgoing), slices.Clone(s.Incoming), slices.Clone(s.Canceled), slices.Clone(s.Disputes)}
+}

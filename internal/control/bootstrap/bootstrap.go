@@ -1,0 +1,149 @@
+// Package bootstrap creates a region.
+//
+// It creates every replica first, and only then distributes the routing map,
+// without which no client can write. A node that holds a map therefore proves
+// that the cells may hold data, and a repeated call then creates no replica: that
+// would return a voter's ID to a node that has since lost its disk.
+package bootstrap
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+const (
+	// nodeStartTimeout lets the command run while the nodes are still starting.
+	nodeStartTimeout   = 15 * time.Second
+	maxConcurrentNodes = 128
+)
+
+// Service implements cellindexv1.BootstrapServiceServer.
+type Service struct {
+	cellindexv1.UnimplementedBootstrapServiceServer
+
+	Pool *transport.Pool
+}
+
+// foundingNode is one of the nodes with which a region starts.
+type foundingNode struct {
+	report     *peerpb.NodeReport
+	connection *grpc.ClientConn
+}
+
+// InitializeRegion implements cellindexv1.BootstrapServiceServer.
+func (s *Service) InitializeRegion(ctx context.Context, request *cellindexv1.InitializeRegionRequest) (*cellindexv1.InitializeRegionResponse, error) {
+	if err := ValidateRequest(request); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	nodes, err := s.contactNodes(ctx, request.Addresses)
+	if err != nil {
+		return nil, err
+	}
+	routingMap, err := fetchExistingMap(ctx, nodes)
+	isNew := routingMap == nil
+	if err == nil && isNew {
+		routingMap, err = createCells(ctx, request, nodes)
+	}
+	if err == nil {
+		err = distributeMap(ctx, routingMap, nodes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &cellindexv1.InitializeRegionResponse{
+		RegionId:  routingMap.RegionID(),
+		Created:   isNew,
+		NodeCount: uint32(len(routingMap.Nodes())),
+		CellCount: uint32(len(routingMap.DataCells())),
+	}, nil
+}
+
+// contactNodes returns the nodes at addresses, sorted by name.
+func (s *Service) contactNodes(ctx context.Context, addresses []string) ([]foundingNode, error) {
+	nodes := make([]foundingNode, len(addresses))
+	err := runConcurrently(ctx, len(addresses), func(ctx context.Context, i int) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, nodeStartTimeout)
+		defer cancel()
+		node := &nodes[i]
+		if node.connection, err = s.Pool.Get(addresses[i]); err != nil {
+			return err
+		}
+		if node.report, err = peerpb.NewNodeServiceClient(node.connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{}, grpc.WaitForReady(true)); err != nil {
+			return fmt.Errorf("no node answers at %s: %s", addresses[i], status.Convert(err).Message())
+		}
+		return nil
+	})
+	slices.SortFunc(nodes, func(a, b foundingNode) int { return cmp.Compare(a.report.GetName(), b.report.GetName()) })
+	return nodes, err
+}
+
+// fetchExistingMap returns nil if no node holds a map.
+func fetchExistingMap(ctx context.Context, nodes []foundingNode) (*routing.Map, error) {
+	index := slices.IndexFunc(nodes, func(node foundingNode) bool { return node.report.RoutingMapVersion != nil })
+	if index < 0 {
+		return nil, nil
+	}
+	maps := mapstore.Open(mapstore.Config{})
+	err := maps.Refresh(ctx, cellindexv1.NewRoutingServiceClient(nodes[index].connection))
+	return maps.Current(), err
+}
+
+func createCells(ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []foundingNode) (*routing.Map, error) {
+	reports := make([]*peerpb.NodeReport, len(nodes))
+	for i, node := range nodes {
+		reports[i] = node.report
+	}
+	plan, err := planRegion(request, reports)
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node foundingNode) bool { return plan.replicasByNode[node.report.Name] == nil })
+	createReplicas := func(ctx context.Context, i int) error {
+		name := nodes[i].report.Name
+		for _, replica := range plan.replicasByNode[name] {
+			if _, err := peerpb.NewNodeServiceClient(nodes[i].connection).BootstrapReplica(ctx, replica); err != nil {
+				return fmt.Errorf("create %s on %s: %w", routing.CellID(replica.Cell.CellId), name, err)
+			}
+		}
+		return nil
+	}
+	// Of two concurrent calls, only the one that binds the first node continues.
+	if err := createReplicas(ctx, 0); err != nil {
+		return nil, err
+	}
+	return plan.routingMap, runConcurrently(ctx, len(nodes), createReplicas)
+}
+
+func distributeMap(ctx context.Context, routingMap *routing.Map, nodes []foundingNode) error {
+	update := &cellindexv1.RoutingMapUpdate{Full: routingMap.Proto()}
+	return runConcurrently(ctx, len(nodes), func(ctx context.Context, i int) error {
+		if _, err := peerpb.NewNodeServiceClient(nodes[i].connection).PushRoutingMap(ctx, update); err != nil {
+			return fmt.Errorf("send the routing map to %s: %w", nodes[i].report.Name, err)
+		}
+		return nil
+	})
+}
+
+// runConcurrently calls task for each index below count, and stops at the first error.
+func runConcurrently(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxConcurrentNodes)
+	for index := range count {
+		tasks.Go(func() error { return task(ctx, index) })
+	}
+	return tasks.Wait()
+}

@@ -1,0 +1,259 @@
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// ErrNoCapacity reports that no node may take a replica.
+var ErrNoCapacity = errors.New("no eligible node")
+
+// Node is a possible host of replicas.
+type Node struct {
+	Name, Rack string
+	// Accepting is false for a node that must get no new replica.
+	Accepting bool
+	FreeBytes int64
+}
+
+// Cell is the placement of one cell.
+type Cell struct {
+	ID    routing.CellID
+	Nodes []string
+	// SizeBytes is the disk space of one replica.
+	SizeBytes int64
+	// Pinned keeps FindRebalance from moving the cell's replicas.
+	Pinned bool
+}
+
+type nodeState struct {
+	Node
+	rackID int
+	cells  []*cellState
+	// penalty is set by scoreNodes.
+	penalty int
+}
+
+type cellState struct {
+	id        routing.CellID
+	sizeBytes int64
+	pinned    bool
+	members   []*nodeState
+	// sharedCount is 0 outside visitOverlaps.
+	sharedCount int
+}
+
+// Layout is a working copy of a region's placement. Its decisions take the
+// earlier ones into account. It is not safe for concurrent use.
+type Layout struct {
+	replicaCount int
+	rackCount    int
+	nodes        []*nodeState
+	cells        []*cellState
+	nodesByName  map[string]*nodeState
+	cellsByID    map[routing.CellID]*cellState
+	// penalized lists the nodes whose penalty is not 0.
+	penalized []*nodeState
+	// random breaks ties. It has a fixed seed.
+	random *rand.Rand
+}
+
+// NewLayout copies a placement. replicaCount is the size of a complete cell. A
+// node that only cells name is taken to be in a rack of its own, and not accepting.
+func NewLayout(nodes []Node, cells []Cell, replicaCount int) *Layout {
+	l := &Layout{
+		replicaCount: replicaCount,
+		nodesByName:  make(map[string]*nodeState, len(nodes)),
+		cellsByID:    make(map[routing.CellID]*cellState, len(cells)),
+		random:       newSeededRandom(),
+	}
+	rackIDs := make(map[string]int)
+	for _, node := range nodes {
+		if _, found := rackIDs[node.Rack]; !found {
+			rackIDs[node.Rack] = l.allocateRackID()
+		}
+		l.addNode(node, rackIDs[node.Rack])
+	}
+	for _, cell := range cells {
+		state := &cellState{id: cell.ID, sizeBytes: cell.SizeBytes, pinned: cell.Pinned}
+		l.addCell(state)
+		for _, name := range cell.Nodes {
+			if l.nodesByName[name] == nil {
+				l.addNode(Node{Name: name}, l.allocateRackID())
+			}
+			node := l.nodesByName[name]
+			node.FreeBytes += cell.SizeBytes // attach subtracts it again.
+			attach(state, node)
+		}
+	}
+	return l
+}
+
+func newSeededRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
+
+func (l *Layout) allocateRackID() int {
+	l.rackCount++
+	return l.rackCount - 1
+}
+
+func (l *Layout) addNode(node Node, rackID int) {
+	state := &nodeState{Node: node, rackID: rackID}
+	l.nodes, l.nodesByName[node.Name] = append(l.nodes, state), state
+}
+
+func (l *Layout) addCell(cell *cellState) {
+	l.cells, l.cellsByID[cell.id] = append(l.cells, cell), cell
+}
+
+func attach(cell *cellState, node *nodeState) {
+	cell.members, node.cells = append(cell.members, node), append(node.cells, cell)
+	node.FreeBytes -= cell.sizeBytes
+}
+
+func detach(cell *cellState, node *nodeState) {
+	cell.members = slices.DeleteFunc(cell.members, func(member *nodeState) bool { return member == node })
+	node.cells = slices.DeleteFunc(node.cells, func(hosted *cellState) bool { return hosted == cell })
+	node.FreeBytes += cell.sizeBytes
+}
+
+func (c *cellState) listNodeNames() []string {
+	names := make([]string, len(c.members))
+	for i, member := range c.members {
+		names[i] = member.Name
+	}
+	return names
+}
+
+// Cells returns the current placement.
+func (l *Layout) Cells() []Cell {
+	cells := make([]Cell, len(l.cells))
+	for i, cell := range l.cells {
+		cells[i] = Cell{ID: cell.id, Nodes: cell.listNodeNames(), SizeBytes: cell.sizeBytes, Pinned: cell.pinned}
+	}
+	return cells
+}
+
+// PlaceCell adds a cell and returns its nodes. An error leaves the layout unchanged.
+func (l *Layout) PlaceCell(id routing.CellID, sizeBytes int64) ([]string, error) {
+	if l.cellsByID[id] != nil {
+		return nil, fmt.Errorf("place %v: the cell already exists", id)
+	}
+	cell := &cellState{id: id, sizeBytes: sizeBytes}
+	for len(cell.members) < l.replicaCount {
+		target := l.chooseNode(cell, nil, math.MaxInt)
+		if target == nil {
+			err := l.explainNoCapacity(cell, nil)
+			for len(cell.members) > 0 {
+				detach(cell, cell.members[0])
+			}
+			return nil, err
+		}
+		attach(cell, target)
+	}
+	l.addCell(cell)
+	return cell.listNodeNames(), nil
+}
+
+// Replace moves the replica of a cell off oldNode, or adds a replica if oldNode
+// is empty, and returns its new node. An error leaves the layout unchanged.
+func (l *Layout) Replace(id routing.CellID, oldNode string) (newNode string, err error) {
+	cell, source := l.cellsByID[id], l.nodesByName[oldNode]
+	if cell == nil || oldNode != "" && !slices.Contains(cell.members, source) {
+		return "", fmt.Errorf("replace the replica of %v on node %q: there is none", id, oldNode)
+	}
+	target := l.chooseNode(cell, source, math.MaxInt)
+	if target == nil {
+		return "", l.explainNoCapacity(cell, source)
+	}
+	moveReplica(cell, source, target)
+	return target.Name, nil
+}
+
+// moveReplica adds a replica if source is nil.
+func moveReplica(cell *cellState, source, target *nodeState) {
+	if source != nil {
+		detach(cell, source)
+	}
+	attach(cell, target)
+}
+
+// chooseNode returns the best node with fewer than replicaLimit replicas to
+// join cell in place of source, which may be nil. It returns nil if none is
+// eligible. It sets the penalty of every node, including source.
+func (l *Layout) chooseNode(cell *cellState, source *nodeState, replicaLimit int) (best *nodeState) {
+	l.scoreNodes(cell, source)
+	rackReplicaCounts, tieCount := l.countReplicasByRack(cell, source), 0
+	for _, node := range l.nodes {
+		order := -1
+		if best != nil {
+			order = cmp.Or(node.penalty-best.penalty, rackReplicaCounts[node.rackID]-rackReplicaCounts[best.rackID], len(node.cells)-len(best.cells))
+		}
+		if order > 0 || len(node.cells) >= replicaLimit || l.checkEligibility(node, cell, rackReplicaCounts) != eligible {
+			continue
+		}
+		if order < 0 {
+			tieCount = 0
+		}
+		if tieCount++; l.random.IntN(tieCount) == 0 {
+			best = node
+		}
+	}
+	return best
+}
+
+// countReplicasByRack counts the members of cell other than source, by rack ID.
+func (l *Layout) countReplicasByRack(cell *cellState, source *nodeState) []int {
+	counts := make([]int, l.rackCount)
+	for _, member := range cell.members {
+		if member != source {
+			counts[member.rackID]++
+		}
+	}
+	return counts
+}
+
+type eligibility int
+
+const (
+	eligible eligibility = iota
+	notAccepting
+	alreadyMember
+	rackAtLimit
+	insufficientSpace
+	eligibilityCount
+)
+
+func (l *Layout) checkEligibility(node *nodeState, cell *cellState, rackReplicaCounts []int) eligibility {
+	switch {
+	case slices.Contains(cell.members, node):
+		return alreadyMember
+	case !node.Accepting:
+		return notAccepting
+	case rackReplicaCounts[node.rackID] >= l.getMinoritySize():
+		return rackAtLimit
+	case node.FreeBytes < cell.sizeBytes:
+		return insufficientSpace
+	}
+	return eligible
+}
+
+// getMinoritySize returns how many replicas a cell can lose, but at least 1.
+func (l *Layout) getMinoritySize() int { return max(1, l.replicaCount-CountMajority(l.replicaCount)) }
+
+func (l *Layout) explainNoCapacity(cell *cellState, source *nodeState) error {
+	var counts [eligibilityCount]int
+	rackReplicaCounts := l.countReplicasByRack(cell, source)
+	for _, node := range l.nodes {
+		counts[l.checkEligibility(node, cell, rackReplicaCounts)]++
+	}
+	return fmt.Errorf("place a replica of %v: %w: of %d nodes, %d host the cell, %d accept no replicas, "+
+		"%d are in a rack that has its limit of %d of the cell's %d replicas, and %d have less than %d bytes free",
+		cell.id, ErrNoCapacity, len(l.nodes), counts[alreadyMember], counts[notAccepting],
+		counts[rackAtLimit], l.getMinoritySize(), l.replicaCount, counts[insufficientSpace], cell.sizeBytes)
+}

@@ -1,0 +1,42 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// PlaceRegion places the empty cells 1 to cellCount on the accepting nodes. The
+// first node of each cell is its preferred leader.
+func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]Cell, error) {
+	if replicaCount < 1 {
+		return nil, fmt.Errorf("replica count is %d, expected at least 1", replicaCount)
+	}
+	layout := NewLayout(nodes, nil, replicaCount)
+	for index := range cellCount {
+		if _, err := layout.PlaceCell(routing.CellID(index+1), 0); err != nil {
+			return nil, err
+		}
+	}
+	layout.reduceOverlap()
+	for found := true; found; {
+		_, _, _, found = layout.FindRebalance()
+	}
+	cells := layout.Cells()
+	spreadLeaders(cells)
+	return cells, nil
+}
+
+// spreadLeaders reorders the nodes of cells, whose IDs are 1 to len(cells).
+func spreadLeaders(cells []Cell) {
+	leaderships := make([]CellLeadership, len(cells))
+	for i, cell := range cells {
+		leaderships[i] = CellLeadership{ID: cell.ID, Leader: cell.Nodes[0], HealthyVoters: cell.Nodes, Weight: 1}
+	}
+	for _, transfer := range planTransfers(leaderships, 0) {
+		nodes := cells[transfer.Cell-1].Nodes
+		index := slices.Index(nodes, transfer.To)
+		nodes[0], nodes[index] = nodes[index], nodes[0]
+	}
+}

@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+// maxConcurrentSurveys is low, because a node inspects one replica at a time.
+const maxConcurrentSurveys = 8
+
+// correctOwnership returns the effects that recover the ownership of survivor,
+// and describes them in summary.
+func (r Region) correctOwnership(ctx context.Context, survivor ownership.ReplicaState, summary *cellindexv1.CellRecoveryPlan) (kv.Batch, error) {
+	evidence, err := r.collectEvidence(ctx, survivor.Cell)
+	if err != nil {
+		return nil, err
+	}
+	recovery, err := ownership.Recover(survivor, evidence)
+	if refusal, ok := errors.AsType[*ownership.UnreachableCellError](err); ok {
+		unreachable, _ := r.Map.Cell(refusal.Unreachable)
+		return nil, grpcstatus.Errorf(codes.FailedPrecondition, "%v: first start %s, with empty data directories if their disks are lost",
+			refusal, strings.Join(sortAndCompact(unreachable.Nodes), ", "))
+	}
+	if err != nil {
+		return nil, err
+	}
+	summary.Spans = recovery.Spans
+	return cell.RecoveryEffects(recovery)
+}
+
+func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (ownership.Evidence, error) {
+	evidence := ownership.Evidence{Routes: slices.Collect(r.Map.Routes())}
+	var stopped []*status.Cell
+	for _, other := range r.Cells {
+		if other.ID == recovered || other.ID == routing.ControlCell {
+			continue
+		}
+		switch state, err := other.ParseOwnership(); {
+		case err != nil:
+			return evidence, err
+		case state == nil:
+			stopped = append(stopped, other)
+		default:
+			evidence.Serving = append(evidence.Serving, state)
+		}
+	}
+	evidence.Stopped = make([]ownership.ReplicaState, len(stopped))
+	isUnreachable := make([]bool, len(stopped))
+	var surveys errgroup.Group
+	surveys.SetLimit(maxConcurrentSurveys)
+	for i, other := range stopped {
+		surveys.Go(func() error {
+			evidence.Stopped[i], isUnreachable[i] = r.readStoppedCell(ctx, other)
+			return ctx.Err()
+		})
+	}
+	err := surveys.Wait()
+	for i, other := range stopped {
+		if isUnreachable[i] {
+			evidence.Unreachable = append(evidence.Unreachable, other.ID)
+		}
+	}
+	return evidence, err
+}
+
+// readStoppedCell returns the state of the most complete replica. If there is none
+// that it can read, it returns an empty state, and whether a replica can still return.
+func (r Region) readStoppedCell(ctx context.Context, stopped *status.Cell) (_ ownership.ReplicaState, isUnreachable bool) {
+	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool {
+		return stopped.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(stopped.ID), node)
+	})
+	survey := r.surveyNodes(ctx, stopped.ID, nodes)
+	if source, found := survey.findMostCompleteCopy(""); found {
+		if state, err := source.parseState(stopped.ID); err == nil {
+			return state, false
+		}
+	}
+	return newEmptyState(stopped.ID), survey.canReplicaReturn()
+}
+
+func (c replicaCopy) parseState(expected routing.CellID) (ownership.ReplicaState, error) {
+	state, err := cell.ParseReplicaState(c.State, ownership.Incarnation(c.Manifest.Cell.Incarnation))
+	if err == nil && state.Cell != expected {
+		err = fmt.Errorf("its cell ID is %d, expected %d", uint32(state.Cell), uint32(expected))
+	}
+	if err != nil {
+		return state, fmt.Errorf("read the ownership of %s on %s: %w", expected, c.node.Name, err)
+	}
+	return state, nil
+}
+
+func newEmptyState(id routing.CellID) ownership.ReplicaState {
+	return ownership.ReplicaState{State: ownership.NewState(id)}
+}

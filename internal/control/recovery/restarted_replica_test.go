@@ -1,0 +1,59 @@
+package recovery
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
+)
+
+type fakeHost struct {
+	peerpb.UnimplementedHostServiceServer
+	replica *peerpb.ReplicaInspection
+}
+
+func (h fakeHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*peerpb.InspectReplicasResponse, error) {
+	return &peerpb.InspectReplicasResponse{Replicas: []*peerpb.ReplicaInspection{h.replica}}, nil
+}
+
+func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
+	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
+	require.NoError(t, err)
+	nodes := []string{"node-1"}
+	routingMap, err := routing.NewMap(routing.MapConfig{
+		RegionID: "test", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher, Routes: routing.InitialRoutes(1),
+		Nodes: []routing.Node{{Name: "node-1", Address: "node-1:1"}},
+		Cells: []routing.Cell{{ID: 0, Nodes: nodes}, {ID: 1, Nodes: nodes}, {ID: 2, Nodes: nodes}},
+	})
+	require.NoError(t, err)
+	owner := &ownership.State{Cell: 2, Records: []ownership.Record{{Span: routing.FullSpan, Cell: 2, Epoch: 3}}}
+	state, err := cell.RecoveryEffects(ownership.Recovery{State: owner})
+	require.NoError(t, err)
+
+	network, server := transporttest.NewNetwork(), grpc.NewServer()
+	manifest := &peerpb.ReplicaManifest{Cell: &peerpb.CellDescriptor{}}
+	peerpb.RegisterHostServiceServer(server, fakeHost{replica: &peerpb.ReplicaInspection{Manifest: manifest, LastIndex: 9, State: state}})
+	listener, err := network.Listen("node-1:1")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	pool := transport.NewPool(transport.Dialer{Network: network})
+	defer pool.Close()
+
+	region := Region{Pool: pool, Map: routingMap, Cells: status.ObserveCells(routingMap, nil)}
+	effects, err := region.correctOwnership(t.Context(), newEmptyState(1), &cellindexv1.CellRecoveryPlan{})
+	require.NoError(t, err)
+	recovered, err := cell.ParseReplicaState(effects, 1)
+	require.NoError(t, err)
+	require.Empty(t, recovered.ListOwned(), "cell 2 also owns the span")
+}

@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+)
+
+const (
+	// inspectionTimeout allows for opening the log and store of a suspect replica.
+	inspectionTimeout = 10 * time.Second
+	// reconnectTimeout exceeds the longest backoff of a transport.Pool.
+	reconnectTimeout  = time.Second
+	startPollInterval = 50 * time.Millisecond
+)
+
+// survey is what the reachable nodes hold of one cell.
+type survey struct {
+	cell routing.CellID
+	// mappedNodes host the cell according to the routing map.
+	mappedNodes    []string
+	reachableNodes map[string]routing.Node
+	// copies is sorted by node and sequence.
+	copies []replicaCopy
+}
+
+// replicaCopy is one replica directory on a reachable node.
+type replicaCopy struct {
+	*peerpb.ReplicaInspection
+	node routing.Node
+}
+
+// canBecomeReadable is true of a replica that is starting or quarantined.
+func (c replicaCopy) canBecomeReadable() bool {
+	return c.OpenError != "" && c.Manifest.Suspicion == nil
+}
+
+// canReplicaReturn reports whether a mapped node can have a replica that the survey has not read.
+func (s survey) canReplicaReturn() bool {
+	return slices.ContainsFunc(s.copies, replicaCopy.canBecomeReadable) || slices.ContainsFunc(s.mappedNodes, func(node string) bool {
+		_, isReachable := s.reachableNodes[node]
+		return !isReachable
+	})
+}
+
+// surveyRegion asks every node, because the map may not list the cell's latest members.
+func (r Region) surveyRegion(ctx context.Context, cell routing.CellID) survey {
+	return r.surveyNodes(ctx, cell, r.Map.Nodes())
+}
+
+func (r Region) surveyNodes(ctx context.Context, cell routing.CellID, nodes []routing.Node) survey {
+	inspections := peer.CallAll(ctx, r.Pool, nodes, inspectionTimeout,
+		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.InspectReplicasResponse, error) {
+			waitUntilConnected(ctx, connection)
+			return peerpb.NewHostServiceClient(connection).InspectReplicas(ctx, r.newTarget(node, cell))
+		})
+	mapped, _ := r.Map.Cell(cell)
+	result := survey{cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}}
+	for _, node := range nodes {
+		if response := inspections[node.Name]; response != nil {
+			result.reachableNodes[node.Name] = node
+			for _, inspection := range response.Replicas {
+				result.copies = append(result.copies, replicaCopy{inspection, node})
+			}
+		}
+	}
+	return result
+}
+
+// waitUntilStarted keeps a cell that was just recovered from counting as unreachable
+// in the recovery of the next one. It gives up after inspectionTimeout.
+func (r Region) waitUntilStarted(ctx context.Context, cell routing.CellID, node routing.Node) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	for concurrent.Sleep(ctx, startPollInterval) {
+		if !slices.ContainsFunc(r.surveyNodes(ctx, cell, []routing.Node{node}).copies, replicaCopy.canBecomeReadable) {
+			return
+		}
+	}
+}
+
+// waitUntilConnected keeps a node that has just restarted from counting as unreachable.
+func waitUntilConnected(ctx context.Context, connection *grpc.ClientConn) {
+	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)
+	defer cancel()
+	connection.WaitForStateChange(ctx, connectivity.TransientFailure)
+}
+
+func (r Region) newTarget(node routing.Node, cell routing.CellID) *peerpb.HostTarget {
+	return &peerpb.HostTarget{RegionId: r.Map.RegionID(), Node: node.Name, CellId: uint32(cell)}
+}

@@ -1,0 +1,178 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
+// The values of CellReplicaStatus.State.
+const (
+	stateLeader       = "leader"
+	stateFollower     = "follower"
+	stateLagging      = "lagging"
+	stateStalled      = "stalled"
+	stateDisconnected = "disconnected"
+	stateLeaderless   = "leaderless"
+	stateStarting     = "starting"
+	stateQuarantined  = "quarantined"
+	stateSuspect      = "suspect"
+	stateRebuilding   = "rebuilding"
+	stateMissing      = "missing"
+	stateUnreachable  = "unreachable"
+)
+
+var stoppedStates = map[peerpb.ReplicaReport_State]string{
+	peerpb.ReplicaReport_STARTING:    stateStarting,
+	peerpb.ReplicaReport_QUARANTINED: stateQuarantined,
+	peerpb.ReplicaReport_SUSPECT:     stateSuspect,
+}
+
+// Cell is what the reachable nodes report about one cell.
+type Cell struct {
+	ID     routing.CellID
+	Status *cellindexv1.CellStatus
+	// Descriptor is the newest that a running replica has applied, or nil.
+	Descriptor *peerpb.CellDescriptor
+	// Leader is the report of the serving leader with the highest term, or nil.
+	Leader *peerpb.ReplicaReport
+	// Replicas is keyed by node name.
+	Replicas map[string]*peerpb.ReplicaReport
+
+	mappedNodes []string
+	nodeReports Reports
+	term        uint64
+}
+
+func observeCell(cell routing.Cell, replicas map[string]*peerpb.ReplicaReport, nodeReports Reports) *Cell {
+	c := &Cell{ID: cell.ID, Replicas: replicas, mappedNodes: cell.Nodes, nodeReports: nodeReports}
+	for _, report := range replicas {
+		if descriptor := report.Status.GetCell(); descriptor.IsNewerThan(c.Descriptor) {
+			c.Descriptor = descriptor
+		}
+	}
+	for _, report := range replicas {
+		status := report.Status
+		if status == nil || status.Cell.Incarnation != c.Descriptor.Incarnation {
+			continue
+		}
+		c.term = max(c.term, status.Term)
+		if status.Serving && status.Term > c.Leader.GetStatus().GetTerm() {
+			c.Leader = report
+		}
+	}
+	c.Status = c.evaluate()
+	return c
+}
+
+// ParseOwnership returns the state that the leader of a data cell reports, or nil
+// unless the cell serves.
+func (c *Cell) ParseOwnership() (*ownership.State, error) {
+	if !c.Status.Serving || !c.Leader.GetCell().GetIsLeader() {
+		return nil, nil
+	}
+	return ownership.ParseReport(c.ID, c.Leader.Cell)
+}
+
+func (c *Cell) evaluate() *cellindexv1.CellStatus {
+	cell := &cellindexv1.CellStatus{Id: c.ID.String(), Incarnation: c.Descriptor.GetIncarnation(), Term: c.term}
+	activeVoterCount := 0
+	for _, member := range c.listMembers() {
+		replica := c.evaluateMember(member)
+		cell.Replicas = append(cell.Replicas, replica)
+		cell.DiskBytes = max(cell.DiskBytes, replica.DiskBytes)
+		if !replica.Voter {
+			cell.Learners = append(cell.Learners, member.Node)
+			continue
+		}
+		cell.Voters = append(cell.Voters, member.Node)
+		if replica.Healthy {
+			cell.HealthyVoterCount++
+		}
+		if c.FindProgress(member.ReplicaId).GetActive() {
+			activeVoterCount++
+		}
+	}
+
+	load, contents := c.Leader.GetCell().GetLoad(), c.Leader.GetCell().GetContents()
+	cell.CallsPerSecond = load.GetReadsPerSecond() + load.GetWritesPerSecond()
+	cell.BucketCount, cell.ObjectCount = contents.GetBucketCount(), contents.GetObjectCount()
+	cell.Leader = c.Descriptor.FindMember(c.Leader.GetReplicaId()).GetNode()
+	cell.Serving = activeVoterCount > len(cell.Voters)/2
+	switch {
+	case !cell.Serving:
+		cell.Health = cellindexv1.Health_HEALTH_UNAVAILABLE
+	case int(cell.HealthyVoterCount) < len(cell.Voters):
+		cell.Health = cellindexv1.Health_HEALTH_DEGRADED
+	default:
+		cell.Health = cellindexv1.Health_HEALTH_HEALTHY
+	}
+	return cell
+}
+
+// listMembers falls back to the routing map if no replica of the cell runs.
+func (c *Cell) listMembers() []*peerpb.Member {
+	if c.Descriptor != nil {
+		return c.Descriptor.Members
+	}
+	var members []*peerpb.Member
+	for _, node := range c.mappedNodes {
+		members = append(members, &peerpb.Member{ReplicaId: c.Replicas[node].GetReplicaId(), Node: node})
+	}
+	return members
+}
+
+func (c *Cell) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaStatus {
+	replica := &cellindexv1.CellReplicaStatus{Id: member.ReplicaId, Node: member.Node, Voter: member.IsVoter()}
+	report := c.Replicas[member.Node]
+	switch {
+	case c.nodeReports[member.Node] == nil:
+		replica.State = stateUnreachable
+	case report == nil:
+		replica.State, replica.Detail = stateMissing, "the node has no files for it"
+	case report.ReplicaId > member.ReplicaId:
+		replica.State, replica.Detail = stateRebuilding, fmt.Sprintf("replica %d on the same node replaces it", report.ReplicaId)
+	case report.ReplicaId != 0 && report.ReplicaId != member.ReplicaId:
+		replica.State, replica.Detail = stateMissing, fmt.Sprintf("the node has replica %d instead", report.ReplicaId)
+	case report.Status == nil:
+		replica.State = stoppedStates[report.State]
+		replica.Detail, _, _ = strings.Cut(report.Detail, "\n")
+	default:
+		replica.AppliedIndex, replica.DiskBytes, replica.UnflushedBytes = report.Status.AppliedIndex, report.DiskBytes, report.UnflushedBytes
+		replica.State, replica.Detail = c.describeRunningMember(member, report)
+		replica.Healthy = replica.State == stateLeader || replica.State == stateFollower
+	}
+	return replica
+}
+
+func (c *Cell) describeRunningMember(member *peerpb.Member, report *peerpb.ReplicaReport) (state, detail string) {
+	switch progress := c.FindProgress(member.ReplicaId); {
+	case report.Status.Stalled:
+		return stateStalled, "its disk makes no progress"
+	case c.Leader == nil:
+		return stateLeaderless, ""
+	case report == c.Leader:
+		return stateLeader, ""
+	case !progress.GetActive():
+		return stateDisconnected, "the leader receives no answer from it"
+	case progress.ReceivingSnapshot:
+		return stateLagging, "it is receiving a snapshot"
+	case !progress.Healthy:
+		return stateLagging, fmt.Sprintf("it has synced index %d of %d", progress.MatchIndex, c.Leader.Status.CommitIndex)
+	}
+	return stateFollower, ""
+}
+
+// FindProgress returns the leader's view of a member, or nil.
+func (c *Cell) FindProgress(replicaID uint64) *peerpb.MemberProgress {
+	members := c.Leader.GetStatus().GetMembers()
+	if index := slices.IndexFunc(members, func(progress *peerpb.MemberProgress) bool { return progress.ReplicaId == replicaID }); index >= 0 {
+		return members[index]
+	}
+	return nil
+}

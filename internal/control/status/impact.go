@@ -1,0 +1,85 @@
+package status
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// accountShares estimates how many accounts depend on a set of cells.
+type accountShares struct {
+	// keyFractions is the fraction of the routing keys that each cell owns.
+	keyFractions     map[routing.CellID]float64
+	shardsPerAccount int
+}
+
+func newAccountShares(routingMap *routing.Map) accountShares {
+	shares := accountShares{map[routing.CellID]float64{}, routingMap.Hasher().ShardsPerAccount()}
+	for route := range routingMap.Routes() {
+		shares.keyFractions[route.Cell] += route.Span.Fraction()
+	}
+	return shares
+}
+
+// estimateFraction returns the probability that an account has a shard in cells.
+func (s accountShares) estimateFraction(cells []routing.CellID) float64 {
+	keyFraction := 0.0
+	for _, cell := range cells {
+		keyFraction += s.keyFractions[cell]
+	}
+	return 1 - math.Pow(max(0, 1-keyFraction), float64(s.shardsPerAccount))
+}
+
+func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map, cells []*Cell) {
+	var serving []*Cell
+	var stopped []routing.CellID
+	for _, cell := range cells {
+		switch {
+		case cell.ID == routing.ControlCell:
+		case cell.Status.Serving:
+			serving = append(serving, cell)
+		default:
+			stopped = append(stopped, cell.ID)
+		}
+	}
+	shares := newAccountShares(routingMap)
+	region.AffectedAccountFraction = shares.estimateFraction(stopped)
+	region.MaxCellOverlap = findMaxOverlap(cells)
+	region.WorstNodeFailure = findWorstFailure(serving, shares, func(node string) string { return node })
+	region.WorstRackFailure = findWorstFailure(serving, shares, func(name string) string {
+		node, _ := routingMap.Node(name)
+		return node.Rack
+	})
+}
+
+// findWorstFailure returns the failure domain whose loss, on top of the voters
+// that are unhealthy now, affects the most accounts.
+func findWorstFailure(cells []*Cell, shares accountShares, getDomain func(node string) string) *cellindexv1.FailureImpact {
+	stoppedByDomain := map[string][]routing.CellID{}
+	for _, cell := range cells {
+		healthyCounts := map[string]int{}
+		for _, replica := range cell.Status.Replicas {
+			if replica.Voter && replica.Healthy {
+				healthyCounts[getDomain(replica.Node)]++
+			}
+		}
+		for domain, lostCount := range healthyCounts {
+			if lostCount > cell.CountSpareVoters() {
+				stoppedByDomain[domain] = append(stoppedByDomain[domain], cell.ID)
+			}
+		}
+	}
+	worst := &cellindexv1.FailureImpact{}
+	for _, domain := range slices.Sorted(maps.Keys(stoppedByDomain)) {
+		if fraction := shares.estimateFraction(stoppedByDomain[domain]); worst.Subject == "" || fraction > worst.AccountFraction {
+			worst.Subject, worst.AccountFraction = domain, fraction
+		}
+	}
+	for _, cell := range stoppedByDomain[worst.Subject] {
+		worst.Cells = append(worst.Cells, cell.String())
+	}
+	return worst
+}

@@ -1,0 +1,79 @@
+// Package status computes the health of a region from the reports of its nodes.
+// It needs only a routing map, so it works while the control cell is down.
+package status
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+const reportTimeout = 2 * time.Second
+
+// Service implements cellindexv1.StatusServiceServer.
+type Service struct {
+	cellindexv1.UnimplementedStatusServiceServer
+
+	NodeName string
+	Maps     *mapstore.Store
+	Pool     *transport.Pool
+}
+
+// GetStatus calls every node of the region.
+func (s *Service) GetStatus(ctx context.Context, _ *cellindexv1.GetStatusRequest) (*cellindexv1.RegionStatus, error) {
+	routingMap := s.Maps.Current()
+	if routingMap == nil {
+		return nil, grpcstatus.Errorf(codes.FailedPrecondition, "node %s is not part of a region: run cellindex init, or start it with --join", s.NodeName)
+	}
+	region := Evaluate(routingMap, CollectReports(ctx, s.Pool, routingMap))
+	region.Observer = s.NodeName
+	return region, ctx.Err()
+}
+
+// Reports holds the report of each reachable node by name.
+type Reports map[string]*peerpb.NodeReport
+
+// CollectReports asks every node in routingMap for its report. A process that
+// answers under another name or for another region does not count.
+func CollectReports(ctx context.Context, pool *transport.Pool, routingMap *routing.Map) Reports {
+	return peer.CallAll(ctx, pool, routingMap.Nodes(), reportTimeout,
+		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
+			report, err := peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
+			if err == nil && (report.Name != node.Name || (report.RegionId != "" && report.RegionId != routingMap.RegionID())) {
+				err = fmt.Errorf("%s is node %q of region %q, expected node %q", node.Address, report.Name, report.RegionId, node.Name)
+			}
+			return report, err
+		})
+}
+
+// CollectWithNewestMap adopts the newest routing map that any reachable node holds,
+// and returns it with the reports of its nodes.
+func CollectWithNewestMap(ctx context.Context, pool *transport.Pool, maps *mapstore.Store) (routingMap *routing.Map, reports Reports, err error) {
+	for routingMap != maps.Current() {
+		routingMap = maps.Current()
+		reports = CollectReports(ctx, pool, routingMap)
+		for _, report := range reports {
+			if routing.ParseVersion(report.RoutingMapVersion).Compare(maps.Current().Version()) <= 0 {
+				continue
+			}
+			if err := maps.RefreshFrom(ctx, pool, report.Address); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	if routingMap == nil {
+		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, "node is not part of a region")
+	}
+	return routingMap, reports, nil
+}

@@ -1,0 +1,18 @@
+package status
+
+import "github.com/vokara/cellindex/internal/control/placement"
+
+// FindVoterWithoutData returns the node of a voter that is known to have no valid files, or "".
+func (c *Cell) FindVoterWithoutData() string {
+	for _, replica := range c.Status.Replicas {
+		if replica.Voter && (replica.State == stateMissing || replica.State == stateSuspect) {
+			return replica.Node
+		}
+	}
+	return ""
+}
+
+// CountSpareVoters returns how many more voters the cell can lose.
+func (c *Cell) CountSpareVoters() int {
+	return int(c.Status.HealthyVoterCount) - placement.CountMajority(len(c.Status.Voters))
+}

@@ -1,0 +1,242 @@
+package admission
+
+import (
+	"sync"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/fairqueue"
+	"github.com/vokara/cellindex/internal/base/scheduling"
+)
+
+const (
+	// A shorter backlog means that the cell is slow, not that the account is busy.
+	minRefusedBacklog = 8
+
+	// maxHeldSize bounds the memory of a cell's queued and active calls, each of
+	// which counts as its encoded size plus callOverhead. An account that has
+	// queued calls is refused at maxBacklogSize, which leaves room for the others.
+	maxHeldSize    = 48 << 20
+	maxBacklogSize = 32 << 20
+	callOverhead   = 1 << 10
+
+	// A call is active from the start of its execution until Release, which
+	// includes replication. The limits keep a backlog in the fair queue, and out of
+	// the replica's FIFO queue. One account cannot reach maxActiveCost with mutations,
+	// so those that wait for a move do not block other accounts.
+	maxActiveCost            = 16384
+	maxActiveSize            = 16 << 20
+	maxActiveCallsPerAccount = 4096
+)
+
+// The errors of refused calls. They are shared so that a refusal allocates nothing.
+var (
+	errAccountBacklog = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
+		"the cell is overloaded: earlier calls of this account have been queued for over %v", maxQueueDelay)
+	errQueueFull = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
+		"the cell is overloaded: it holds over %d MiB of calls", maxBacklogSize>>20)
+	errExpired = cellindexv1.NewError(cellindexv1.Error_OVERLOADED, "the call timed out in the cell's queue")
+	errClosed  = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "the node is stopping")
+)
+
+// Ticket describes one call of type C to a Queue.
+type Ticket[C any] struct {
+	Call    C
+	Account string
+	// Cost estimates the work in units of one lookup. It is at least 1.
+	Cost int
+	// Size is the encoded size of the request in bytes.
+	Size int
+	// A call that has not started by ExpiryTime is refused.
+	ArrivalTime, ExpiryTime time.Time
+
+	// position is the length of the account's queue just after the call entered it.
+	position int
+	flow     *fairqueue.Flow[*Ticket[C]]
+}
+
+// describeBacklog returns what t finds in the queue of its account, which begins with oldest.
+func (t *Ticket[C]) describeBacklog(oldest *Ticket[C]) backlog {
+	return backlog{t.ArrivalTime.Sub(oldest.ArrivalTime), float64(t.position) / float64(oldest.position)}
+}
+
+// Executor runs the calls of one cell.
+type Executor[C any] interface {
+	// Execute starts a batch of calls. It may block on the cell's disk, and must
+	// not retain the slice. Each call's ticket must later be passed to Release.
+	Execute(calls []C)
+	// Refuse answers a call that is never executed. It must not block or modify reason.
+	Refuse(call C, reason *cellindexv1.Error)
+}
+
+// Stats describes one Queue. The last four fields count events since its creation.
+type Stats struct {
+	QueuedCalls, Workers                           int
+	InlineCalls, WorkerCalls, RefusedCalls, Stalls uint64
+}
+
+// Queue admits the calls to one cell.
+type Queue[C any] struct {
+	controller *Controller
+	executor   Executor[C]
+
+	// mutex guards the fields below. Release it with unlock.
+	mutex                            sync.Mutex
+	waiting                          *fairqueue.Queue[*Ticket[C]]
+	heldSize, activeSize, activeCost int
+	// refusals are delivered by unlock.
+	refusals   []refusal[C]
+	closed     bool
+	stats      Stats
+	delayLimit delayLimit
+
+	// unitDuration is the moving average of the execution time per unit of cost.
+	unitDuration time.Duration
+	// batchStartTime is when a worker was last started or last took a batch.
+	batchStartTime time.Time
+	// lastQueueDelay is how long the most recently started call was queued.
+	lastQueueDelay time.Duration
+	inline         inlineState[C]
+	processors     scheduling.ProcessorGauge
+}
+
+type refusal[C any] struct {
+	call   C
+	reason *cellindexv1.Error
+}
+
+// NewQueue returns an empty queue that lasts as long as controller.
+func NewQueue[C any](controller *Controller, executor Executor[C]) *Queue[C] {
+	q := &Queue[C]{
+		controller: controller,
+		executor:   executor,
+		waiting:    fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
+		inline:     inlineState[C]{limiter: scheduling.NewDutyCycleLimiter(inlineShare, maxInlineBurst)},
+	}
+	controller.watch(q)
+	return q
+}
+
+// Enqueue passes calls to the cell's workers, or refuses them. It does not block.
+func (q *Queue[C]) Enqueue(tickets []*Ticket[C]) {
+	q.mutex.Lock()
+	defer q.unlock()
+	q.enqueueLocked(tickets)
+}
+
+func (q *Queue[C]) enqueueLocked(tickets []*Ticket[C]) {
+	q.admitLocked(tickets)
+	q.addWorkerIfBlockedLocked(tickets[0].ArrivalTime)
+}
+
+// Release ends an executed call. It does not block.
+func (q *Queue[C]) Release(ticket *Ticket[C]) {
+	q.mutex.Lock()
+	defer q.unlock()
+	q.activeCost -= ticket.Cost
+	q.activeSize -= ticket.Size
+	q.removeLocked(ticket)
+}
+
+// Stats returns the current state and counts.
+func (q *Queue[C]) Stats() Stats {
+	q.mutex.Lock()
+	defer q.unlock()
+	q.stats.QueuedCalls = q.waiting.Len()
+	return q.stats
+}
+
+// Close refuses all queued and future calls.
+func (q *Queue[C]) Close() {
+	q.mutex.Lock()
+	defer q.unlock()
+	q.closed = true
+	q.waiting.RemoveFunc(func(ticket *Ticket[C]) bool {
+		q.refuseLocked(ticket, errClosed)
+		return true
+	})
+}
+
+// unlock ensures that calls which can run have a worker, releases the mutex and delivers refusals.
+func (q *Queue[C]) unlock() {
+	if q.stats.Workers == 0 && q.canRunLocked() {
+		q.addWorkerLocked()
+	}
+	refusals := q.refusals
+	q.refusals = nil
+	q.mutex.Unlock()
+	for _, refused := range refusals {
+		q.executor.Refuse(refused.call, refused.reason)
+	}
+}
+
+func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
+	for _, ticket := range tickets {
+		oldest, queuedCount := q.waiting.Peek(ticket.Account)
+		ticket.position = queuedCount + 1
+		hasBacklog := queuedCount > 0
+		switch {
+		case q.closed:
+			q.refuseLocked(ticket, errClosed)
+		case queuedCount >= minRefusedBacklog && !q.delayLimit.admitCall(ticket.describeBacklog(oldest), ticket.ArrivalTime, ticket.ExpiryTime):
+			q.refuseLocked(ticket, errAccountBacklog)
+		case q.heldSize >= maxHeldSize, hasBacklog && q.heldSize >= maxBacklogSize:
+			q.delayLimit.recordOverload(ticket.ArrivalTime)
+			q.refuseLocked(ticket, errQueueFull)
+		default:
+			q.heldSize += ticket.Size + callOverhead
+			q.waiting.Push(ticket.Account, ticket)
+		}
+	}
+}
+
+func (q *Queue[C]) refuseLocked(ticket *Ticket[C], reason *cellindexv1.Error) {
+	q.stats.RefusedCalls++
+	q.refusals = append(q.refusals, refusal[C]{ticket.Call, reason})
+}
+
+func (q *Queue[C]) removeLocked(ticket *Ticket[C]) {
+	q.heldSize -= ticket.Size + callOverhead
+	q.waiting.Release(ticket.flow)
+}
+
+func (q *Queue[C]) canRunLocked() bool {
+	return q.waiting.Ready() && q.activeCost < maxActiveCost && q.activeSize < maxActiveSize
+}
+
+// takeBatchLocked makes calls active until their cost reaches costLimit. It
+// appends them to batch, and refuses the expired calls that it meets.
+func (q *Queue[C]) takeBatchLocked(batch []C, costLimit int, now time.Time) (_ []C, cost int) {
+	for cost < costLimit && q.canRunLocked() {
+		ticket, flow := q.waiting.Pop()
+		ticket.flow = flow
+		if now.After(ticket.ExpiryTime) {
+			q.removeLocked(ticket)
+			q.refuseLocked(ticket, errExpired)
+			continue
+		}
+		q.lastQueueDelay = now.Sub(ticket.ArrivalTime)
+		flow.SkipTurns(ticket.Cost - 1)
+		q.activeCost += ticket.Cost
+		q.activeSize += ticket.Size
+		cost += ticket.Cost
+		batch = append(batch, ticket.Call)
+	}
+	return batch, cost
+}
+
+// executeLocked releases the mutex while it executes batch, and returns the time afterwards.
+func (q *Queue[C]) executeLocked(batch []C, cost int, startTime time.Time) time.Time {
+	if len(batch) == 0 {
+		return startTime
+	}
+	q.unlock()
+	q.executor.Execute(batch)
+	clear(batch)
+	endTime := time.Now()
+	q.mutex.Lock()
+	// The bound on a sample keeps one preemption from shrinking many batches.
+	sample := min(endTime.Sub(startTime)/time.Duration(cost), 4*q.unitDuration+minUnitDuration)
+	q.unitDuration += (sample - q.unitDuration) / 4
+	return endTime
+}

@@ -1,0 +1,132 @@
+package callserver
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/node/admission"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+)
+
+type ticket = admission.Ticket[*call]
+
+// call holds what each layer needs for one call, in one pooled object.
+type call struct {
+	sender     *replySender
+	executor   *executor
+	message    callpb.Call
+	ticket     ticket
+	cellCall   cell.Call
+	reply      callpb.Reply
+	leadership callpb.Leadership
+}
+
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
+// newCall returns a call that is valid until its reply is sent.
+func newCall(sender *replySender) *call {
+	c := callPool.Get().(*call)
+	c.sender = sender
+	sender.pendingCallCount.Add(1)
+	return c
+}
+
+// completeRequest returns the request with the fields that the client sent beside it.
+func (c *call) completeRequest() *cellindexv1.Request {
+	request := c.message.Request
+	if c.message.RequestId != "" && request.IsMutation() {
+		request.SetRequestID(c.message.RequestId)
+	}
+	if c.message.CommitDeadline != 0 && request.IsMutation() {
+		request.SetCommitDeadline(c.message.CommitDeadline)
+	}
+	return request
+}
+
+// prepare describes a valid call to admission and to its cell. It computes the
+// routing key itself, so that no client can choose where a request is stored.
+func (c *call) prepare(executor *executor, hasher routing.Hasher, size int, now time.Time) {
+	request := c.message.Request
+	c.executor = executor
+	c.ticket = ticket{
+		Call:        c,
+		Account:     request.Account(),
+		Cost:        estimateCost(request),
+		Size:        size,
+		ArrivalTime: now,
+		ExpiryTime:  now.Add(time.Duration(c.message.TimeoutMilliseconds) * time.Millisecond),
+	}
+	key, spanScoped := request.StartKey()
+	if !spanScoped {
+		key = hasher.Key(c.ticket.Account, request.Bucket())
+	}
+	c.cellCall = cell.Call{
+		Request:           request,
+		Key:               key,
+		GeneratedID:       c.message.RequestId != "",
+		GeneratedDeadline: c.message.CommitDeadline != 0,
+		HandoffProof:      c.message.HandoffProof,
+		AllowUnconfirmed:  c.message.AllowUnconfirmed,
+		FollowerReadCount: int(min(c.message.FollowerReadCount, callpb.MaxFollowerReadCount)),
+		Completer:         c,
+	}
+}
+
+// CompleteCall sends the cell's result.
+func (c *call) CompleteCall(result *cell.Result) {
+	c.executor.queue.Release(&c.ticket)
+	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
+	c.reply.Busy = result.RequestsFollowerReads || c.executor.demand.busy.Load()
+	if c.message.ReportSpan && result.SpanTime != 0 {
+		c.reply.Span = result.Span.Proto()
+	}
+	if claim := result.Unconfirmed; claim != nil {
+		c.leadership = callpb.Leadership{Incarnation: claim.Incarnation, Term: claim.Term, Leader: claim.ReplicaID, Voters: claim.Voters}
+		c.reply.Unconfirmed = &c.leadership
+	}
+	c.sendReply()
+}
+
+// fail answers a call that admission does not count as active.
+func (c *call) fail(failure *cellindexv1.Error) {
+	c.reply.Error = failure
+	c.sendReply()
+}
+
+func (c *call) sendReply() {
+	c.reply.Id, c.reply.Cell = c.message.Id, c.message.Cell
+	c.sender.sendReply(&c.reply)
+	index.RecycleResponse(c.reply.Response)
+	*c = call{}
+	callPool.Put(c)
+}
+
+const (
+	// listedEntriesPerLookup is how many entries of a page cost as much as one lookup.
+	listedEntriesPerLookup = 16
+	fullPageSize           = 1000
+)
+
+// estimateCost returns the work of a request in units of one lookup.
+func estimateCost(request *cellindexv1.Request) int {
+	pageSize := int32(0)
+	switch body := request.Body.(type) {
+	case *cellindexv1.Request_DeleteObjects:
+		return 1 + len(body.DeleteObjects.Objects)
+	case *cellindexv1.Request_CompleteMultipartUpload:
+		return 1 + len(body.CompleteMultipartUpload.Parts)/listedEntriesPerLookup
+	case *cellindexv1.Request_ListObjects:
+		pageSize = cmp.Or(body.ListObjects.GetMaxKeys(), fullPageSize)
+	case *cellindexv1.Request_ListObjectVersions:
+		pageSize = cmp.Or(body.ListObjectVersions.GetMaxKeys(), fullPageSize)
+	case *cellindexv1.Request_ListBuckets, *cellindexv1.Request_ListParts,
+		*cellindexv1.Request_ListMultipartUploads, *cellindexv1.Request_FetchGarbage, *cellindexv1.Request_ResolveLocation:
+		pageSize = fullPageSize
+	}
+	return 1 + int(min(pageSize, fullPageSize))/listedEntriesPerLookup
+}

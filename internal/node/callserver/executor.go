@@ -1,0 +1,56 @@
+package callserver
+
+import (
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/node/admission"
+)
+
+// maxUnsentReplySize is the backlog of replies on a connection beyond which its
+// listings are refused: a cell can produce pages faster than a network sends them.
+const maxUnsentReplySize = 4 << 20
+
+var errSlowClient = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
+	"over %d MiB of earlier replies wait to be sent to this client", maxUnsentReplySize>>20)
+
+// executor connects the admission queue of one cell to whichever replica of it the node hosts.
+type executor struct {
+	id       routing.CellID
+	findCell func(routing.CellID) Cell
+	queue    *admission.Queue[*call]
+	demand   demandMeter
+}
+
+func newExecutor(server *Server, id routing.CellID) *executor {
+	e := &executor{id: id, findCell: server.config.FindCell}
+	e.queue = admission.NewQueue(server.controller, e)
+	return e
+}
+
+func (e *executor) Execute(calls []*call) {
+	hosted := e.findCell(e.id)
+	cellCalls := make([]*cell.Call, 0, len(calls))
+	batch := demandSample{startTime: time.Now(), callCount: len(calls)}
+	for _, c := range calls {
+		c.reply.QueueDelayMilliseconds = uint32(batch.startTime.Sub(c.ticket.ArrivalTime).Milliseconds())
+		batch.followerReadCount += c.cellCall.FollowerReadCount
+		switch {
+		case hosted == nil:
+			c.CompleteCall(&cell.Result{Error: newNotHostedError(e.id)})
+		case c.ticket.Cost > 1 && c.sender.stream.QueuedSize() > maxUnsentReplySize:
+			c.CompleteCall(&cell.Result{Error: errSlowClient})
+		default:
+			cellCalls = append(cellCalls, &c.cellCall)
+		}
+	}
+	if len(cellCalls) > 0 {
+		hosted.Submit(cellCalls...)
+	}
+	batch.executionDuration = time.Since(batch.startTime)
+	e.demand.record(batch)
+}
+
+func (e *executor) Refuse(c *call, reason *cellindexv1.Error) { c.fail(reason) }

@@ -1,0 +1,157 @@
+// Package callserver serves the data calls that arrive at a node.
+//
+// It decodes calls from client streams, authorizes and validates them, passes
+// them through admission to their cells, and sends the replies. A cached read
+// of a lightly loaded cell completes on the goroutine that read it from the
+// socket. A Server is safe for concurrent use.
+package callserver
+
+import (
+	"context"
+	"sync"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/node/admission"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+// Cell is the node's replica of a data cell. *cell.Cell implements it.
+type Cell interface {
+	// Submit starts calls. It may block on the replica's disk.
+	Submit(calls ...*cell.Call)
+	// PrepareFollowerReads must not block; see cell.Cell.
+	PrepareFollowerReads(calls []*cell.Call, submit func())
+	// TermState must not block.
+	TermState() *replica.TermState
+}
+
+// Config configures a Server.
+type Config struct {
+	// Maps supplies the region's ID and routing hash.
+	Maps *mapstore.Store
+	// FindCell returns nil unless the node has a replica of the cell that may
+	// vote and answer. It must not block.
+	FindCell func(routing.CellID) Cell
+	// Dialer and Address, the node's own, serve to forward unary calls.
+	Dialer  transport.Dialer
+	Address string
+}
+
+// Server serves the calls of all cells of one node.
+type Server struct {
+	config     Config
+	controller *admission.Controller
+	congestion congestionControl
+
+	executors concurrent.Map[routing.CellID, *executor]
+	// creationMutex serializes additions to executors.
+	creationMutex sync.Mutex
+
+	forwarderMutex sync.Mutex
+	// forwarder is nil until the first unary call.
+	forwarder *client.Client
+}
+
+// New returns a server. Register Accept for callpb.Protocol, and Do as the IndexService.
+func New(config Config) *Server {
+	return &Server{config: config, controller: admission.NewController()}
+}
+
+// Accept is the transport.Acceptor of client streams.
+func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
+	identity := security.IdentifyConnection(stream.TLSState())
+	if err := identity.Authorize(security.Discover); err != nil {
+		return nil, err
+	}
+	return &connection{server: s, stream: stream, caller: newCaller(identity)}, nil
+}
+
+// Do serves a unary gRPC call for a bucket of any cell. It authorizes the
+// caller, and then routes and retries the call like any client.
+func (s *Server) Do(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+	if denial := newCaller(security.IdentifyCaller(ctx)).authorize(request.Account()); denial != nil {
+		return nil, denial
+	}
+	forwarder, err := s.getForwarder(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return forwarder.Do(ctx, request)
+}
+
+func (s *Server) getForwarder(ctx context.Context) (_ *client.Client, err error) {
+	if s.config.Maps.Current() == nil {
+		return nil, cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "the node has not joined a region")
+	}
+	s.forwarderMutex.Lock()
+	defer s.forwarderMutex.Unlock()
+	if s.forwarder == nil {
+		dialer := s.config.Dialer
+		s.forwarder, err = client.New(ctx, client.Config{Endpoints: []string{s.config.Address}, Network: dialer.Network, GetTLS: dialer.TLS})
+	}
+	return s.forwarder, err
+}
+
+// Stats returns the admission statistics of each cell that has received a call.
+func (s *Server) Stats() map[routing.CellID]admission.Stats {
+	stats := make(map[routing.CellID]admission.Stats)
+	for id, e := range s.executors.All() {
+		stats[id] = e.queue.Stats()
+	}
+	return stats
+}
+
+// Close refuses queued calls and waits for workers. Stop the transport.Server first.
+func (s *Server) Close() {
+	for _, e := range s.executors.All() {
+		e.queue.Close()
+	}
+	s.controller.Close()
+
+	s.forwarderMutex.Lock()
+	defer s.forwarderMutex.Unlock()
+	if s.forwarder != nil {
+		s.forwarder.Close()
+	}
+}
+
+// getExecutor returns nil for a cell that the node has never hosted.
+func (s *Server) getExecutor(id routing.CellID) *executor {
+	if e := s.executors.Load(id); e != nil || s.config.FindCell(id) == nil {
+		return e
+	}
+	s.creationMutex.Lock()
+	defer s.creationMutex.Unlock()
+	if s.executors.Load(id) == nil {
+		s.executors.Store(id, newExecutor(s, id))
+	}
+	return s.executors.Load(id)
+}
+
+// caller is an identity with its role checked once for all its calls.
+type caller struct {
+	identity   security.Identity
+	roleDenial error
+}
+
+func newCaller(identity security.Identity) caller {
+	return caller{identity, identity.Authorize(security.AccessData)}
+}
+
+func (c caller) authorize(account string) *cellindexv1.Error {
+	denial := c.roleDenial
+	if denial == nil {
+		denial = c.identity.AuthorizeAccount(account)
+	}
+	if denial == nil {
+		return nil
+	}
+	return cellindexv1.NewError(cellindexv1.Error_PERMISSION_DENIED, denial.Error())
+}

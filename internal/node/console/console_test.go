@@ -1,0 +1,103 @@
+package console
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+var screenshotPath = flag.String("screenshot", "", "write the browser's view of a large region to this PNG file")
+
+const markupName = `"><img src=x onerror=alert(1)><script>document.title='changed'</script>`
+
+// newLargeSnapshot returns 1,000 nodes and 8,192 cells, with a rack and the control cell down.
+func newLargeSnapshot(context.Context) (Snapshot, error) {
+	region := &cellindexv1.RegionStatus{RegionId: "test", Health: cellindexv1.Health_HEALTH_DEGRADED, Control: &cellindexv1.CellStatus{}}
+	for i := range 1000 {
+		node := &cellindexv1.NodeStatus{Name: fmt.Sprint("node-", i), Rack: fmt.Sprint("rack-", i%25), Reachable: i%25 != 7}
+		region.Nodes = append(region.Nodes, node)
+		if !node.Reachable {
+			region.Problems = append(region.Problems, &cellindexv1.Problem{Severity: region.Health, Subject: node.Name, Message: "unreachable"})
+		}
+	}
+	for i := range 8192 {
+		cell := &cellindexv1.CellStatus{Id: fmt.Sprint("cell-", i), Serving: true, Health: cellindexv1.Health_HEALTH_HEALTHY, CallsPerSecond: float64(i * i % 293)}
+		if i%17 == 0 {
+			cell.Health = cellindexv1.Health_HEALTH_DEGRADED
+		}
+		region.Cells = append(region.Cells, cell)
+	}
+	load := &peerpb.CellLoad{BusiestBuckets: []*peerpb.BucketLoad{{Bucket: &peerpb.BucketSize{Account: markupName, Name: "photos"}, ReadsPerSecond: 12345}}}
+	return Snapshot{
+		Status:     region,
+		Reports:    status.Reports{"node-0": {Replicas: []*peerpb.ReplicaReport{{CellId: 1, Cell: &peerpb.CellReport{Load: load}}}}},
+		Operations: describeMoves([]*cellindexv1.Move{{State: cellindexv1.Move_COPYING, Account: markupName, Bucket: "photos", CopiedRecordCount: 2, RecordCount: 5}}),
+	}, nil
+}
+
+func TestPageInBrowser(t *testing.T) {
+	browser, err := exec.LookPath("chromium")
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skip("chromium is not installed")
+	}
+	require.NoError(t, err)
+	server := httptest.NewServer(NewHandler(newLargeSnapshot))
+	defer server.Close()
+	arguments := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1700", "--dump-dom"}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	if *screenshotPath != "" {
+		arguments = append(arguments, "--screenshot="+*screenshotPath)
+	}
+	output, err := exec.CommandContext(t.Context(), browser, append(arguments, server.URL)...).Output()
+	require.NoError(t, err)
+
+	document := string(output)
+	for fragment, expectedCount := range map[string]int{
+		"<title>cellindex: degraded</title>": 1,
+		"<script":                            0,
+		"<img":                               0,
+		"&lt;img src=x":                      2,
+		`title="cell-`:                       8192,
+		`title="node-`:                       1000,
+		"<dd>960 / 1000</dd>":                1,
+		"<dd>down</dd>":                      1,
+		"10 of 40":                           1,
+		`<progress value="2" max="5">`:       1,
+	} {
+		require.Equal(t, expectedCount, strings.Count(document, fragment), fragment)
+	}
+}
+
+func TestViewersShareSnapshots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		snapshotCount := 0
+		handler := NewHandler(func(context.Context) (Snapshot, error) {
+			snapshotCount++
+			return Snapshot{Status: &cellindexv1.RegionStatus{}}, nil
+		})
+		for range 20 {
+			response := httptest.NewRecorder()
+			handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+			require.Equal(t, http.StatusOK, response.Code)
+			time.Sleep(pageLifetime / 10)
+		}
+		require.Equal(t, 2, snapshotCount)
+	})
+}

@@ -1,0 +1,104 @@
+package metrics
+
+import (
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/node/admission"
+	"github.com/vokara/cellindex/internal/rpc/security"
+)
+
+var nodeMetrics = []definition[*peerpb.NodeReport]{
+	{"node_disk_size_bytes", "Size of the data directory's file system.",
+		func(r *peerpb.NodeReport) float64 { return float64(r.Disk.GetTotalBytes()) }},
+	{"node_disk_available_bytes", "Free space of that file system.",
+		func(r *peerpb.NodeReport) float64 { return float64(r.Disk.GetAvailableBytes()) }},
+	{"node_disk_full", "1 if the node refuses writes that add data.",
+		func(r *peerpb.NodeReport) float64 { return toFloat(r.Disk.GetFull()) }},
+	{"node_routing_map_sequence", "Sequence number of the node's routing map.",
+		func(r *peerpb.NodeReport) float64 { return float64(r.RoutingMapVersion.GetSequence()) }},
+}
+
+var replicaMetrics = []definition[*peerpb.ReplicaReport]{
+	{"replica_running", "1 unless the replica is starting, quarantined or suspect.",
+		func(r *peerpb.ReplicaReport) float64 { return toFloat(r.State == peerpb.ReplicaReport_RUNNING) }},
+	{"replica_suspect", "1 if the replica's files are corrupt or outdated.",
+		func(r *peerpb.ReplicaReport) float64 { return toFloat(r.State == peerpb.ReplicaReport_SUSPECT) }},
+	{"replica_disk_bytes", "Size of the replica's files.",
+		func(r *peerpb.ReplicaReport) float64 { return float64(r.DiskBytes) }},
+	{"replica_unflushed_bytes", "Applied writes that a restart would replay from the log.",
+		func(r *peerpb.ReplicaReport) float64 { return float64(r.UnflushedBytes) }},
+	{"replica_scrubs_total", "Scrubs that the replica has led.",
+		func(r *peerpb.ReplicaReport) float64 { return float64(r.Scrub.GetCompletedCount()) }},
+	{"replica_divergences_total", "Replicas that those scrubs found divergent.",
+		func(r *peerpb.ReplicaReport) float64 { return float64(r.Scrub.GetDivergentReplicaCount()) }},
+}
+
+var raftMetrics = []definition[*peerpb.ReplicaStatus]{
+	{"replica_leading", "1 if the replica is its cell's serving leader.",
+		func(r *peerpb.ReplicaStatus) float64 { return toFloat(r.Serving) }},
+	{"replica_stalled", "1 if a log write or the state machine makes no progress.",
+		func(r *peerpb.ReplicaStatus) float64 { return toFloat(r.Stalled) }},
+	{"replica_term", "Current Raft term.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Term) }},
+	{"replica_applied_index", "Index of the last applied log entry.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.AppliedIndex) }},
+	{"replica_proposed_entries_total", "Log entries proposed as leader.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetEntriesProposed()) }},
+	{"replica_log_syncs_total", "Syncs of the Raft log.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetLogSyncs()) }},
+	{"replica_log_sync_seconds_total", "Time spent in those syncs.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetLogSyncNanoseconds()) / 1e9 }},
+	{"replica_sent_messages_total", "Raft messages sent.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetMessagesSent()) }},
+	{"replica_leader_changes_total", "Leader changes seen.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetLeaderChanges()) }},
+	{"replica_installed_snapshots_total", "Snapshots installed.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetSnapshotsInstalled()) }},
+}
+
+var cellMetrics = []definition[*peerpb.CellReport]{
+	{"cell_reads_total", "Read calls.",
+		func(r *peerpb.CellReport) float64 { return float64(r.Counters.GetReads()) }},
+	{"cell_writes_total", "Mutations.",
+		func(r *peerpb.CellReport) float64 { return float64(r.Counters.GetWrites()) }},
+	{"cell_duplicates_total", "Retries answered with a stored result.",
+		func(r *peerpb.CellReport) float64 { return float64(r.Counters.GetDuplicates()) }},
+	{"cell_redirects_total", "Calls for buckets that the cell does not own.",
+		func(r *peerpb.CellReport) float64 { return float64(r.Counters.GetRedirects()) }},
+	{"cell_disk_full_refusals_total", "Writes refused for lack of disk space.",
+		func(r *peerpb.CellReport) float64 { return float64(r.Counters.GetDiskFullRefusals()) }},
+	{"cell_outgoing_moves", "Running moves of which the cell is the source.",
+		func(r *peerpb.CellReport) float64 { return float64(len(r.OutgoingMoves)) }},
+}
+
+// contentMetrics are reported by leaders only.
+var contentMetrics = []definition[*peerpb.CellContents]{
+	{"cell_buckets", "Buckets in the cell.",
+		func(r *peerpb.CellContents) float64 { return float64(r.BucketCount) }},
+	{"cell_objects", "Objects in the cell.",
+		func(r *peerpb.CellContents) float64 { return float64(r.ObjectCount) }},
+	{"cell_garbage_records", "Garbage records that await acknowledgement.",
+		func(r *peerpb.CellContents) float64 { return float64(r.GarbageRecordCount) }},
+	{"cell_garbage_bytes", "Object bytes that those records refer to.",
+		func(r *peerpb.CellContents) float64 { return float64(r.GarbageBytes) }},
+	{"cell_oldest_garbage_age_seconds", "Age of the oldest of those records.",
+		func(r *peerpb.CellContents) float64 { return float64(r.OldestGarbageAge) / 1e9 }},
+}
+
+var admissionMetrics = []definition[*admission.Stats]{
+	{"cell_queued_calls", "Calls that wait for admission.",
+		func(s *admission.Stats) float64 { return float64(s.QueuedCalls) }},
+	{"cell_refused_calls_total", "Calls refused because of overload.",
+		func(s *admission.Stats) float64 { return float64(s.RefusedCalls) }},
+}
+
+var certificateMetrics = []definition[*security.Credentials]{
+	{"node_certificate_expiry_timestamp_seconds", "Unix time at which the node's certificate expires.",
+		func(c *security.Credentials) float64 { return float64(c.ExpiresAt().Unix()) }},
+}
+
+func toFloat(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,96 @@
+package replicahost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/replica"
+)
+
+// BootstrapReplica creates this node's voter of a new cell, or of a new
+// incarnation of one. It does nothing if the node has a replica of that
+// incarnation or a later one.
+func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDescriptor, initialEffects kv.Batch) error {
+	self := peerpb.FindMemberOn(descriptor.GetMembers(), h.config.Self.Name)
+	if self == nil {
+		return status.Errorf(codes.InvalidArgument, "%s has no member on node %q", routing.CellID(descriptor.GetCellId()), h.config.Self.Name)
+	}
+	if err := h.directorySlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.directorySlot.Release(1)
+	if h.getCurrentManifest(routing.CellID(descriptor.CellId)).GetCell().GetIncarnation() >= descriptor.Incarnation {
+		return nil
+	}
+	return h.createReplica(descriptor, self.ReplicaId, func(files *replicaFiles) error {
+		return replica.Bootstrap(files.log, files.store, descriptor, initialEffects)
+	})
+}
+
+// CreateLearner implements peerpb.HostServiceServer.
+func (h *Host) CreateLearner(ctx context.Context, request *peerpb.CreateLearnerRequest) (*peerpb.CreateLearnerResponse, error) {
+	cell, err := h.checkTarget(request.Target)
+	if err != nil {
+		return nil, err
+	}
+	switch member := request.Cell.FindMember(request.ReplicaId); {
+	case request.BootId != h.bootID:
+		return nil, status.Errorf(codes.FailedPrecondition, "boot ID is %#x, expected %#x: the node has restarted", request.BootId, h.bootID)
+	case member.GetNode() != h.config.Self.Name || member.IsVoter() || request.Cell.CellId != uint32(cell):
+		return nil, status.Errorf(codes.InvalidArgument, "replica %d is not a learner of %s on node %q", request.ReplicaId, cell, h.config.Self.Name)
+	}
+	if err := h.directorySlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer h.directorySlot.Release(1)
+	current := h.getCurrentManifest(cell)
+	incarnation := current.GetCell().GetIncarnation()
+	if incarnation < request.Cell.Incarnation || (incarnation == request.Cell.Incarnation && current.GetReplicaId() < request.ReplicaId) {
+		err = h.createReplica(request.Cell, request.ReplicaId, func(*replicaFiles) error { return nil })
+	}
+	return &peerpb.CreateLearnerResponse{}, err
+}
+
+// getCurrentManifest returns nil if the node has no replica of cell.
+func (h *Host) getCurrentManifest(cell routing.CellID) *peerpb.ReplicaManifest {
+	if current := h.findCurrentReplica(cell); current != nil {
+		return current.getManifest()
+	}
+	return nil
+}
+
+// createReplica creates and starts a replica. The caller holds directorySlot.
+func (h *Host) createReplica(descriptor *peerpb.CellDescriptor, replicaID uint64, initialize func(*replicaFiles) error) error {
+	directory := h.config.Directory
+	name := datadir.ReplicaName{Cell: routing.CellID(descriptor.CellId), Sequence: 1}
+	if current := h.findCurrentReplica(name.Cell); current != nil {
+		name.Sequence = current.name.Sequence + 1
+	}
+	manifest := &peerpb.ReplicaManifest{Owner: newTarget(directory, h.config.Self.Name, name.Cell), ReplicaId: replicaID, Cell: descriptor}
+	err := directory.CreateReplica(name, func(path string) error {
+		files, err := h.createFiles(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(initialize(files), files.close()); err != nil {
+			return err
+		}
+		return writeManifest(directory.FS(), path, manifest)
+	})
+	if err != nil {
+		return fmt.Errorf("create replica %d of %s: %w", replicaID, name.Cell, err)
+	}
+	created := h.newHostedReplica(name, manifest)
+	h.addReplica(created)
+	created.start()
+	created.logger.Info("created a replica", "role", descriptor.FindMember(replicaID).Role)
+	return nil
+}

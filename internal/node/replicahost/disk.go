@@ -1,0 +1,93 @@
+package replicahost
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/node/datadir"
+)
+
+const (
+	diskPollInterval = 500 * time.Millisecond
+	// The default reserve is 1/reserveDivisor of the disk, within these bounds. It
+	// holds compaction outputs, the log entries of deletes, and the writes that
+	// arrive before the cells' leaders learn that the disk is full.
+	reserveDivisor  = 50
+	minReserveBytes = 512 << 20
+	maxReserveBytes = 8 << 30
+)
+
+// diskMonitor tracks whether the node is within its disk reserve.
+type diskMonitor struct {
+	directory *datadir.Directory
+	logger    *slog.Logger
+	// configuredReserveBytes is 0 for the default.
+	configuredReserveBytes uint64
+	report                 atomic.Pointer[peerpb.DiskReport]
+}
+
+func newDiskMonitor(config Config) *diskMonitor {
+	monitor := &diskMonitor{
+		directory:              config.Directory,
+		logger:                 config.Logger,
+		configuredReserveBytes: uint64(config.DiskReserveBytes),
+	}
+	monitor.report.Store(&peerpb.DiskReport{})
+	monitor.poll()
+	return monitor
+}
+
+func (m *diskMonitor) run(ctx context.Context) {
+	for concurrent.Sleep(ctx, diskPollInterval) {
+		m.poll()
+	}
+}
+
+// poll keeps the previous report if the file system does not provide its usage.
+func (m *diskMonitor) poll() {
+	usage, err := m.directory.FS().GetDiskUsage(m.directory.Path())
+	if err != nil || usage.TotalBytes == 0 {
+		return
+	}
+	next := &peerpb.DiskReport{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes, ReserveBytes: m.getReserveBytes(usage.TotalBytes)}
+	threshold, wasFull := next.ReserveBytes, m.report.Load().Full
+	if wasFull {
+		// Without hysteresis, each compaction would resume writes for a moment.
+		threshold += threshold / 8
+	}
+	next.Full = next.AvailableBytes < threshold
+	m.report.Store(next)
+	switch {
+	case next.Full && !wasFull:
+		m.logger.Error("disk is full; writes that add data are refused", "available_bytes", next.AvailableBytes, "reserve_bytes", next.ReserveBytes)
+	case wasFull && !next.Full:
+		m.logger.Info("disk has space again", "available_bytes", next.AvailableBytes)
+	}
+}
+
+func (m *diskMonitor) getReserveBytes(totalBytes uint64) uint64 {
+	if m.configuredReserveBytes != 0 {
+		return m.configuredReserveBytes
+	}
+	return min(max(totalBytes/reserveDivisor, minReserveBytes), maxReserveBytes, totalBytes/4)
+}
+
+// isAnyVoterDiskFull takes a leader's status. It ignores voters that have stopped,
+// because refusing writes no longer protects them.
+func (h *Host) isAnyVoterDiskFull(status *peerpb.ReplicaStatus) bool {
+	return slices.ContainsFunc(status.Members, func(progress *peerpb.MemberProgress) bool {
+		member := status.Cell.FindMember(progress.ReplicaId)
+		return progress.Active && member.IsVoter() && h.config.Peers.IsDiskFull(member.Node)
+	})
+}
+
+// DiskReport returns the latest usage of the disk. The caller must not modify it.
+func (h *Host) DiskReport() *peerpb.DiskReport { return h.disk.report.Load() }
+
+// IsDiskFull reports whether the free space is below the reserve.
+func (h *Host) IsDiskFull() bool { return h.DiskReport().Full }

@@ -1,0 +1,67 @@
+package replicahost
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
+)
+
+// replicaFiles is the open log and store of a replica.
+type replicaFiles struct {
+	log   *raftlog.Log
+	store *storage.Store
+}
+
+func (h *Host) createFiles(replicaPath string) (*replicaFiles, error) {
+	return h.openFilesWith(createLog, replicaPath)
+}
+
+func (r *hostedReplica) openFiles() (*replicaFiles, error) {
+	files, err := r.host.openFilesWith(trimAndOpenLog, r.host.config.Directory.ReplicaPath(r.name))
+	if errors.Is(err, os.ErrNotExist) {
+		// A replica's directory gets its name only once it is complete.
+		return nil, fmt.Errorf("%w: %w", kv.ErrCorruption, err)
+	}
+	return files, err
+}
+
+func createLog(fs vfs.FS, directory string, _ uint64) (*raftlog.Log, error) {
+	return raftlog.Create(fs, directory)
+}
+
+func trimAndOpenLog(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error) {
+	if err := raftlog.Trim(fs, directory, flushedIndex); err != nil {
+		return nil, err
+	}
+	return raftlog.Open(fs, directory)
+}
+
+type openLogFunc func(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error)
+
+func (h *Host) openFilesWith(openLog openLogFunc, replicaPath string) (*replicaFiles, error) {
+	fs := h.config.Directory.FS()
+	store, err := h.config.Engine.Open(fs.PathJoin(replicaPath, "store"))
+	if err != nil {
+		return nil, err
+	}
+	log, err := openLog(fs, fs.PathJoin(replicaPath, "log"), store.FlushedIndex())
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return &replicaFiles{log, store}, nil
+}
+
+func (f *replicaFiles) close() error { return errors.Join(f.store.Close(), f.log.Close()) }
+
+func (f *replicaFiles) closeOrLog(logger *slog.Logger) {
+	if err := f.close(); err != nil {
+		logger.Warn("failed to close the replica's files", "error", err)
+	}
+}

@@ -1,0 +1,255 @@
+// Package replicahost runs the replicas of one node. It opens them in a bounded order,
+// routes their Raft messages and snapshots, contains their failures, and has
+// their cells rebuild the ones that are lost. It knows no state machine, and
+// never needs the control cell.
+//
+// A replica is in one of four states:
+//
+//	STARTING     replays its log, then waits for AdmitReplicas
+//	RUNNING      votes and answers
+//	QUARANTINED  failed, and restarts from its files after a delay
+//	SUSPECT      has corrupt or outdated files, and never runs again
+//
+// Its files are deleted only when a committed descriptor shows that the cell
+// has removed it.
+package replicahost
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/gossip"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// Application is what one run of a replica executes.
+type Application interface {
+	replica.StateMachine
+	// Serve is called once the replica may answer, and returns after ctx has
+	// ended and the application no longer uses the store. Calls for one cell
+	// never overlap.
+	Serve(ctx context.Context, running *replica.Replica)
+}
+
+// Environment is what the host provides to an Application.
+type Environment struct {
+	Cell  routing.CellID
+	Store *storage.Store
+	// IsDiskFull reports whether any voter of the cell is within its disk
+	// reserve. It does not block.
+	IsDiskFull func() bool
+	Logger     *slog.Logger
+}
+
+// Config configures a Host.
+type Config struct {
+	Self           routing.Node
+	Directory      *datadir.Directory
+	Engine         *storage.Engine
+	Maps           *mapstore.Store
+	Peers          *gossip.PeerTable
+	Dialer         transport.Dialer
+	Pool           *transport.Pool
+	NewApplication func(Environment) Application
+	Logger         *slog.Logger
+	// InspectedKeyspaces hold the state of an Application that a recovery must correct.
+	InspectedKeyspaces []byte
+
+	// Zero selects a default for each of the following.
+	DiskReserveBytes       int64
+	SnapshotBytesPerSecond int64
+	ScrubBytesPerSecond    int64
+	ScrubInterval          time.Duration
+}
+
+// Host is safe for concurrent use.
+type Host struct {
+	peerpb.UnimplementedHostServiceServer
+
+	config    Config
+	bootID    uint64
+	network   *network
+	disk      *diskMonitor
+	snapshots *snapshotLimits
+	scrubs    *scrubLimits
+
+	// ctx ends at Close, which then waits for goroutines.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// admitted is closed by AdmitReplicas, and recovered when the stored
+	// replicas serve or the wait for them has timed out.
+	admitted, recovered chan struct{}
+	isShuttingDown      atomic.Bool
+
+	// directorySlot serializes the creation, recovery and deletion of replicas.
+	directorySlot *semaphore.Weighted
+
+	mutex sync.Mutex
+	// replicas lists each cell's replicas by ascending sequence. Invariant: every
+	// element but the last is suspect.
+	replicas map[routing.CellID][]*hostedReplica
+}
+
+// Open reads the manifests of the stored replicas. It does not start them.
+func Open(config Config) (*Host, error) {
+	names, err := config.Directory.ListReplicas()
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{
+		config:        config,
+		bootID:        rand.Uint64(),
+		network:       newNetwork(config),
+		disk:          newDiskMonitor(config),
+		snapshots:     newSnapshotLimits(config),
+		scrubs:        newScrubLimits(config),
+		admitted:      make(chan struct{}),
+		recovered:     make(chan struct{}),
+		directorySlot: semaphore.NewWeighted(1),
+		replicas:      map[routing.CellID][]*hostedReplica{},
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	for _, name := range names {
+		manifest, err := readManifest(config.Directory, name)
+		if err != nil {
+			h.Close()
+			return nil, err
+		}
+		stored := h.newHostedReplica(name, manifest)
+		stored.isStored = true
+		h.addReplica(stored)
+	}
+	return h, nil
+}
+
+// Start begins to replay the stored replicas in the background.
+func (h *Host) Start() {
+	stored := h.listReplicas()
+	h.goroutines.Go(func() { h.disk.run(h.ctx) })
+	h.goroutines.Go(func() { h.recoverStoredReplicas(stored) })
+}
+
+// AdmitReplicas lets replicas vote and answer. Call it once, when witnesses have
+// had the opportunity to show that the data directory is an old copy.
+func (h *Host) AdmitReplicas() { close(h.admitted) }
+
+// HasStoredReplicas reports whether the process started with a replica that is not suspect.
+func (h *Host) HasStoredReplicas() bool {
+	return slices.ContainsFunc(h.listReplicas(), func(r *hostedReplica) bool { return r.isStored && !r.isSuspect() })
+}
+
+// SuspectStoredReplicas durably marks the replicas with which the process started as outdated.
+func (h *Host) SuspectStoredReplicas(reason string) (firstErr error) {
+	for _, r := range h.listReplicas() {
+		if r.isStored {
+			firstErr = cmp.Or(firstErr, r.markSuspect(&peerpb.Suspicion{Reason: reason}))
+		}
+	}
+	return firstErr
+}
+
+// ListPeers returns the other nodes of the hosted cells, sorted by name. A node
+// appears once for each address at which it may be.
+func (h *Host) ListPeers() []routing.Node {
+	var peers []routing.Node
+	for _, r := range h.listReplicas() {
+		peers = append(peers, r.listPeers()...)
+	}
+	return sortAndCompactNodes(peers)
+}
+
+// TransferLeaderships hands every leadership to another node, and keeps the
+// replicas from leading again. It returns when none leads or ctx ends.
+func (h *Host) TransferLeaderships(ctx context.Context) {
+	h.isShuttingDown.Store(true)
+	var transfers sync.WaitGroup
+	defer transfers.Wait()
+	for _, r := range h.listReplicas() {
+		running := r.getInstance()
+		if running == nil || running.replica.Status().Role != peerpb.ReplicaStatus_LEADER {
+			continue
+		}
+		transfers.Go(func() {
+			if err := running.replica.TransferLeadership(ctx, 0); err != nil {
+				r.logger.Warn("stopping without a leadership transfer", "error", err)
+			}
+		})
+	}
+}
+
+// FindReplica returns the running replica of a cell, or nil.
+func (h *Host) FindReplica(cell routing.CellID) *replica.Replica {
+	if running := h.network.findInstance(cell); running != nil {
+		return running.replica
+	}
+	return nil
+}
+
+// Close stops every replica. No other call may be in progress.
+func (h *Host) Close() {
+	h.cancel()
+	h.network.mesh.Close()
+	h.goroutines.Wait()
+	h.snapshots.pool.Close()
+}
+
+// addReplica makes r the current replica of its cell, and its predecessor suspect.
+func (h *Host) addReplica(r *hostedReplica) {
+	if predecessor := h.findCurrentReplica(r.name.Cell); predecessor != nil {
+		r.predecessorStopped = predecessor.stopped
+		predecessor.markSuspectOrLog(&peerpb.Suspicion{Reason: "superseded by " + r.name.String()})
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.replicas[r.name.Cell] = append(h.replicas[r.name.Cell], r)
+}
+
+func (h *Host) forgetReplica(r *hostedReplica) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.replicas[r.name.Cell] = slices.DeleteFunc(h.replicas[r.name.Cell], func(listed *hostedReplica) bool { return listed == r })
+}
+
+func (r *hostedReplica) isListed() bool {
+	return slices.Contains(r.host.listCellReplicas(r.name.Cell), r)
+}
+
+func (h *Host) listCellReplicas(cell routing.CellID) []*hostedReplica {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Clone(h.replicas[cell])
+}
+
+func (h *Host) findCurrentReplica(cell routing.CellID) *hostedReplica {
+	if listed := h.listCellReplicas(cell); len(listed) > 0 {
+		return listed[len(listed)-1]
+	}
+	return nil
+}
+
+// listReplicas returns all replicas, sorted by cell and sequence.
+func (h *Host) listReplicas() []*hostedReplica {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var all []*hostedReplica
+	for _, listed := range h.replicas {
+		all = append(all, listed...)
+	}
+	slices.SortStableFunc(all, func(a, b *hostedReplica) int { return cmp.Compare(a.name.Cell, b.name.Cell) })
+	return all
+}

@@ -1,0 +1,260 @@
+package replicahost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+const (
+	// The quarantine doubles from minQuarantine with each consecutive failure.
+	minQuarantine = 250 * time.Millisecond
+	maxQuarantine = 8 * time.Second
+	// diskFullQuarantine is constant, because the replica is not at fault.
+	diskFullQuarantine = time.Second
+	// stableRunDuration is how long a replica must run for earlier failures to be forgotten.
+	stableRunDuration = time.Minute
+)
+
+// hostedReplica is one replica directory, and the goroutines that supervise it.
+type hostedReplica struct {
+	host   *Host
+	name   datadir.ReplicaName
+	logger *slog.Logger
+	// isStored is true if the directory existed when the process started, and so
+	// could be an old copy.
+	isStored bool
+
+	// runContext ends when the replica must never run again.
+	runContext  context.Context
+	stopRunning context.CancelFunc
+	// replayed is closed after the first attempt to open the replica, and
+	// stopped when neither it nor a predecessor has open files any more.
+	replayed, stopped  chan struct{}
+	predecessorStopped <-chan struct{}
+	// inspectionDue makes the monitor inspect the cell before its next tick.
+	inspectionDue chan struct{}
+
+	voteFloor      voteFloor
+	isPeerDiskFull atomic.Bool
+	diskBytes      atomic.Uint64
+	// manifestSlot serializes writes of the manifest. It is also held while the
+	// host forgets the replica, after which another may have the same directory name.
+	manifestSlot *semaphore.Weighted
+
+	mutex sync.Mutex
+	// manifest is replaced and never modified. It may be ahead of its file.
+	manifest *peerpb.ReplicaManifest
+	instance *instance
+	// failure is why the latest run ended, or nil while instance is set.
+	failure      error
+	failureCount uint32
+	scrubReport  *peerpb.ScrubReport
+}
+
+// instance is one run of a replica that votes and answers.
+type instance struct {
+	*hostedReplica
+	// ctx ends with the run.
+	ctx       context.Context
+	replica   *replica.Replica
+	store     *storage.Store
+	startTime time.Time
+	// storeUsers is acquired by whoever uses store from outside the run.
+	storeUsers *semaphore.Weighted
+}
+
+// maxStoreUserCount only needs to exceed the number of concurrent RPCs.
+const maxStoreUserCount = 1 << 30
+
+func (h *Host) newHostedReplica(name datadir.ReplicaName, manifest *peerpb.ReplicaManifest) *hostedReplica {
+	r := &hostedReplica{
+		host:          h,
+		name:          name,
+		logger:        h.config.Logger.With("cell", name.Cell, "replica", manifest.ReplicaId),
+		replayed:      make(chan struct{}),
+		stopped:       make(chan struct{}),
+		inspectionDue: make(chan struct{}, 1),
+		manifestSlot:  semaphore.NewWeighted(1),
+		manifest:      manifest,
+	}
+	r.runContext, r.stopRunning = context.WithCancel(h.ctx)
+	if manifest.Suspicion != nil {
+		r.stopRunning()
+	}
+	return r
+}
+
+func (r *hostedReplica) start() {
+	if r.isStored {
+		r.voteFloor.set(maxLogPosition)
+	}
+	r.host.goroutines.Go(r.supervise)
+	r.host.goroutines.Go(r.monitor)
+}
+
+// supervise runs the replica, and restarts it after failures that leave its files valid.
+func (r *hostedReplica) supervise() {
+	defer close(r.stopped)
+	finishReplay := sync.OnceFunc(func() { close(r.replayed) })
+	defer finishReplay()
+	if r.predecessorStopped != nil && concurrent.WaitForClose(r.host.ctx, r.predecessorStopped) != nil {
+		return
+	}
+	for r.runContext.Err() == nil {
+		err := r.run(finishReplay)
+		finishReplay()
+		if r.runContext.Err() == nil {
+			r.handleFailure(err)
+		}
+	}
+}
+
+// run opens the replica and returns the reason for which it stopped.
+func (r *hostedReplica) run(finishReplay func()) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			r.logger.Error("replica panicked", "panic", value, "stack", string(debug.Stack()))
+			err = fmt.Errorf("%w: %v", replica.ErrPanic, value)
+		}
+	}()
+	files, err := r.openFiles()
+	if err != nil {
+		return err
+	}
+	defer files.closeOrLog(r.logger)
+
+	manifest := r.getManifest()
+	application := r.host.config.NewApplication(Environment{Cell: r.name.Cell, Store: files.store, IsDiskFull: r.isAnyDiskFull, Logger: r.logger})
+	started, err := replica.Start(replica.Config{
+		ReplicaID:    manifest.ReplicaId,
+		Descriptor:   manifest.Cell,
+		Log:          files.log,
+		Store:        files.store,
+		StateMachine: application,
+		Network:      replicaNetwork{r},
+		ScrubLimiter: r.host.scrubs.readLimiter,
+		FinishScrub:  r.rewriteManifest,
+		Logger:       r.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer started.Stop()
+	started.ReportAddress(manifest.ReplicaId, r.host.config.Self.Address)
+	finishReplay()
+
+	select {
+	case <-r.host.admitted:
+		r.serve(application, started, files.store)
+	case <-started.Done():
+	case <-r.runContext.Done():
+	}
+	return started.Err()
+}
+
+// serve connects a started replica to its peers and clients until it fails or must stop.
+func (r *hostedReplica) serve(application Application, started *replica.Replica, store *storage.Store) {
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, cancel := context.WithCancel(r.runContext)
+	defer cancel()
+	if ctx.Err() != nil {
+		return
+	}
+	running := &instance{r, ctx, started, store, time.Now(), semaphore.NewWeighted(maxStoreUserCount)}
+	r.publishInstance(running)
+	helpers.Go(running.runScrubs)
+	helpers.Go(running.sampleDiskUsage)
+	helpers.Go(func() {
+		_ = concurrent.WaitForClose(ctx, started.Done())
+		cancel()
+		r.retractInstance(running)
+		// Stop fails the calls for which the application may be waiting.
+		started.Stop()
+		_ = running.storeUsers.Acquire(context.Background(), maxStoreUserCount)
+	})
+	application.Serve(ctx, started)
+}
+
+// useStore runs use while the store is open. It returns false, and does not run
+// use, if the run has ended.
+func (i *instance) useStore(use func(*storage.Store)) bool {
+	if !i.storeUsers.TryAcquire(1) {
+		return false
+	}
+	defer i.storeUsers.Release(1)
+	use(i.store)
+	return true
+}
+
+func (r *hostedReplica) publishInstance(running *instance) {
+	r.mutex.Lock()
+	r.instance, r.failure = running, nil
+	r.mutex.Unlock()
+	r.host.network.instances.Store(r.name.Cell, running)
+	r.requestInspection()
+}
+
+func (r *hostedReplica) retractInstance(running *instance) {
+	r.host.network.instances.Delete(r.name.Cell)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.instance, r.failure = nil, running.replica.Err()
+	if time.Since(running.startTime) >= stableRunDuration {
+		r.failureCount = 0
+	}
+}
+
+// getInstance returns nil unless the replica is running.
+func (r *hostedReplica) getInstance() *instance {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.instance
+}
+
+func (r *hostedReplica) handleFailure(err error) {
+	isDiskFull := errors.Is(err, syscall.ENOSPC)
+	r.mutex.Lock()
+	r.failure = err
+	if errors.Is(err, replica.ErrScrubFailed) && errors.Is(err, syscall.EIO) {
+		// After a restart, a large store would not read the bad sector within stableRunDuration.
+		r.failureCount = max(r.failureCount, rebuildFailureCount-1)
+	}
+	quarantine := diskFullQuarantine
+	if !isDiskFull {
+		quarantine = min(minQuarantine<<min(r.failureCount, 16), maxQuarantine)
+		r.failureCount++
+	}
+	r.mutex.Unlock()
+
+	switch {
+	case errors.Is(err, replica.ErrRemoved):
+		r.stopRunning()
+		r.requestInspection()
+	case errors.Is(err, kv.ErrCorruption) || errors.Is(err, replica.ErrLogBehind):
+		r.markSuspectOrLog(&peerpb.Suspicion{Reason: err.Error(), Corrupt: errors.Is(err, kv.ErrCorruption)})
+	default:
+		r.logger.Error("replica is quarantined", "error", err, "restart_in", quarantine)
+		concurrent.Sleep(r.runContext, quarantine)
+	}
+}
+
+func (r *hostedReplica) isAnyDiskFull() bool {
+	return r.host.IsDiskFull() || r.isPeerDiskFull.Load()
+}

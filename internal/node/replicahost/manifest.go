@@ -1,0 +1,124 @@
+package replicahost
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/node/datadir"
+)
+
+const manifestName = "manifest"
+
+// readManifest returns a suspect manifest without a replica ID if the file is
+// missing or corrupt.
+func readManifest(directory *datadir.Directory, name datadir.ReplicaName) (*peerpb.ReplicaManifest, error) {
+	fs, manifest := directory.FS(), &peerpb.ReplicaManifest{}
+	content, err := atomicfile.ReadChecksummed(fs, fs.PathJoin(directory.ReplicaPath(name), manifestName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, atomicfile.ErrCorrupt) {
+		return nil, err
+	}
+	if err == nil {
+		err = manifest.UnmarshalVT(content)
+	}
+	if err == nil {
+		err = checkManifestOwner(manifest, directory, name)
+	}
+	if err != nil {
+		return &peerpb.ReplicaManifest{Suspicion: &peerpb.Suspicion{Reason: err.Error(), Corrupt: true}}, nil
+	}
+	return manifest, nil
+}
+
+// checkManifestOwner rejects a replica directory that was copied from another
+// cell, node or region.
+func checkManifestOwner(manifest *peerpb.ReplicaManifest, directory *datadir.Directory, name datadir.ReplicaName) error {
+	actual, expected := manifest.Owner, newTarget(directory, directory.NodeName(), name.Cell)
+	if !actual.EqualVT(expected) {
+		return fmt.Errorf("manifest of %s is for %s, expected %s", name, formatTarget(actual), formatTarget(expected))
+	}
+	return nil
+}
+
+func writeManifest(fs vfs.FS, replicaPath string, manifest *peerpb.ReplicaManifest) error {
+	content, err := manifest.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteChecksummed(fs, fs.PathJoin(replicaPath, manifestName), content)
+}
+
+func (r *hostedReplica) getManifest() *peerpb.ReplicaManifest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.manifest
+}
+
+func (r *hostedReplica) isSuspect() bool { return r.getManifest().Suspicion != nil }
+
+// updateManifest applies change in memory at once, and then to the file.
+func (r *hostedReplica) updateManifest(change func(*peerpb.ReplicaManifest)) error {
+	r.mutex.Lock()
+	r.manifest = r.manifest.CloneVT()
+	change(r.manifest)
+	r.mutex.Unlock()
+
+	if err := r.manifestSlot.Acquire(r.host.ctx, 1); err != nil {
+		return err
+	}
+	defer r.manifestSlot.Release(1)
+	if !r.isListed() {
+		return nil
+	}
+	directory := r.host.config.Directory
+	if err := writeManifest(directory.FS(), directory.ReplicaPath(r.name), r.getManifest()); err != nil {
+		return fmt.Errorf("write manifest of %s: %w", r.name, err)
+	}
+	return nil
+}
+
+// rewriteManifest repairs any damage to the file, which only the next process would read.
+func (r *hostedReplica) rewriteManifest() {
+	if err := r.updateManifest(func(*peerpb.ReplicaManifest) {}); err != nil {
+		r.logger.Warn("failed to rewrite the manifest", "error", err)
+	}
+}
+
+// markSuspect stops the replica for good, even if it fails to record that. It
+// keeps an earlier suspicion.
+func (r *hostedReplica) markSuspect(suspicion *peerpb.Suspicion) error {
+	r.stopRunning()
+	if !r.isSuspect() {
+		r.logger.Error("replica is suspect and no longer votes or answers", "reason", suspicion.Reason)
+	}
+	return r.updateManifest(func(manifest *peerpb.ReplicaManifest) {
+		if manifest.Suspicion == nil {
+			manifest.Suspicion = suspicion
+		}
+	})
+}
+
+// markSuspectOrLog is for causes that the next process would detect again.
+func (r *hostedReplica) markSuspectOrLog(suspicion *peerpb.Suspicion) {
+	if err := r.markSuspect(suspicion); err != nil {
+		r.logger.Error("failed to record that the replica is suspect", "error", err)
+	}
+}
+
+// recordMembers keeps the members in the manifest current, so that the next
+// process knows its witnesses before it opens the store.
+func (r *hostedReplica) recordMembers(descriptor *peerpb.CellDescriptor) {
+	recorded := r.getManifest().Cell
+	isChanged := recorded.Incarnation != descriptor.Incarnation || !slices.EqualFunc(recorded.Members, descriptor.Members, (*peerpb.Member).EqualVT)
+	if !isChanged || !descriptor.IsNewerThan(recorded) {
+		return
+	}
+	if err := r.updateManifest(func(manifest *peerpb.ReplicaManifest) { manifest.Cell = descriptor }); err != nil {
+		r.logger.Error("failed to record the cell's members", "error", err)
+	}
+}

@@ -1,0 +1,206 @@
+package replicahost
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/replica"
+)
+
+const (
+	inspectionInterval = 500 * time.Millisecond
+	// voteFloorInterval applies while the vote floor may be delaying an election.
+	voteFloorInterval = 100 * time.Millisecond
+)
+
+// disposition is what must happen to a replica's directory.
+type disposition int
+
+const (
+	keepDirectory disposition = iota
+	// deleteDirectory: the cell has committed the replica's removal.
+	deleteDirectory
+	// archiveDirectory: the cell has a newer incarnation, which may lack writes
+	// that this replica holds.
+	archiveDirectory
+)
+
+// monitor inspects the replica's cell until the directory is gone. It calls no
+// other node while the replica has a leader, or leads only active members and
+// the routing map lists no others.
+func (r *hostedReplica) monitor() {
+	for {
+		if outcome := r.inspectCell(); outcome != keepDirectory {
+			err := r.retire(outcome)
+			if err == nil || r.host.ctx.Err() != nil {
+				return
+			}
+			r.logger.Error("failed to remove the replica's directory", "error", err)
+		}
+		select {
+		case <-time.After(r.getInspectionDelay()):
+		case <-r.inspectionDue:
+		case <-r.host.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *hostedReplica) getInspectionDelay() time.Duration {
+	if r.voteFloor.isSet() && r.getInstance() != nil {
+		return getDelayUntilTick(voteFloorInterval)
+	}
+	return getDelayUntilTick(inspectionInterval)
+}
+
+// getDelayUntilTick aligns the periodic work of all replicas, so that an idle
+// process wakes once for it.
+func getDelayUntilTick(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}
+
+func (r *hostedReplica) requestInspection() {
+	select {
+	case r.inspectionDue <- struct{}{}:
+	default:
+	}
+}
+
+func (r *hostedReplica) inspectCell() disposition {
+	r.mutex.Lock()
+	running, failure := r.instance, r.failure
+	r.mutex.Unlock()
+	switch {
+	case errors.Is(failure, replica.ErrRemoved) || !r.isListed():
+		return deleteDirectory
+	case running != nil:
+		return running.inspectCell()
+	case failure == nil && !r.isSuspect():
+		return keepDirectory
+	}
+	return r.decideDisposition(r.probeNodes(r.listPeers()))
+}
+
+func (i *instance) inspectCell() disposition {
+	status := i.replica.Status()
+	i.recordMembers(status.Cell)
+	i.isPeerDiskFull.Store(i.host.isAnyVoterDiskFull(status))
+	i.voteFloor.liftIfCurrent(status, time.Since(i.startTime))
+	switch {
+	case status.Serving:
+		return i.repairMembers(status)
+	case status.LeaderReplicaId != 0:
+		return keepDirectory
+	}
+	peers := i.probeNodes(i.listPeers())
+	outcome := i.decideDisposition(peers)
+	if outcome == keepDirectory {
+		i.reportAddresses(status.Cell, peers)
+		i.voteFloor.update(status, peers, time.Since(i.startTime))
+	}
+	return outcome
+}
+
+// reportAddresses tells the replica about members that answered at another
+// address than the descriptor's.
+func (i *instance) reportAddresses(descriptor *peerpb.CellDescriptor, peers []probeResult) {
+	for _, peer := range peers {
+		member := descriptor.FindMember(peer.report.GetReplicaId())
+		if member.GetNode() == peer.node.Name && member.Address != peer.node.Address {
+			i.replica.ReportAddress(member.ReplicaId, peer.node.Address)
+		}
+	}
+}
+
+// decideDisposition relies only on descriptors that peers have applied, which are committed.
+func (r *hostedReplica) decideDisposition(peers []probeResult) disposition {
+	manifest := r.getManifest()
+	for _, peer := range peers {
+		status := peer.report.GetStatus()
+		descriptor := status.GetCell()
+		switch {
+		case status == nil:
+		case manifest.ReplicaId == 0:
+			if status.Serving && !r.mayBeMemberOf(descriptor) {
+				return deleteDirectory
+			}
+		case descriptor.Incarnation > manifest.Cell.Incarnation:
+			return archiveDirectory
+		case descriptor.Incarnation == manifest.Cell.Incarnation &&
+			manifest.ReplicaId < descriptor.NextReplicaId && descriptor.FindMember(manifest.ReplicaId) == nil:
+			return deleteDirectory
+		}
+	}
+	return keepDirectory
+}
+
+// mayBeMemberOf is for a replica whose ID is unknown. It reports whether the cell
+// has a member on this node that no other directory accounts for.
+func (r *hostedReplica) mayBeMemberOf(descriptor *peerpb.CellDescriptor) bool {
+	siblings := r.host.listCellReplicas(r.name.Cell)
+	return slices.ContainsFunc(descriptor.Members, func(member *peerpb.Member) bool {
+		return member.Node == r.host.config.Self.Name && !slices.ContainsFunc(siblings, func(sibling *hostedReplica) bool {
+			return sibling.getManifest().ReplicaId == member.ReplicaId
+		})
+	})
+}
+
+// DeleteReplicas deletes the node's replicas of a cell that holds no data.
+func (h *Host) DeleteReplicas(cell routing.CellID) error {
+	for _, r := range h.listCellReplicas(cell) {
+		if err := r.retire(deleteDirectory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *hostedReplica) retire(outcome disposition) error {
+	// Stopping can wait for a stalled disk, so it precedes taking directorySlot.
+	if err := r.stop(r.host.ctx); err != nil {
+		return err
+	}
+	if err := r.host.directorySlot.Acquire(r.host.ctx, 1); err != nil {
+		return err
+	}
+	defer r.host.directorySlot.Release(1)
+	return r.removeDirectory(outcome)
+}
+
+// stop returns once the replica's files are closed for good.
+func (r *hostedReplica) stop(ctx context.Context) error {
+	r.stopRunning()
+	return concurrent.WaitForClose(ctx, r.stopped)
+}
+
+// removeDirectory requires a stopped replica and directorySlot. It does nothing
+// if the host no longer lists the replica.
+func (r *hostedReplica) removeDirectory(outcome disposition) error {
+	if !r.isListed() {
+		return nil
+	}
+	if err := r.manifestSlot.Acquire(r.host.ctx, 1); err != nil {
+		return err
+	}
+	defer r.manifestSlot.Release(1)
+	directory := r.host.config.Directory
+	if outcome == archiveDirectory {
+		path, err := directory.ArchiveReplica(r.name)
+		if err != nil {
+			return err
+		}
+		r.logger.Warn("archived a replica of an earlier incarnation", "path", path)
+	} else {
+		if err := directory.DeleteReplica(r.name); err != nil {
+			return err
+		}
+		r.logger.Info("deleted a removed replica")
+	}
+	r.host.forgetReplica(r)
+	return nil
+}

@@ -1,0 +1,115 @@
+package replicahost
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/datadir"
+)
+
+const probeTimeout = time.Second
+
+// probeResult is what a reachable node holds of a cell.
+type probeResult struct {
+	node   routing.Node
+	client peerpb.HostServiceClient
+	bootID uint64
+	// report is nil if the node has no replica of the cell.
+	report *peerpb.ReplicaReport
+}
+
+// ProbeReplica implements peerpb.HostServiceServer.
+func (h *Host) ProbeReplica(_ context.Context, target *peerpb.HostTarget) (*peerpb.ProbeReplicaResponse, error) {
+	cell, err := h.checkTarget(target)
+	if err != nil {
+		return nil, err
+	}
+	response := &peerpb.ProbeReplicaResponse{BootId: h.bootID}
+	if current := h.findCurrentReplica(cell); current != nil {
+		response.Replica = current.describe()
+	}
+	return response, nil
+}
+
+// probeNodes probes nodes concurrently, and omits those that do not answer.
+func (r *hostedReplica) probeNodes(nodes []routing.Node) []probeResult {
+	ctx, cancel := context.WithTimeout(r.host.ctx, probeTimeout)
+	defer cancel()
+	results := make([]probeResult, len(nodes))
+	var probes sync.WaitGroup
+	for i, node := range nodes {
+		probes.Go(func() {
+			connection, err := r.host.config.Pool.Get(node.Address)
+			if err != nil {
+				return
+			}
+			client := peerpb.NewHostServiceClient(connection)
+			if response, err := client.ProbeReplica(ctx, r.newTarget(node.Name)); err == nil {
+				results[i] = probeResult{node, client, response.BootId, response.Replica}
+			}
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(results, func(result probeResult) bool { return result.client == nil })
+}
+
+// listPeers returns the other nodes that may host the cell, once for each address
+// at which they may be. Gossip and the routing map contribute nodes that have
+// changed their address, and members that joined while this replica was down.
+func (r *hostedReplica) listPeers() []routing.Node {
+	var peers []routing.Node
+	members := r.getManifest().Cell.GetMembers()
+	for _, member := range members {
+		peers = append(peers, routing.Node{Name: member.Node, Rack: member.Rack, Address: member.Address})
+		if address := r.host.config.Peers.Address(member.Node); address != "" {
+			peers = append(peers, routing.Node{Name: member.Node, Rack: member.Rack, Address: address})
+		}
+	}
+	if routingMap := r.host.config.Maps.Current(); routingMap != nil {
+		peers = append(peers, routingMap.CellNodes(r.name.Cell)...)
+		for _, member := range members {
+			if node, found := routingMap.Node(member.Node); found {
+				peers = append(peers, node)
+			}
+		}
+	}
+	return slices.DeleteFunc(sortAndCompactNodes(peers), func(node routing.Node) bool { return node.Name == r.host.config.Self.Name })
+}
+
+func sortAndCompactNodes(nodes []routing.Node) []routing.Node {
+	slices.SortFunc(nodes, func(a, b routing.Node) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
+	})
+	return slices.Compact(nodes)
+}
+
+func (r *hostedReplica) newTarget(node string) *peerpb.HostTarget {
+	return newTarget(r.host.config.Directory, node, r.name.Cell)
+}
+
+func newTarget(directory *datadir.Directory, node string, cell routing.CellID) *peerpb.HostTarget {
+	return &peerpb.HostTarget{RegionId: directory.RegionID(), Node: node, CellId: uint32(cell)}
+}
+
+// checkTarget refuses a call that was meant for another node or region, which
+// may once have had this address.
+func (h *Host) checkTarget(target *peerpb.HostTarget) (routing.CellID, error) {
+	cell := routing.CellID(target.GetCellId())
+	if expected := newTarget(h.config.Directory, h.config.Self.Name, cell); expected.RegionId == "" || !target.EqualVT(expected) {
+		return 0, status.Errorf(codes.FailedPrecondition, "call is for %s, expected %s", formatTarget(target), formatTarget(expected))
+	}
+	return cell, nil
+}
+
+func formatTarget(target *peerpb.HostTarget) string {
+	return fmt.Sprintf("%s on node %q of region %q", routing.CellID(target.GetCellId()), target.GetNode(), target.GetRegionId())
+}

@@ -1,0 +1,89 @@
+package replicahost
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+const diskUsageInterval = 2 * time.Second
+
+// ReportReplicas describes the current replica of each cell, sorted by cell.
+func (h *Host) ReportReplicas() []*peerpb.ReplicaReport {
+	var reports []*peerpb.ReplicaReport
+	all := h.listReplicas()
+	for i, r := range all {
+		if i == len(all)-1 || all[i+1].name.Cell != r.name.Cell {
+			reports = append(reports, r.describe())
+		}
+	}
+	return reports
+}
+
+// CheckReadiness returns an error unless every replica that can run knows a leader,
+// which is when a rolling restart may proceed to the next node.
+func (h *Host) CheckReadiness() error {
+	if h.isShuttingDown.Load() {
+		return errors.New("the node is shutting down")
+	}
+	for _, r := range h.listReplicas() {
+		if r.isLeaderless() {
+			return fmt.Errorf("the replica of %s is not ready: %s", r.name.Cell, cmp.Or(r.describe().Detail, "it knows no leader"))
+		}
+	}
+	return nil
+}
+
+// isLeaderless reports a replica that is meant to run and knows no leader.
+func (r *hostedReplica) isLeaderless() bool {
+	running := r.getInstance()
+	return r.runContext.Err() == nil && (running == nil || running.replica.TermState().Leader == nil)
+}
+
+// describe performs no I/O, so it also answers while the disk is stalled.
+func (r *hostedReplica) describe() *peerpb.ReplicaReport {
+	r.mutex.Lock()
+	manifest, running, failure := r.manifest, r.instance, r.failure
+	report := &peerpb.ReplicaReport{
+		CellId:       uint32(r.name.Cell),
+		Incarnation:  manifest.Cell.GetIncarnation(),
+		ReplicaId:    manifest.ReplicaId,
+		FailureCount: r.failureCount,
+		Scrub:        r.scrubReport,
+	}
+	r.mutex.Unlock()
+
+	switch {
+	case manifest.Suspicion != nil:
+		report.State, report.Detail = peerpb.ReplicaReport_SUSPECT, manifest.Suspicion.Reason
+	case running != nil:
+		report.State, report.Status = peerpb.ReplicaReport_RUNNING, running.replica.Status()
+		report.DiskBytes, report.UnflushedBytes = r.diskBytes.Load(), running.store.UnflushedSize()
+	case failure != nil:
+		report.State, report.Detail = peerpb.ReplicaReport_QUARANTINED, failure.Error()
+	default:
+		report.State, report.Detail = peerpb.ReplicaReport_STARTING, r.describeStartup()
+	}
+	return report
+}
+
+func (r *hostedReplica) describeStartup() string {
+	select {
+	case <-r.replayed:
+		return "waiting for witnesses"
+	default:
+		return "replaying its log"
+	}
+}
+
+// sampleDiskUsage runs on its own goroutine, because the store answers only
+// between writes of its metadata.
+func (i *instance) sampleDiskUsage() {
+	for ; i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(diskUsageInterval)) {
+		i.diskBytes.Store(i.store.DiskUsage())
+	}
+}

@@ -1,0 +1,67 @@
+package mapstore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+// maxUpdateBytes is ten times the size of a map of 8,192 cells and 100,000 moved buckets.
+const maxUpdateBytes = 64 << 20
+
+const refreshTimeout = 5 * time.Second
+
+// UpdateFor returns the smallest update for a receiver that holds version
+// known, which is the zero Version if it holds no map.
+func (s *Store) UpdateFor(known routing.Version) *cellindexv1.RoutingMapUpdate {
+	current := s.current.Load()
+	if current.routingMap == nil || (known != routing.Version{} && known.Compare(current.routingMap.Version()) >= 0) {
+		return &cellindexv1.RoutingMapUpdate{}
+	}
+	for i, delta := range current.deltas {
+		if known != (routing.Version{}) && routing.ParseVersion(delta.BaseVersion) == known {
+			return &cellindexv1.RoutingMapUpdate{Deltas: current.deltas[i:]}
+		}
+	}
+	return &cellindexv1.RoutingMapUpdate{Full: current.encodeMap()}
+}
+
+// GetRoutingMap implements cellindexv1.RoutingServiceServer.
+func (s *Store) GetRoutingMap(_ context.Context, request *cellindexv1.GetRoutingMapRequest) (*cellindexv1.RoutingMapUpdate, error) {
+	if s.Current() == nil {
+		return nil, status.Error(codes.FailedPrecondition, "node has no routing map: it has not been initialized or has not joined a region")
+	}
+	return s.UpdateFor(routing.ParseVersion(request.GetKnownVersion())), nil
+}
+
+// Refresh asks one node for a newer map and adopts it.
+func (s *Store) Refresh(ctx context.Context, node cellindexv1.RoutingServiceClient) error {
+	request := &cellindexv1.GetRoutingMapRequest{}
+	if current := s.Current(); current != nil {
+		request.KnownVersion = current.Version().Proto()
+	}
+	update, err := node.GetRoutingMap(ctx, request, grpc.MaxCallRecvMsgSize(maxUpdateBytes))
+	if err != nil {
+		return fmt.Errorf("get routing map: %w", err)
+	}
+	return s.Apply(update)
+}
+
+// RefreshFrom is Refresh with the node at address, and a timeout.
+func (s *Store) RefreshFrom(ctx context.Context, pool *transport.Pool, address string) error {
+	connection, err := pool.Get(address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	return s.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection))
+}

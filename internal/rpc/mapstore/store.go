@@ -1,0 +1,181 @@
+// Package mapstore holds the newest valid routing map of a node or client,
+// persists it, serves it and refreshes it from other nodes.
+//
+// A stored map never expires and its version never decreases. A Store is safe
+// for concurrent use, and Current does not wait for an update.
+package mapstore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// ErrOtherRegion reports a map of another region than the Store's.
+var ErrOtherRegion = errors.New("routing map belongs to another region")
+
+// maxDeltaCount is the number of versions by which a caller may lag and still
+// receive deltas instead of the full map.
+const maxDeltaCount = 256
+
+// Config configures a Store.
+type Config struct {
+	// Path is the file that persists the map. If empty, the map is kept in memory only.
+	Path string
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Store holds the current routing map.
+type Store struct {
+	cellindexv1.UnimplementedRoutingServiceServer
+
+	config  Config
+	current atomic.Pointer[state]
+	// updateSlot serializes updates, including their file writes. Waiting for a
+	// mutex behind a stalled disk would stop the clock of testing/synctest.
+	updateSlot chan struct{}
+}
+
+// state is one immutable version of a Store's content.
+type state struct {
+	routingMap *routing.Map
+	// deltas is a chain, oldest first, that ends at routingMap.
+	deltas []*cellindexv1.RoutingMapDelta
+	// encodeMap returns routingMap.Proto(), computed once for all callers.
+	encodeMap func() *cellindexv1.RoutingMap
+	replaced  chan struct{}
+}
+
+func newState(routingMap *routing.Map, deltas []*cellindexv1.RoutingMapDelta) *state {
+	return &state{routingMap, deltas, sync.OnceValue(routingMap.Proto), make(chan struct{})}
+}
+
+// Open returns a Store with the persisted map. The map is a hint that any node
+// can supply again, so an unreadable file is logged and leaves the Store empty.
+func Open(config Config) *Store {
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	store := &Store{config: config, updateSlot: make(chan struct{}, 1)}
+	routingMap, err := store.readFile()
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		config.Logger.Warn("ignoring unreadable routing map", "path", config.Path, "error", err)
+	}
+	store.current.Store(newState(routingMap, nil))
+	return store
+}
+
+// Current returns the newest map, or nil if the Store has none.
+func (s *Store) Current() *routing.Map { return s.current.Load().routingMap }
+
+// Watch returns Current and a channel that is closed when a newer map replaces it.
+func (s *Store) Watch() (*routing.Map, <-chan struct{}) {
+	current := s.current.Load()
+	return current.routingMap, current.replaced
+}
+
+// Set adopts next if it is newer than the current map, and ignores it
+// otherwise. A failure to persist it is logged, so that a full disk does not
+// stop routing.
+func (s *Store) Set(next *routing.Map) error {
+	s.updateSlot <- struct{}{}
+	defer func() { <-s.updateSlot }()
+	var deltas []*cellindexv1.RoutingMapDelta
+	if current := s.Current(); current != nil {
+		if next.RegionID() != current.RegionID() || next.Hasher() != current.Hasher() {
+			return fmt.Errorf("%w: region is %q, expected %q", ErrOtherRegion, next.RegionID(), current.RegionID())
+		}
+		if next.Version().Compare(current.Version()) <= 0 {
+			return nil
+		}
+		deltas = append(deltas, next.DeltaFrom(current))
+	}
+	s.publishLocked(next, deltas)
+	return nil
+}
+
+// Apply validates update and adopts it as Set does.
+func (s *Store) Apply(update *cellindexv1.RoutingMapUpdate) error {
+	if update.GetFull() == nil {
+		return s.applyDeltas(update.GetDeltas())
+	}
+	next, err := routing.ParseMap(update.Full)
+	if err != nil {
+		return err
+	}
+	return s.Set(next)
+}
+
+func (s *Store) applyDeltas(deltas []*cellindexv1.RoutingMapDelta) (err error) {
+	s.updateSlot <- struct{}{}
+	defer func() { <-s.updateSlot }()
+	next := s.Current()
+	var applied []*cellindexv1.RoutingMapDelta
+	for _, delta := range deltas {
+		if next == nil {
+			return errors.New("received a routing map delta without holding a map")
+		}
+		if routing.ParseVersion(delta.GetVersion()).Compare(next.Version()) <= 0 {
+			continue
+		}
+		if next, err = next.ApplyDelta(delta); err != nil {
+			return err
+		}
+		applied = append(applied, delta)
+	}
+	if len(applied) > 0 {
+		s.publishLocked(next, applied)
+	}
+	return nil
+}
+
+func (s *Store) publishLocked(next *routing.Map, newDeltas []*cellindexv1.RoutingMapDelta) {
+	previous := s.current.Load()
+	deltas := append(previous.deltas, newDeltas...)
+	s.current.Store(newState(next, deltas[max(0, len(deltas)-maxDeltaCount):]))
+	close(previous.replaced)
+	if err := s.writeFile(next); err != nil {
+		s.config.Logger.Error("failed to persist routing map", "version", next.Version(), "error", err)
+	}
+}
+
+func (s *Store) readFile() (*routing.Map, error) {
+	if s.config.Path == "" {
+		return nil, os.ErrNotExist
+	}
+	content, err := atomicfile.ReadChecksummed(s.config.FS, s.config.Path)
+	if err != nil {
+		return nil, err
+	}
+	message := &cellindexv1.RoutingMap{}
+	if err := message.UnmarshalVT(content); err != nil {
+		return nil, err
+	}
+	return routing.ParseMap(message)
+}
+
+func (s *Store) writeFile(routingMap *routing.Map) error {
+	if s.config.Path == "" {
+		return nil
+	}
+	content, err := routingMap.Proto().MarshalVT()
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteChecksummed(s.config.FS, s.config.Path, content)
+}

@@ -1,0 +1,116 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
+)
+
+// redialInterval is the minimum time between two connection attempts to one peer.
+const redialInterval = 100 * time.Millisecond
+
+// MeshConfig configures a Mesh.
+type MeshConfig struct {
+	Dialer   Dialer
+	Protocol Protocol
+	// LocalAddress is the address at which peers reach this process.
+	LocalAddress string
+	// Receiver is called concurrently for all streams, dialed and accepted.
+	Receiver Receiver
+	// FrameWindow applies Stream.EnableFrameWindow to dialed streams.
+	FrameWindow bool
+}
+
+// Mesh keeps a stream to each peer of a symmetric protocol, and replaces
+// streams that fail. Messages can be lost or reordered when it does.
+//
+// Two peers send on the same connection, so that a response carries the TCP
+// acknowledgement of its request instead of following it in another packet.
+// If both have dialed, they use the connection dialed by the lower address.
+type Mesh struct {
+	config       MeshConfig
+	directWrites *scheduling.DutyCycleLimiter
+
+	mutex  sync.Mutex
+	peers  map[string]*meshPeer
+	closed bool
+	// dialedStreams counts the dialed streams that are not done.
+	dialedStreams sync.WaitGroup
+}
+
+type meshPeer struct {
+	dialed, accepted *Stream
+	dialTime         time.Time
+}
+
+// NewMesh returns a mesh without streams. Register Accept with a Server.
+func NewMesh(config MeshConfig) *Mesh {
+	return &Mesh{config: config, directWrites: newDirectWriteLimiter(), peers: make(map[string]*meshPeer)}
+}
+
+// Accept is an Acceptor that adds a stream to the mesh. The mesh trusts the
+// address that the peer advertises, so the caller must authorize the peer first.
+func (m *Mesh) Accept(stream *Stream) (Receiver, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.closed {
+		return nil, ErrClosed
+	}
+	m.getPeerLocked(stream.PeerAddress()).accepted = stream
+	return m.config.Receiver, nil
+}
+
+// Stream returns the stream to address, and dials if there is none. It does
+// not block. Between attempts to reach a peer it returns the stream that
+// failed, on which Send returns the cause.
+func (m *Mesh) Stream(address string) *Stream {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.getPeerLocked(address)
+	preferred, alternative := peer.accepted, peer.dialed
+	if m.config.LocalAddress < address {
+		preferred, alternative = alternative, preferred
+	}
+	switch {
+	case preferred != nil && preferred.Err() == nil:
+		return preferred
+	case alternative != nil && alternative.Err() == nil:
+		return alternative
+	case m.closed:
+		closed := newStream(address, m.directWrites)
+		closed.Close()
+		return closed
+	case time.Since(peer.dialTime) >= redialInterval:
+		greeting := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
+		stream := newStream(address, m.directWrites)
+		stream.window.enabled = m.config.FrameWindow
+		m.config.Dialer.startStream(stream, greeting, m.config.Receiver)
+		m.dialedStreams.Go(func() { <-stream.Done() })
+		peer.dialed, peer.dialTime = stream, time.Now()
+	}
+	return peer.dialed
+}
+
+func (m *Mesh) getPeerLocked(address string) *meshPeer {
+	peer := m.peers[address]
+	if peer == nil {
+		peer = &meshPeer{}
+		m.peers[address] = peer
+	}
+	return peer
+}
+
+// Close closes the streams that the mesh dialed and waits for their Receiver
+// calls. Server.Stop does the same for accepted streams.
+func (m *Mesh) Close() {
+	m.mutex.Lock()
+	m.closed = true
+	for _, peer := range m.peers {
+		if peer.dialed != nil {
+			peer.dialed.Close()
+		}
+	}
+	m.mutex.Unlock()
+	m.dialedStreams.Wait()
+}

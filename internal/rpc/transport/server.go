@@ -1,0 +1,207 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
+)
+
+// acceptRetryDelay follows a failed accept, whose usual cause is the limit on file descriptors.
+const acceptRetryDelay = 50 * time.Millisecond
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	// Network defaults to TCP.
+	Network Network
+	// Address is the HOST:PORT to listen on.
+	Address string
+	// TLS is nil for plaintext.
+	TLS *tls.Config
+	// GRPCOptions, such as interceptors, are applied after the package's defaults.
+	GRPCOptions []grpc.ServerOption
+}
+
+// Acceptor authorizes a new stream and returns its Receiver. An error refuses
+// the stream, and its text is sent to the peer.
+type Acceptor func(stream *Stream) (Receiver, error)
+
+// Server serves gRPC and streams on one port.
+type Server struct {
+	listener     net.Listener
+	tls          *tls.Config
+	grpc         *grpc.Server
+	grpcListener *channelListener
+	acceptors    map[Protocol]Acceptor
+	directWrites *scheduling.DutyCycleLimiter
+
+	// ctx is canceled by Stop. mutex orders that with additions to goroutines.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	mutex      sync.Mutex
+	goroutines sync.WaitGroup
+}
+
+// Listen binds the address. Register services and protocols, then call Serve.
+func Listen(config ServerConfig) (*Server, error) {
+	listener, err := networkOrDefault(config.Network).Listen(config.Address)
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{
+		listener:     listener,
+		tls:          config.TLS,
+		grpc:         newGRPCServer(newServerCredentials(config.TLS), config.GRPCOptions),
+		grpcListener: newChannelListener(listener.Addr()),
+		acceptors:    make(map[Protocol]Acceptor),
+		directWrites: newDirectWriteLimiter(),
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	return server, nil
+}
+
+func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(handshake),
+		grpc.StaticStreamWindowSize(grpcWindowSize),
+		grpc.StaticConnWindowSize(grpcWindowSize),
+		grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * grpcKeepaliveInterval, Timeout: grpcKeepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: grpcKeepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+	}, options...)...)
+}
+
+// Address returns the bound address.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// GRPC returns the server on which to register gRPC services before Serve.
+func (s *Server) GRPC() *grpc.Server { return s.grpc }
+
+// Handle registers the acceptor of a protocol. Call it before Serve.
+func (s *Server) Handle(protocol Protocol, acceptor Acceptor) {
+	s.acceptors[protocol] = acceptor
+}
+
+// Serve starts to accept connections in the background.
+func (s *Server) Serve() {
+	// Serve fails only when the listener closes, which only Stop causes.
+	s.spawn(func() { _ = s.grpc.Serve(s.grpcListener) })
+	s.spawn(s.acceptConnections)
+}
+
+// Stop closes the listener and all connections, and waits for gRPC handlers
+// and Receiver calls to return.
+func (s *Server) Stop() {
+	s.listener.Close()
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.grpcListener.Close()
+	s.grpc.Stop()
+	s.goroutines.Wait()
+}
+
+// spawn runs task on a goroutine that Stop waits for. It returns false after Stop.
+func (s *Server) spawn(task func()) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.goroutines.Go(task)
+	return true
+}
+
+func (s *Server) acceptConnections() {
+	for s.ctx.Err() == nil {
+		conn, err := s.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(acceptRetryDelay)
+		case !s.spawn(func() { s.serveConnection(conn) }):
+			conn.Close()
+		}
+	}
+}
+
+// serveConnection passes conn to gRPC or serves it as a stream, by its first byte.
+func (s *Server) serveConnection(conn net.Conn) {
+	finishHandshake := limitHandshake(s.ctx, conn)
+	defer finishHandshake()
+	firstByte := make([]byte, 1)
+	if _, err := io.ReadFull(conn, firstByte); err != nil {
+		conn.Close()
+		return
+	}
+	if firstByte[0] != streamMarker {
+		s.grpcListener.deliver(&prefixedConn{Conn: conn, prefix: firstByte})
+		return
+	}
+	defer conn.Close()
+	established, tlsState, err := s.secure(conn)
+	if err != nil {
+		return
+	}
+	stream, receiver, err := s.acceptStream(established, tlsState)
+	if err != nil {
+		refuse(established, err)
+		return
+	}
+	finishHandshake()
+	defer context.AfterFunc(s.ctx, stream.Close)()
+	stream.run(established, receiver)
+}
+
+// secure performs the TLS handshake, if the server has a TLS configuration.
+func (s *Server) secure(conn net.Conn) (link, *tls.ConnectionState, error) {
+	output := &bufferedConn{Conn: wrapRaw(conn)}
+	if s.tls == nil {
+		return newSocket(output, nil), nil, nil
+	}
+	secure := tls.Server(output, s.tls)
+	if err := secure.Handshake(); err != nil {
+		return nil, nil, err
+	}
+	return newSocket(output, secure), new(secure.ConnectionState()), nil
+}
+
+func (s *Server) acceptStream(established link, tlsState *tls.ConnectionState) (*Stream, Receiver, error) {
+	greeting, err := readHello(established)
+	if err != nil {
+		return nil, nil, err
+	}
+	acceptor := s.acceptors[greeting.protocol]
+	if acceptor == nil {
+		return nil, nil, fmt.Errorf("protocol %q is not served at this address", greeting.protocol)
+	}
+	stream := newStream(greeting.address, s.directWrites)
+	stream.tlsState = tlsState
+	receiver, err := acceptor(stream)
+	if err != nil {
+		stream.fail(err)
+	}
+	return stream, receiver, err
+}
+
+// refuse tells the peer why its stream was not accepted. It then reads until
+// the peer closes or the handshake times out, because closing a connection with
+// unread data resets it, which can discard the refusal.
+func refuse(established link, reason error) {
+	if established.write(appendRecord(nil, recordRefusal, reason.Error())) == nil {
+		_, _ = io.Copy(io.Discard, established)
+	}
+}

@@ -1,0 +1,194 @@
+package transport
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
+)
+
+func TestStream_PreservesOrderOfConcurrentSenders(t *testing.T) {
+	const senderCount, messageCount = 4, 300
+	formatMessage := func(sender, index int) string {
+		paddingSize := index
+		if index%100 == 50 {
+			paddingSize = 1 << 20 // More than a socket accepts in one write.
+		}
+		return fmt.Sprintf("%d %d %s", sender, index, strings.Repeat("x", paddingSize))
+	}
+	for name, credentials := range map[string]*security.Credentials{"plaintext": nil, "tls": newTestCredentials(t)} {
+		t.Run(name, func(t *testing.T) {
+			server := startServer(t, credentials.ServerConfig("h2"), newEchoReceiver().accept)
+			stream, receiver := openTestStream(t, Dialer{TLS: credentials.ClientConfig}, server.Address())
+			var senders sync.WaitGroup
+			defer senders.Wait()
+			for sender := range senderCount {
+				senders.Go(func() {
+					for index := range messageCount {
+						message := textMessage(formatMessage(sender, index))
+						if sender == 0 {
+							assert.NoError(t, stream.Send(message))
+						} else {
+							assert.NoError(t, stream.Queue(message))
+							stream.Flush()
+						}
+					}
+				})
+			}
+			var nextIndexes [senderCount]int
+			for range senderCount * messageCount {
+				actual := receiveValue(t, receiver.messages)
+				sender := int(actual[0] - '0')
+				require.True(t, actual == formatMessage(sender, nextIndexes[sender]), "unexpected message %.20q", actual)
+				nextIndexes[sender]++
+			}
+		})
+	}
+}
+
+func TestStream_BoundsQueueWhilePeerDoesNotRead(t *testing.T) {
+	resume := make(chan struct{})
+	serverReceiver := newTestReceiver()
+	serverReceiver.handle = func(stream *Stream, _ string) error {
+		<-resume
+		return stream.Send(textMessage("received"))
+	}
+	server := startServer(t, nil, serverReceiver.accept)
+	stream, receiver := openTestStream(t, Dialer{}, server.Address())
+
+	message := textMessage(strings.Repeat("x", 4<<20))
+	acceptedCount := 0
+	err := stream.Queue(message)
+	for ; err == nil && acceptedCount < 64; err = stream.Queue(message) {
+		acceptedCount++
+		stream.Flush()
+	}
+	close(resume)
+	require.ErrorIs(t, err, ErrQueueFull)
+	for range acceptedCount {
+		receiveValue(t, receiver.messages)
+	}
+}
+
+func TestStream_ReplaceReaderBypassesBlockedReceive(t *testing.T) {
+	blocked, resume := make(chan *Stream), make(chan struct{})
+	serverReceiver := newTestReceiver()
+	serverReceiver.handle = func(stream *Stream, message string) error {
+		if message == "slow" {
+			blocked <- stream
+			<-resume
+		}
+		return stream.Send(textMessage(message))
+	}
+	server := startServer(t, nil, serverReceiver.accept)
+	stream, receiver := openTestStream(t, Dialer{}, server.Address())
+
+	require.NoError(t, stream.Send(textMessage("slow")))
+	receiveValue(t, blocked).ReplaceReader()
+	require.NoError(t, stream.Send(textMessage("fast")))
+	require.Equal(t, "fast", receiveValue(t, receiver.messages))
+	close(resume)
+	require.Equal(t, "slow", receiveValue(t, receiver.messages))
+}
+
+func TestStream_ReportsStoppedServer(t *testing.T) {
+	server := startServer(t, nil, newEchoReceiver().accept)
+	stream, receiver := openTestStream(t, Dialer{}, server.Address())
+	require.NoError(t, stream.Send(textMessage("")))
+	require.Empty(t, receiveValue(t, receiver.messages))
+
+	server.Stop()
+	cause := receiveValue(t, receiver.causes)
+	require.NotErrorIs(t, cause, ErrNotConnected)
+	require.Equal(t, cause, stream.Send(textMessage("late")))
+}
+
+func TestStream_FailsWhenPeerIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := transporttest.NewNetwork()
+		listener, err := network.Listen("peer")
+		require.NoError(t, err)
+		stream, receiver := openTestStream(t, Dialer{Network: network}, "peer")
+		require.NoError(t, stream.Send(textMessage("request")))
+		conn, err := listener.Accept()
+		require.NoError(t, err)
+		_, err = io.Copy(io.Discard, conn)
+		require.NoError(t, err)
+		require.ErrorIs(t, receiveValue(t, receiver.causes), ErrPeerSilent)
+	})
+}
+
+func TestStream_StaysOpenWhilePeerAnswersOnlyPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := openInMemoryStream(t, newTestReceiver().accept)
+		for range 100 {
+			require.NoError(t, stream.Send(textMessage("no answer expected")))
+			time.Sleep(livenessInterval / 2)
+		}
+		time.Sleep(time.Hour)
+		require.NoError(t, stream.Err())
+	})
+}
+
+// slowReceiver answers nothing, and reports the size of each batch.
+type slowReceiver chan int
+
+func (r slowReceiver) Closed(*Stream, error) {}
+
+func (r slowReceiver) Receive(_ *Stream, messages [][]byte) error {
+	r <- len(messages)
+	return nil
+}
+
+func TestStream_FrameWindowHoldsMessagesUntilPeerReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount = 10
+		batchSizes := make(slowReceiver)
+		stream := openInMemoryStream(t, func(*Stream) (Receiver, error) { return batchSizes, nil })
+		synctest.Wait()
+		stream.EnableFrameWindow()
+		for range messageCount {
+			require.NoError(t, stream.Send(textMessage("x")))
+			synctest.Wait()
+		}
+		heldSize := stream.QueuedSize()
+		for receivedCount := 0; receivedCount < messageCount; {
+			receivedCount += receiveValue(t, batchSizes)
+		}
+		require.Equal(t, (messageCount-2)*(recordHeaderSize+1), heldSize)
+	})
+}
+
+func openInMemoryStream(t *testing.T, acceptor Acceptor) *Stream {
+	network := transporttest.NewNetwork()
+	server, err := Listen(ServerConfig{Network: network, Address: "peer"})
+	require.NoError(t, err)
+	server.Handle(testProtocol, acceptor)
+	server.Serve()
+	t.Cleanup(server.Stop)
+	stream, _ := openTestStream(t, Dialer{Network: network}, "peer")
+	return stream
+}
+
+func TestStream_SendWithinFlushesAtEarliestDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batchSizes := make(slowReceiver)
+		stream := openInMemoryStream(t, func(*Stream) (Receiver, error) { return batchSizes, nil })
+		synctest.Wait()
+		startTime := time.Now()
+		for _, delay := range []time.Duration{9 * time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond} {
+			require.NoError(t, stream.SendWithin(textMessage("x"), delay))
+		}
+		require.Equal(t, 3, receiveValue(t, batchSizes))
+		require.Equal(t, 2*time.Millisecond, time.Since(startTime), "simulated time")
+	})
+}

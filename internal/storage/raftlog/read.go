@@ -1,0 +1,94 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+)
+
+// HardState returns the last synced hard state.
+func (l *Log) HardState() *raftpb.HardState {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	state := l.index.hardState
+	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}
+}
+
+// FirstIndex returns the index of the first entry, or LastIndex()+1 if there is none.
+func (l *Log) FirstIndex() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.index.baseIndex + 1
+}
+
+// LastIndex returns the index that the next entry follows.
+func (l *Log) LastIndex() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.index.lastIndex()
+}
+
+// Term returns the term of an entry from FirstIndex()-1 to LastIndex(). Outside
+// that range it returns raft.ErrCompacted or raft.ErrUnavailable.
+func (l *Log) Term(index uint64) (uint64, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	switch {
+	case index < l.index.baseIndex:
+		return 0, raft.ErrCompacted
+	case index > l.index.lastIndex():
+		return 0, raft.ErrUnavailable
+	}
+	return l.index.getTerm(index), nil
+}
+
+// Entries returns a prefix of the entries in [low, high): at least one, and as
+// many as one read of maxSize bytes yields. Its range errors are those of Term.
+func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	l.filesMu.RLock()
+	defer l.filesMu.RUnlock()
+	source, locations, err := l.locateEntries(low, high, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	start, last := locations[0].offset, locations[len(locations)-1]
+	content := make([]byte, last.offset+last.size-start)
+	if count, err := source.getReader().ReadAt(content, int64(start)); count < len(content) {
+		return nil, fmt.Errorf("read log entry %d: %w", low, err)
+	}
+
+	entries := make([]*raftpb.Entry, len(locations))
+	for i := range locations {
+		location, index := &locations[i], low+uint64(i)
+		data := slices.Clip(content[location.offset-start:][:location.size])
+		if actual := computeChecksum(data); actual != location.checksum {
+			return nil, fmt.Errorf("read log entry %d: %w: checksum is %#08x, expected %#08x", index, kv.ErrCorruption, actual, location.checksum)
+		}
+		entries[i] = &raftpb.Entry{Index: &index, Term: &location.term, Type: &location.entryType, Data: data}
+	}
+	return entries, nil
+}
+
+func (l *Log) locateEntries(low, high, maxSize uint64) (*segment, []entryLocation, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	switch {
+	case low <= l.index.baseIndex:
+		return nil, nil, raft.ErrCompacted
+	case low >= high || high-1 > l.index.lastIndex():
+		return nil, nil, raft.ErrUnavailable
+	}
+	locations := l.index.locations[low-l.index.baseIndex-1 : high-l.index.baseIndex-1]
+	first, count := locations[0], 1
+	for _, next := range locations[1:] {
+		if next.sequence != first.sequence || uint64(next.offset+next.size-first.offset) > maxSize {
+			break
+		}
+		count++
+	}
+	return l.segments[first.sequence-l.segments[0].sequence], slices.Clone(locations[:count]), nil
+}

@@ -1,0 +1,93 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+)
+
+const (
+	// maxFreedCount bounds the time for which one Truncate delays the next Sync.
+	maxFreedCount = 4
+	// A log is busy for busyDuration after it fills a segment. It then keeps up to
+	// maxBusySpareCount spares, as many as one flush frees during an incoming move.
+	busyDuration      = 10 * time.Second
+	maxBusySpareCount = 32
+	// keptSegmentCount is how many flushed segments Trim leaves for lagging members.
+	keptSegmentCount = 16
+)
+
+// SizeBetween returns the bytes of the segments that hold the entries in (low, high].
+func (l *Log) SizeBetween(low, high uint64) (size int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	low, high = max(low, l.index.baseIndex), min(high, l.index.lastIndex())
+	if low >= high {
+		return 0
+	}
+	first, last := l.index.locations[low-l.index.baseIndex], l.index.locations[high-1-l.index.baseIndex]
+	for sequence := first.sequence; sequence <= last.sequence; sequence++ {
+		size += l.segments[sequence-l.segments[0].sequence].size
+	}
+	return size
+}
+
+func (l *Log) getSpareLimit() int {
+	if time.Since(l.rotationTime) < busyDuration {
+		return maxBusySpareCount
+	}
+	return maxSpareCount
+}
+
+// removeExcessSpare removes at most one.
+func (l *Log) removeExcessSpare() error {
+	last := len(l.spares.paths) - 1
+	if last < l.getSpareLimit() {
+		return nil
+	}
+	path := l.spares.paths[last]
+	l.spares.paths = l.spares.paths[:last]
+	return l.fs.Remove(path)
+}
+
+// Trim deletes old segments of a closed log without reading their records, so
+// that the work of Open does not depend on how much the log has retained. It
+// keeps every entry after flushedIndex, and leaves damage for Open to report.
+func Trim(fs vfs.FS, directory string, flushedIndex uint64) error {
+	names, err := fs.List(directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
+	slices.Sort(names)
+	flushedCount := 0
+	for len(names) > keptSegmentCount && flushedCount+1 < len(names) && startsBy(fs, fs.PathJoin(directory, names[flushedCount+1]), flushedIndex+1) {
+		flushedCount++
+	}
+	for i := 0; err == nil && i < flushedCount-keptSegmentCount; i++ {
+		err = errors.Join(fs.Remove(fs.PathJoin(directory, names[i])), atomicfile.SyncDirectory(fs, directory))
+	}
+	if err != nil {
+		return fmt.Errorf("trim log %s: %w", directory, err)
+	}
+	return nil
+}
+
+// startsBy reports whether the segment at path is known to follow only entries before index.
+func startsBy(fs vfs.FS, path string, index uint64) bool {
+	file, err := fs.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	encoded := make([]byte, headerSize)
+	if _, err := io.ReadFull(file, encoded); err != nil {
+		return false
+	}
+	header, err := decodeSegmentHeader(encoded)
+	return err == nil && header.LastIndex < index
+}

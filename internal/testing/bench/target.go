@@ -1,0 +1,52 @@
+// Package bench loads a data set into a Target, drives a workload against it
+// and reports latencies, errors and wrong answers. Results of generators on
+// different machines merge without loss.
+package bench
+
+import (
+	"fmt"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Target is the system under test. It must be safe for concurrent use.
+type Target interface {
+	// Submit starts a call without waiting for it. It calls done once, on any
+	// goroutine, at about deadline at the latest.
+	Submit(request *cellindexv1.Request, deadline time.Time, done func(*cellindexv1.Response, error))
+	// Locate returns the cell that owns a bucket.
+	Locate(account, bucket string) routing.CellID
+}
+
+// Share selects one of Count generators that divide a job. The zero Share is the whole job.
+type Share struct {
+	Index, Count int
+}
+
+// Validate returns an error unless Index is below Count.
+func (s Share) Validate() error {
+	if s.Index < 0 || s.Index >= s.Count {
+		return fmt.Errorf("generator index is %d and generator count is %d, expected 0 <= index < count", s.Index, s.Count)
+	}
+	return nil
+}
+
+func (s Share) contains(itemIndex int) bool { return itemIndex%max(s.Count, 1) == s.Index }
+
+// callLimiter bounds the number of calls in flight.
+type callLimiter chan struct{}
+
+func (l callLimiter) acquire() { l <- struct{}{} }
+func (l callLimiter) release() { <-l }
+
+// waitUntilIdle returns once every acquired slot has been released.
+func (l callLimiter) waitUntilIdle() {
+	for range cap(l) {
+		l.acquire()
+	}
+	for range cap(l) {
+		l.release()
+	}
+}

@@ -1,0 +1,58 @@
+//go:build !race || long
+
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// In every case the old control nodes return after the recovery.
+func TestRecoveredControlCellSupersedesTheOldOne(t *testing.T) {
+	for name, damage := range map[string]func(controlMachines []*Machine){
+		"all are off":       func(machines []*Machine) { PowerOff(machines...) },
+		"a majority is off": func(machines []*Machine) { PowerOff(machines[1:]...) },
+		"a majority runs on empty disks": func(machines []*Machine) {
+			PowerOff(machines[1:]...)
+			for _, machine := range machines[1:] {
+				machine.WipeDisk()
+				machine.Start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Run(t, drainConfig, func(t *testing.T, region *Region) {
+				damage(region.ControlMachines())
+				time.Sleep(3 * time.Second)
+				recovery, err := cellindexv1.NewAdminServiceClient(region.Connect(region.Machines[0])).RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
+				require.NoError(t, err)
+
+				region.StartAll()
+				for _, machine := range region.Machines {
+					region.waitForControlEpoch(machine, recovery.ControlEpoch)
+				}
+				region.waitUntilDrained(startLeaderDrain(region).source)
+				region.WaitUntil("the control cell is back on the control-only nodes", func(status *cellindexv1.RegionStatus) bool {
+					return slices.Equal(ListHosts(region.ControlMachines()...), slices.Sorted(slices.Values(status.Control.Voters)))
+				})
+			})
+		})
+	}
+}
+
+func (r *Region) waitForControlEpoch(machine *Machine, epoch uint64) {
+	r.WaitUntil(machine.Name+" has neither a map nor a control replica of an older epoch", func(*cellindexv1.RegionStatus) bool {
+		report, _ := peerpb.NewNodeServiceClient(r.Connect(machine)).GetNodeReport(r.t.Context(), &peerpb.GetNodeReportRequest{})
+		return report.GetRoutingMapVersion().GetControlEpoch() == epoch && !slices.ContainsFunc(report.Replicas, func(replica *peerpb.ReplicaReport) bool {
+			return routing.CellID(replica.CellId) == routing.ControlCell && replica.Incarnation < epoch && replica.State == peerpb.ReplicaReport_RUNNING
+		})
+	})
+}
