@@ -32,6 +32,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
 // redirectPeriod lets clients learn the new leaders from this node's replies
@@ -51,6 +52,7 @@ type Node struct {
 	caller    *peer.Caller
 	server    *transport.Server
 	engine    *storage.Engine
+	shipping  *shipping.Service
 	host      *replicahost.Host
 	gossip    *gossip.Agent
 	calls     *callserver.Server
@@ -193,6 +195,10 @@ func (n *Node) openAuditOutput() (io.Writer, error) {
 func (n *Node) openHost() (err error) {
 	n.engine = storage.NewEngine(storage.EngineConfig{FS: n.config.FS, CacheSize: n.config.CacheSizeBytes, Logger: n.config.Logger})
 	n.runOnExit(n.engine.Close)
+	n.shipping = shipping.NewService(shipping.Config{
+		FS: n.config.FS, Dialer: n.dialer, BytesPerSecond: n.config.SnapshotBytesPerSecond,
+	})
+	n.runOnExit(n.shipping.Close)
 	peers := gossip.NewPeerTable()
 	n.host, err = replicahost.Open(replicahost.Config{
 		Self:                   n.self,
@@ -202,6 +208,7 @@ func (n *Node) openHost() (err error) {
 		Peers:                  peers,
 		Dialer:                 n.dialer,
 		Pool:                   n.pool,
+		Shipping:               n.shipping,
 		NewApplication:         n.newApplication,
 		InspectedKeyspaces:     cell.OwnershipKeyspaces,
 		Logger:                 n.config.Logger,

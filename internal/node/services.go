@@ -44,6 +44,7 @@ func (n *Node) registerServices() error {
 	peerpb.RegisterNodeServiceServer(server, &nodeService{node: n})
 	peerpb.RegisterHostServiceServer(server, n.host)
 	peerpb.RegisterGossipServiceServer(server, n.gossip)
+	peerpb.RegisterShippingServiceServer(server, n.shipping)
 	peerpb.RegisterTransferServiceServer(server, n.moves)
 	healthServer := health.NewServer()
 	healthServer.SetServingStatus(cellindexv1.IndexService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)

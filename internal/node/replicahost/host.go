@@ -34,6 +34,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
 // Application is what one run of a replica executes.
@@ -64,6 +65,7 @@ type Config struct {
 	Peers          *gossip.PeerTable
 	Dialer         transport.Dialer
 	Pool           *transport.Pool
+	Shipping       *shipping.Service
 	NewApplication func(Environment) Application
 	Logger         *slog.Logger
 	// InspectedKeyspaces hold the state of an Application that a recovery must correct.

@@ -34,6 +34,7 @@ var policy = map[string][]Permission{
 	"/cellindex.peer.v1.ControlService": {Replicate},
 
 	"/cellindex.peer.v1.TransferService": {Replicate},
+	"/cellindex.peer.v1.ShippingService": {Replicate},
 }
 
 // RequiredPermissions returns the permissions of which the caller of a gRPC

@@ -1,0 +1,97 @@
+package shipping
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// idleTimeout frees the slot that a silent source holds.
+const idleTimeout = 15 * time.Second
+
+var (
+	errSourceIdle       = fmt.Errorf("the source sent nothing for %v", idleTimeout)
+	errChecksumMismatch = errors.New("the copy differs from its source")
+)
+
+// Fetch copies file from a share of the node at address to path, unless path exists.
+// The file appears at path complete and synced; the caller syncs the directory.
+//
+// After an error, path + PartialSuffix may remain, and the next Fetch continues it,
+// also from another source. Fetches to one path must not overlap. The error has
+// codes.NotFound if the source lacks the share or the file.
+func (s *Service) Fetch(ctx context.Context, address, share string, file File, path string) error {
+	if _, err := s.fs.Stat(path); err == nil {
+		return nil
+	}
+	if err := s.fetchSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.fetchSlots.Release(1)
+	request := &peerpb.ReadFileRequest{Share: share, Name: file.Name, Size: file.Size, Checksum: file.Checksum}
+	err := s.resumeFile(ctx, address, request, path)
+	if errors.Is(err, errChecksumMismatch) {
+		// A power loss can leave any content in the unsynced part of a file.
+		if err := s.fs.Remove(path + PartialSuffix); err != nil {
+			return err
+		}
+		err = s.resumeFile(ctx, address, request, path)
+	}
+	if err != nil {
+		return fmt.Errorf("fetch file %s from %s: %w", file.Name, address, err)
+	}
+	return nil
+}
+
+func (s *Service) resumeFile(ctx context.Context, address string, request *peerpb.ReadFileRequest, path string) error {
+	return completeFile(s.fs, path, func(output *partialFile) error {
+		if err := output.keepContent(request.Size); err != nil {
+			return err
+		}
+		request.Offset = output.size
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSourceIdle) })
+		defer idleTimer.Stop()
+		if err := s.receiveChunks(ctx, address, request, output, idleTimer); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		return nil
+	})
+}
+
+func (s *Service) receiveChunks(
+	ctx context.Context, address string, request *peerpb.ReadFileRequest, output *partialFile, idleTimer *time.Timer,
+) error {
+	connection, err := s.pool.Get(address)
+	if err != nil {
+		return err
+	}
+	stream, err := peerpb.NewShippingServiceClient(connection).ReadFile(ctx, request)
+	if err != nil {
+		return err
+	}
+	for output.size < request.Size {
+		idleTimer.Reset(idleTimeout)
+		chunk, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		idleTimer.Stop()
+		if err := s.incomingBandwidth.WaitN(ctx, len(chunk.Data)); err != nil {
+			return err
+		}
+		if err := output.appendData(ctx, chunk.Data); err != nil {
+			return err
+		}
+		if output.checksum != chunk.PrefixChecksum {
+			return fmt.Errorf("%w: its first %d bytes have checksum %#x, expected %#x",
+				errChecksumMismatch, output.size, output.checksum, chunk.PrefixChecksum)
+		}
+	}
+	return nil
+}
