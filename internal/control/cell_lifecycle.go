@@ -116,6 +116,9 @@ func (l *leader) createReplicas(ctx context.Context, cell routing.Cell, incarnat
 	}
 	request := &peerpb.BootstrapReplicaRequest{RegionId: l.routingMap.RegionID(), Cell: replica.NewDescriptor(cell.ID, members...), InitialEffects: effects}
 	request.Cell.Incarnation = incarnation
+	request.Cell.ProtocolVersion = request.Cell.FindCommonProtocol(func(node string) uint32 {
+		return l.reports[node].GetProtocolVersion()
+	})
 	created := peer.CallAll(ctx, l.Pool, nodes, joinTimeout, func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.BootstrapReplicaResponse, error) {
 		return peerpb.NewNodeServiceClient(connection).BootstrapReplica(ctx, request)
 	})

@@ -145,7 +145,7 @@ func (l *leader) checkMoveFormats(source, destination routing.CellID) (err error
 	for _, sender := range l.routingMap.CellNodes(source) {
 		for _, receiver := range l.routingMap.CellNodes(destination) {
 			if report := l.reports[sender.Name]; report != nil {
-				err = cmp.Or(err, move.CheckFormat(report.MoveFormatVersion, l.reports[receiver.Name]))
+				err = cmp.Or(err, move.CheckFormat(report.ProtocolVersion, l.reports[receiver.Name]))
 			}
 		}
 	}

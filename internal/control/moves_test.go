@@ -66,7 +66,7 @@ func TestChooseDestinationTakesTheLeastUsedCellThatFits(t *testing.T) {
 
 func TestMoveBetweenCellsWithDifferentFormatsIsRefused(t *testing.T) {
 	l := newMoveLeader(t)
-	l.reports["node-1"].MoveFormatVersion, l.reports["node-3"].MoveFormatVersion = 1, 1
+	l.reports["node-1"].ProtocolVersion, l.reports["node-3"].ProtocolVersion = 1, 1
 	l.reports["node-2"].Name = "node-2"
 	_, err := l.chooseDestination("cell-002", 1, 0)
 	require.Equal(t, codes.FailedPrecondition, grpcstatus.Code(err))

@@ -12,7 +12,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/replica"
 )
@@ -29,7 +28,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 		RoutingMapVersion: n.getMapVersion(),
 		Disk:              n.host.DiskReport(),
 		Replicas:          n.host.ReportReplicas(),
-		MoveFormatVersion: move.FormatVersion,
+		ProtocolVersion:   peerpb.CurrentProtocol,
 		Process: &peerpb.ProcessReport{
 			BuildVersion:    n.config.BuildVersion,
 			UptimeSeconds:   uint64(time.Since(n.startTime).Seconds()),

@@ -87,9 +87,11 @@ type ProbeReplicaResponse struct {
 	// Identifies the answering process.
 	BootId uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// Absent if the node has no replica of the cell.
-	Replica       *ReplicaReport `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replica *ReplicaReport `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The CurrentProtocol of the node's build, or 0 for version 1.
+	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeReplicaResponse) Reset() {
@@ -134,6 +136,13 @@ func (x *ProbeReplicaResponse) GetReplica() *ReplicaReport {
 		return x.Replica
 	}
 	return nil
+}
+
+func (x *ProbeReplicaResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type CreateLearnerRequest struct {
@@ -821,10 +830,11 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"HostTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
-	"\acell_id\x18\x03 \x01(\rR\x06cellId\"k\n" +
+	"\acell_id\x18\x03 \x01(\rR\x06cellId\"\x96\x01\n" +
 	"\x14ProbeReplicaResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12:\n" +
-	"\areplica\x18\x02 \x01(\v2 .cellindex.peer.v1.ReplicaReportR\areplica\"\xbc\x01\n" +
+	"\areplica\x18\x02 \x01(\v2 .cellindex.peer.v1.ReplicaReportR\areplica\x12)\n" +
+	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\"\xbc\x01\n" +
 	"\x14CreateLearnerRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x125\n" +

@@ -127,10 +127,10 @@ type NodeReport struct {
 	// Sorted by cell, with at most one replica per cell.
 	Replicas []*ReplicaReport `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Process  *ProcessReport   `protobuf:"bytes,9,opt,name=process,proto3" json:"process,omitempty"`
-	// The move.FormatVersion of the node's build.
-	MoveFormatVersion uint32 `protobuf:"varint,10,opt,name=move_format_version,json=moveFormatVersion,proto3" json:"move_format_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The CurrentProtocol of the node's build.
+	ProtocolVersion uint32 `protobuf:"varint,10,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -226,9 +226,9 @@ func (x *NodeReport) GetProcess() *ProcessReport {
 	return nil
 }
 
-func (x *NodeReport) GetMoveFormatVersion() uint32 {
+func (x *NodeReport) GetProtocolVersion() uint32 {
 	if x != nil {
-		return x.MoveFormatVersion
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -1228,7 +1228,7 @@ var File_internal_base_peerpb_node_proto protoreflect.FileDescriptor
 const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"\x16\n" +
-	"\x14GetNodeReportRequest\"\xbc\x03\n" +
+	"\x14GetNodeReportRequest\"\xb7\x03\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1239,9 +1239,9 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x13routing_map_version\x18\x06 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\x11routingMapVersion\x121\n" +
 	"\x04disk\x18\a \x01(\v2\x1d.cellindex.peer.v1.DiskReportR\x04disk\x12<\n" +
 	"\breplicas\x18\b \x03(\v2 .cellindex.peer.v1.ReplicaReportR\breplicas\x12:\n" +
-	"\aprocess\x18\t \x01(\v2 .cellindex.peer.v1.ProcessReportR\aprocess\x12.\n" +
-	"\x13move_format_version\x18\n" +
-	" \x01(\rR\x11moveFormatVersion\"\x8f\x01\n" +
+	"\aprocess\x18\t \x01(\v2 .cellindex.peer.v1.ProcessReportR\aprocess\x12)\n" +
+	"\x10protocol_version\x18\n" +
+	" \x01(\rR\x0fprotocolVersion\"\x8f\x01\n" +
 	"\n" +
 	"DiskReport\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +

@@ -50,7 +50,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.ControlOnly = m.ControlOnly
 	r.Disk = m.Disk.CloneVT()
 	r.Process = m.Process.CloneVT()
-	r.MoveFormatVersion = m.MoveFormatVersion
+	r.ProtocolVersion = m.ProtocolVersion
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -506,7 +506,7 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if !this.Process.EqualVT(that.Process) {
 		return false
 	}
-	if this.MoveFormatVersion != that.MoveFormatVersion {
+	if this.ProtocolVersion != that.ProtocolVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1114,8 +1114,8 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MoveFormatVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveFormatVersion))
+	if m.ProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -2171,8 +2171,8 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.Process.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MoveFormatVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveFormatVersion))
+	if m.ProtocolVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2920,9 +2920,9 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MoveFormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
 			}
-			m.MoveFormatVersion = 0
+			m.ProtocolVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2932,7 +2932,7 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MoveFormatVersion |= uint32(b&0x7F) << shift
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -233,9 +233,12 @@ type CellDescriptor struct {
 	// Orders from a control cell with a lower epoch are refused.
 	ControlEpoch uint64 `protobuf:"varint,7,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
 	// The membership change in progress, if any.
-	Replacement   *Replacement `protobuf:"bytes,8,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replacement *Replacement `protobuf:"bytes,8,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// The protocol version that every member understands, or 0 for version 1. It never
+	// decreases, and a node with an older build receives no replica of the cell.
+	ProtocolVersion uint32 `protobuf:"varint,9,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellDescriptor) Reset() {
@@ -322,6 +325,13 @@ func (x *CellDescriptor) GetReplacement() *Replacement {
 		return x.Replacement
 	}
 	return nil
+}
+
+func (x *CellDescriptor) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 // Member is one replica of a cell. While a replica is rebuilt in place, two
@@ -1392,7 +1402,7 @@ var File_internal_base_peerpb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/base/peerpb/replica.proto\x12\x11cellindex.peer.v1\"\xde\x02\n" +
+	"\"internal/base/peerpb/replica.proto\x12\x11cellindex.peer.v1\"\x89\x03\n" +
 	"\x0eCellDescriptor\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1401,7 +1411,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\x19.cellindex.peer.v1.MemberR\amembers\x123\n" +
 	"\apermits\x18\x06 \x03(\v2\x19.cellindex.peer.v1.PermitR\apermits\x12#\n" +
 	"\rcontrol_epoch\x18\a \x01(\x04R\fcontrolEpoch\x12@\n" +
-	"\vreplacement\x18\b \x01(\v2\x1e.cellindex.peer.v1.ReplacementR\vreplacement\"\xe5\x01\n" +
+	"\vreplacement\x18\b \x01(\v2\x1e.cellindex.peer.v1.ReplacementR\vreplacement\x12)\n" +
+	"\x10protocol_version\x18\t \x01(\rR\x0fprotocolVersion\"\xe5\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +

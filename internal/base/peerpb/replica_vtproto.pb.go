@@ -31,6 +31,7 @@ func (m *CellDescriptor) CloneVT() *CellDescriptor {
 	r.NextReplicaId = m.NextReplicaId
 	r.ControlEpoch = m.ControlEpoch
 	r.Replacement = m.Replacement.CloneVT()
+	r.ProtocolVersion = m.ProtocolVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -427,6 +428,9 @@ func (this *CellDescriptor) EqualVT(that *CellDescriptor) bool {
 		return false
 	}
 	if !this.Replacement.EqualVT(that.Replacement) {
+		return false
+	}
+	if this.ProtocolVersion != that.ProtocolVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -966,6 +970,11 @@ func (m *CellDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Replacement != nil {
 		size, err := m.Replacement.MarshalToSizedBufferVT(dAtA[:i])
@@ -1946,6 +1955,9 @@ func (m *CellDescriptor) SizeVT() (n int) {
 		l = m.Replacement.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ProtocolVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2549,6 +2561,25 @@ func (m *CellDescriptor) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,21 +12,17 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
-// FormatVersion identifies the batches, digests and log effects of a move. Increment
-// it with any change that an earlier build would misread. Builds without it report 0.
-const FormatVersion = 1
-
 var errFormatMismatch = errors.New("the nodes have different move formats")
 
 // CheckFormat refuses a move from a source with sourceVersion to a cell with a replica on
 // the node of report. A replica stops at an effect that it does not know, so such a
 // move could cost its destination the majority.
 func CheckFormat(sourceVersion uint32, report *peerpb.NodeReport) error {
-	if report == nil || report.MoveFormatVersion == sourceVersion {
+	if report == nil || report.ProtocolVersion == sourceVersion {
 		return nil
 	}
 	return fmt.Errorf("%w: %s has version %d, and the source has version %d; finish the upgrade first",
-		errFormatMismatch, report.Name, report.MoveFormatVersion, sourceVersion)
+		errFormatMismatch, report.Name, report.ProtocolVersion, sourceVersion)
 }
 
 // checkDestinationFormats precedes each attempt, because nodes are upgraded while a
@@ -41,7 +37,7 @@ func (s *source) checkDestinationFormats(ctx context.Context) error {
 		return peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
 	})
 	for _, node := range nodes {
-		if err := CheckFormat(FormatVersion, reports[node.Name]); err != nil {
+		if err := CheckFormat(peerpb.CurrentProtocol, reports[node.Name]); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (n *fakeNode) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) 
 	case n.isOutdated.Load():
 		return &peerpb.NodeReport{Name: n.name}, nil
 	default:
-		return &peerpb.NodeReport{Name: n.name, MoveFormatVersion: FormatVersion}, nil
+		return &peerpb.NodeReport{Name: n.name, ProtocolVersion: peerpb.CurrentProtocol}, nil
 	}
 }
 

@@ -52,12 +52,17 @@ func planRegion(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.No
 		return nil, err
 	}
 	plan := &regionPlan{routingMap, map[string][]*peerpb.BootstrapReplicaRequest{}}
+	versionByNode := map[string]uint32{}
+	for _, node := range nodes {
+		versionByNode[node.Name] = node.ProtocolVersion
+	}
 	for _, planned := range routingMap.Cells() {
 		var members []*peerpb.Member
 		for _, node := range routingMap.CellNodes(planned.ID) {
 			members = append(members, &peerpb.Member{Node: node.Name, Rack: node.Rack, Address: node.Address})
 		}
 		order := &peerpb.BootstrapReplicaRequest{RegionId: routingMap.RegionID(), Cell: replica.NewDescriptor(planned.ID, members...), InitialEffects: effectsByCell[planned.ID]}
+		order.Cell.ProtocolVersion = order.Cell.FindCommonProtocol(func(node string) uint32 { return versionByNode[node] })
 		for _, name := range planned.Nodes {
 			plan.replicasByNode[name] = append(plan.replicasByNode[name], order)
 		}

@@ -156,12 +156,13 @@ func (s survey) listIntactVoters(current *peerpb.CellDescriptor) (nodes []string
 // a voter gets a learner, which the cell promotes without the control cell.
 func (s survey) newIncarnation(current *peerpb.CellDescriptor, source replicaCopy) *peerpb.CellDescriptor {
 	descriptor := &peerpb.CellDescriptor{
-		CellId:        current.CellId,
-		Incarnation:   current.Incarnation + 1,
-		Version:       current.Version + 1,
-		NextReplicaId: max(current.NextReplicaId, source.Manifest.ReplicaId+1),
-		ControlEpoch:  current.ControlEpoch,
-		Members:       []*peerpb.Member{newMember(source.Manifest.ReplicaId, source.node, peerpb.Member_VOTER)},
+		CellId:          current.CellId,
+		Incarnation:     current.Incarnation + 1,
+		Version:         current.Version + 1,
+		NextReplicaId:   max(current.NextReplicaId, source.Manifest.ReplicaId+1),
+		ControlEpoch:    current.ControlEpoch,
+		ProtocolVersion: current.ProtocolVersion,
+		Members:         []*peerpb.Member{newMember(source.Manifest.ReplicaId, source.node, peerpb.Member_VOTER)},
 	}
 	voters := current.ListVoters()
 	for _, voter := range voters {

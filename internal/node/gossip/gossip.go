@@ -155,10 +155,11 @@ func (a *Agent) exchangeWith(ctx context.Context, node routing.Node) error {
 
 func (a *Agent) describeSelf() *peerpb.GossipState {
 	state := &peerpb.GossipState{
-		RegionId: a.config.Directory.RegionID(),
-		Node:     a.config.Self.Name,
-		Address:  a.config.Self.Address,
-		DiskFull: a.config.Host.IsDiskFull(),
+		RegionId:        a.config.Directory.RegionID(),
+		Node:            a.config.Self.Name,
+		Address:         a.config.Self.Address,
+		DiskFull:        a.config.Host.IsDiskFull(),
+		ProtocolVersion: peerpb.CurrentProtocol,
 	}
 	if routingMap := a.config.Maps.Current(); routingMap != nil {
 		state.RoutingMapVersion = routingMap.Version().Proto()

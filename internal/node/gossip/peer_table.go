@@ -20,9 +20,10 @@ type PeerTable struct {
 }
 
 type peerState struct {
-	address        string
-	diskFullExpiry time.Time
-	mapVersion     routing.Version
+	address         string
+	diskFullExpiry  time.Time
+	mapVersion      routing.Version
+	protocolVersion uint32
 }
 
 // NewPeerTable returns an empty table.
@@ -30,6 +31,11 @@ func NewPeerTable() *PeerTable { return &PeerTable{peers: map[string]peerState{}
 
 // Address returns the address that node has reported, or "".
 func (t *PeerTable) Address(node string) string { return t.getState(node).address }
+
+// GetProtocolVersion returns the version that node last reported to this process, or version 1.
+func (t *PeerTable) GetProtocolVersion(node string) uint32 {
+	return max(t.getState(node).protocolVersion, peerpb.ProtocolV1)
+}
 
 // IsDiskFull reports whether node has recently reported a full disk.
 func (t *PeerTable) IsDiskFull(node string) bool {
@@ -43,7 +49,11 @@ func (t *PeerTable) getState(node string) peerState {
 }
 
 func (t *PeerTable) record(reported *peerpb.GossipState) {
-	state := peerState{address: reported.GetAddress(), mapVersion: routing.ParseVersion(reported.GetRoutingMapVersion())}
+	state := peerState{
+		address:         reported.GetAddress(),
+		mapVersion:      routing.ParseVersion(reported.GetRoutingMapVersion()),
+		protocolVersion: reported.GetProtocolVersion(),
+	}
 	if reported.GetDiskFull() {
 		state.diskFullExpiry = time.Now().Add(diskFullValidity)
 	}

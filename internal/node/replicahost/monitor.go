@@ -93,6 +93,7 @@ func (i *instance) inspectCell() disposition {
 	i.voteFloor.liftIfCurrent(status, time.Since(i.startTime))
 	switch {
 	case status.Serving:
+		i.raiseProtocol()
 		return i.repairMembers(status)
 	case status.LeaderReplicaId != 0:
 		return keepDirectory

@@ -20,9 +20,10 @@ const probeTimeout = time.Second
 
 // probeResult is what a reachable node holds of a cell.
 type probeResult struct {
-	node   routing.Node
-	client peerpb.HostServiceClient
-	bootID uint64
+	node            routing.Node
+	client          peerpb.HostServiceClient
+	bootID          uint64
+	protocolVersion uint32
 	// report is nil if the node has no replica of the cell.
 	report *peerpb.ReplicaReport
 }
@@ -33,7 +34,7 @@ func (h *Host) ProbeReplica(_ context.Context, target *peerpb.HostTarget) (*peer
 	if err != nil {
 		return nil, err
 	}
-	response := &peerpb.ProbeReplicaResponse{BootId: h.bootID}
+	response := &peerpb.ProbeReplicaResponse{BootId: h.bootID, ProtocolVersion: peerpb.CurrentProtocol}
 	if current := h.findCurrentReplica(cell); current != nil {
 		response.Replica = current.describe()
 	}
@@ -54,7 +55,7 @@ func (r *hostedReplica) probeNodes(nodes []routing.Node) []probeResult {
 			}
 			client := peerpb.NewHostServiceClient(connection)
 			if response, err := client.ProbeReplica(ctx, r.newTarget(node.Name)); err == nil {
-				results[i] = probeResult{node, client, response.BootId, response.Replica}
+				results[i] = probeResult{node, client, response.BootId, response.ProtocolVersion, response.Replica}
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package replicahost
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -116,6 +117,9 @@ func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replic
 	index := slices.IndexFunc(status.Members, func(progress *peerpb.MemberProgress) bool { return progress.ReplicaId == replicaID })
 	if index < 0 || chooseRepair(status.Cell, status.Members[index], peer.report) != createLearner {
 		return nil
+	}
+	if actual := max(peer.protocolVersion, peerpb.ProtocolV1); actual < status.Cell.ProtocolVersion {
+		return fmt.Errorf("protocol version is %d, expected at least %d: upgrade the node", actual, status.Cell.ProtocolVersion)
 	}
 	if hasActiveMemberOn(status, peer.node.Name) {
 		// The replica to be rebuilt has recovered. Its successor would stop it for good,

@@ -1,0 +1,28 @@
+package peerpb
+
+// A protocol version names the log effects, stored encodings and peer calls that a
+// build understands. docs/formats.md lists what each one adds.
+const (
+	// ProtocolV1 is assumed of a node or cell whose version is unknown.
+	ProtocolV1 uint32 = 1
+	ProtocolV2 uint32 = 2
+
+	// CurrentProtocol is the version of this build.
+	CurrentProtocol = ProtocolV2
+)
+
+// SupportsProtocol reports whether every present and future member of the cell
+// understands version. Once true, it stays true.
+func (d *CellDescriptor) SupportsProtocol(version uint32) bool {
+	return max(d.GetProtocolVersion(), ProtocolV1) >= version
+}
+
+// FindCommonProtocol returns the highest version that this build and the nodes of
+// all members understand.
+func (d *CellDescriptor) FindCommonProtocol(getNodeVersion func(node string) uint32) uint32 {
+	common := CurrentProtocol
+	for _, member := range d.Members {
+		common = min(common, getNodeVersion(member.Node))
+	}
+	return common
+}

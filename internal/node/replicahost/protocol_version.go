@@ -1,0 +1,24 @@
+package replicahost
+
+import (
+	"context"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// getProtocolVersion returns the protocol version of this node, or of a node with which it shares a cell.
+func (h *Host) getProtocolVersion(node string) uint32 {
+	if node == h.config.Self.Name {
+		return peerpb.CurrentProtocol
+	}
+	return h.config.Peers.GetProtocolVersion(node)
+}
+
+// raiseProtocol runs on the leader.
+func (i *instance) raiseProtocol() {
+	ctx, cancel := context.WithTimeout(i.ctx, repairTimeout)
+	defer cancel()
+	if err := i.replica.RaiseProtocol(ctx, i.host.getProtocolVersion); err != nil {
+		i.logger.Warn("failed to raise the protocol version", "error", err)
+	}
+}
