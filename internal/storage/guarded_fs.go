@@ -31,8 +31,16 @@ func (fs guardedFS) guardChange(change func() error) error {
 	return nil
 }
 
+// isCheckpointPath exempts checkpoints, whose errors Pebble returns to the caller.
+func (fs guardedFS) isCheckpointPath(path string) bool {
+	return strings.HasPrefix(path, fs.store.getCheckpointsDirectory())
+}
+
 func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	isTable := strings.HasSuffix(path, ".sst")
+	if fs.isCheckpointPath(path) {
+		return fs.FS.Create(path, category)
+	}
+	isTable := isTablePath(path)
 	if isTable {
 		fs.store.health.waitForRetry()
 		if err := fs.store.syncStagedFiles(); err != nil {
@@ -75,8 +83,8 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {
 	directory, err := fs.FS.OpenDir(path)
-	if err != nil {
-		return nil, err
+	if err != nil || fs.isCheckpointPath(path) {
+		return directory, err
 	}
 	return &metadataFile{File: directory, fs: fs, path: path}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"golang.org/x/time/rate"
 
@@ -15,10 +16,10 @@ import (
 )
 
 // fileVerifiers maps the path of each live file of one kind to its verification.
-type fileVerifiers map[string]func(*scrubio.File) error
+type fileVerifiers map[string]func(sstable.ReadableFile) error
 
 func (v fileVerifiers) addChecksum(path string, expected fileChecksum) {
-	v[path] = func(file *scrubio.File) error { return expected.verifyContent(file) }
+	v[path] = func(file sstable.ReadableFile) error { return expected.verifyContent(file) }
 }
 
 // VerifyFiles verifies the checksums of everything that a compaction or a restart
@@ -90,7 +91,7 @@ func (s *Store) listMetadataFiles() (fileVerifiers, error) {
 
 // verifyTable avoids Reader.ValidateBlockChecksums, which omits value blocks and
 // decompresses all others.
-func (s *Store) verifyTable(file *scrubio.File) error {
+func (s *Store) verifyTable(file sstable.ReadableFile) error {
 	reader, err := s.newTableReader(file)
 	if err != nil {
 		return err

@@ -23,7 +23,9 @@ type Store struct {
 	scheduler *storeScheduler
 	sweeper   *sweeper
 	reclaimer *reclaimer
-	metadata  metadataChecksums
+
+	metadata       metadataChecksums
+	tableChecksums tableChecksums
 
 	state     atomic.Pointer[storeState]
 	unflushed unflushedCounter
@@ -60,13 +62,20 @@ func (e *Engine) Open(directory string) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
+	fs := s.engine.config.FS
+	if err := completeReplacement(fs, s.directory); err != nil {
+		return err
+	}
+	if err := errors.Join(fs.RemoveAll(s.getIncomingDirectory()), fs.RemoveAll(s.getCheckpointsDirectory())); err != nil {
+		return err
+	}
 	s.engine.warmup.addStore(s.directory)
 	s.scheduler = newStoreScheduler(s.engine.compactions)
 	s.options = s.newOptions()
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadState(), s.removeObsoleteStagedFiles(), s.engine.config.FS.RemoveAll(s.getIncomingDirectory())); err != nil {
+	if err := errors.Join(s.loadState(), s.removeObsoleteStagedFiles()); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
 	s.sweeper, s.reclaimer = newSweeper(s), &reclaimer{store: s}
