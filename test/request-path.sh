@@ -42,7 +42,7 @@ run_generators() (
 
 # run_load NAME ARGUMENT... prints the merged report as JSON.
 run_load() {
-	run_generators --skip-preload --duration 4s --warmup 2s --echo-duration 0s --result-file "$directory/$1-{}.json" "${@:2}"
+	run_generators --skip-preload --duration 4s --warmup 2s --result-file "$directory/$1-{}.json" "${@:2}"
 	run_cli bench report --output json --window-seconds 4 "$directory/$1"-*.json 2>/dev/null || true
 }
 

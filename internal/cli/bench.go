@@ -1,27 +1,32 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
+	"fmt"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/bench"
 )
 
+const maxClientsPerGenerator = 10_000
+
 // benchOptions holds the flags of a benchmark run.
 type benchOptions struct {
 	datasetOptions
-	config       bench.RunConfig
-	skipPreload  bool
-	startSecond  int64
-	echoDuration time.Duration
-	watchedCells []string
-	resultPath   string
+	config          bench.RunConfig
+	skipPreload     bool
+	startSecond     int64
+	clientCount     int
+	collectsGarbage bool
+	watchedCells    []string
+	resultPath      string
 }
 
 func newBenchCommand(env *environment) *cobra.Command {
@@ -50,13 +55,17 @@ result files with "bench report".`,
 	flags.Float64Var(&config.FinalRate, "final-rate", 0, "Change the rate linearly to this value over the run")
 	flags.IntVar(&config.Concurrency, "concurrency", 1024, "Calls in flight per generator in a closed loop")
 	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "Measured time")
-	flags.DurationVar(&config.Warmup, "warmup", 3*time.Second, "Unmeasured load before the measured time")
-	flags.DurationVar(&config.Timeout, "call-timeout", 5*time.Second, "Deadline of each call")
+	flags.DurationVar(&config.Warmup, "warmup", 3*time.Second, "Load before the measured time; only its failures count")
+	flags.DurationVar(&config.Timeout, "call-timeout", bench.DefaultCallTimeout, "Deadline of each call")
 	flags.Uint64Var(&config.Seed, "seed", 0, "Seed of arrivals, operations and keys (default: random)")
 	flags.BoolVar(&options.skipPreload, "skip-preload", false, "Use the data set that an earlier command loaded")
-	flags.Int64Var(&options.startSecond, "start-time", 0, "Start measuring at this Unix time in `SECONDS` (default: after the warm-up)")
-	flags.DurationVar(&options.echoDuration, "echo-duration", 2*time.Second, "Time spent on empty calls before and after the run")
-	flags.StringSliceVar(&options.watchedCells, "watch-cells", nil, "`CELLS` that the timeline separates from the others")
+	flags.Int64Var(&options.startSecond, "start-time", 0,
+		"Start measuring at this Unix time in `SECONDS` (default: after the warm-up)")
+	flags.IntVar(&options.clientCount, "clients", 0,
+		"Clients of all generators together, each with its own connections (default: one per generator)")
+	flags.BoolVar(&options.collectsGarbage, "collect-garbage", false,
+		"Fetch and acknowledge the garbage records of the data set during the run")
+	flags.StringSliceVar(&options.watchedCells, "watch-cells", nil, "`CELLS` that the timeline shows separately")
 	flags.StringVar(&options.resultPath, "result-file", "", "Write the raw result to `FILE`, for \"bench report\"")
 	command.AddCommand(newBenchPreloadCommand(env), newBenchAuditCommand(env), newBenchReportCommand(env))
 	return command
@@ -68,6 +77,11 @@ func (o *benchOptions) buildRunConfig(env *environment) (bench.RunConfig, error)
 	if err := o.share.Validate(); err != nil {
 		return config, err
 	}
+	if o.clientCount != 0 && (o.clientCount < o.share.Count || o.clientCount > maxClientsPerGenerator*o.share.Count) {
+		return config, fmt.Errorf("--clients is %d, expected 1 to %d for each of %d generators",
+			o.clientCount, maxClientsPerGenerator, o.share.Count)
+	}
+	config.Share, config.ProbeCells = o.share, true
 	config.Rate /= float64(o.share.Count)
 	config.FinalRate /= float64(o.share.Count)
 	if config.Seed == 0 {
@@ -85,7 +99,6 @@ func (o *benchOptions) buildRunConfig(env *environment) (bench.RunConfig, error)
 		config.WatchedCells = append(config.WatchedCells, cell)
 	}
 	if o.share.Index == 0 {
-		config.ProbeCells = true
 		config.MeasureUsage = func(ctx context.Context, start, end time.Time) *bench.ServerUsage {
 			return bench.MeasureServerUsage(ctx, env.fetchStatus, o.objectCount, start, end)
 		}
@@ -98,7 +111,8 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	if config.Dataset, err = o.buildDataset(); err != nil {
+	config.Dataset, err = o.buildDataset()
+	if err != nil {
 		return err
 	}
 	if !o.skipPreload {
@@ -106,26 +120,24 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 			return err
 		}
 	}
-	target, err := o.connectGenerator(ctx, env)
+	tuneGeneratorHeap()
+	connect := func(ctx context.Context) (*client.Client, error) { return connectClient(ctx, o.buildClientConfig(env)) }
+	clients, err := bench.NewClientPool(ctx, o.share.CountItems(cmp.Or(o.clientCount, o.share.Count)), connect)
 	if err != nil {
 		return err
 	}
-	defer target.Close()
+	defer clients.Close()
+	if o.collectsGarbage {
+		config.GarbageCollector = bench.NewGarbageCollector(clients[0].Map(), config.Dataset, o.share)
+	}
 
-	echoBefore := target.MeasureEcho(ctx, o.echoDuration)
-	result, err := bench.Run(ctx, target, config)
+	result, err := bench.Run(ctx, clients, config)
 	if err != nil {
 		return err
 	}
-	result.EchoBefore, result.EchoAfter = echoBefore, target.MeasureEcho(ctx, o.echoDuration)
+	result.ClientCount = len(clients)
 	if o.resultPath != "" {
-		encoded, err := json.Marshal(result)
-		if err != nil {
-			return err
-		}
-		if err := os.WriteFile(o.resultPath, encoded, 0o644); err != nil {
-			return err
-		}
+		err = result.WriteFile(o.resultPath)
 	}
-	return reportSummary(env, result.Summarize(0))
+	return errors.Join(err, reportSummary(env, result.Summarize(0), printBenchSummary))
 }

@@ -12,13 +12,19 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/testing/bench"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
-// generatorGCPercent keeps collections of a generator's small heap out of the
-// latencies that it measures.
-const generatorGCPercent = 800
+// tuneGeneratorHeap makes heap collections rare, because they add to the measured latencies.
+func tuneGeneratorHeap() {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(800)
+		debug.SetMemoryLimit(resources.GetMemoryBytes() / 4 * 3)
+	}
+}
 
 // datasetOptions holds the flags that select a data set and one generator's share of it.
 type datasetOptions struct {
@@ -33,7 +39,7 @@ func (o *datasetOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.objectCount, "objects", 1_000_000, "Objects in the data set")
 	flags.IntVar(&o.share.Index, "generator-index", 0, "Index of this generator, from 0")
 	flags.IntVar(&o.share.Count, "generator-count", 1, "Number of generators that share the work")
-	flags.BoolVar(&o.followerReads, "follower-reads", false, "Send reads to followers also while the leader is not busy")
+	flags.BoolVar(&o.followerReads, "follower-reads", false, "Send reads to followers also while the leader is idle")
 }
 
 func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
@@ -45,14 +51,16 @@ func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
 	return dataset, withExitCode(exitUsage, err)
 }
 
-// connectGenerator returns the target of a generator. The caller closes it.
-func (o *datasetOptions) connectGenerator(ctx context.Context, env *environment) (bench.RegionTarget, error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(generatorGCPercent)
-	}
+func (o *datasetOptions) buildClientConfig(env *environment) client.Config {
 	config := env.clientConfig()
 	config.FollowerReads = o.followerReads
-	regionClient, err := connectClient(ctx, config)
+	return config
+}
+
+// connectGenerator returns the target of a generator. The caller closes it.
+func (o *datasetOptions) connectGenerator(ctx context.Context, env *environment) (bench.RegionTarget, error) {
+	tuneGeneratorHeap()
+	regionClient, err := connectClient(ctx, o.buildClientConfig(env))
 	return bench.RegionTarget{Client: regionClient}, err
 }
 

@@ -3,10 +3,8 @@
 package moves
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -27,7 +25,7 @@ func (r region) startGenerators(dataset []string, generatorCount, callsPerSecond
 	for i := range generatorCount {
 		resultPaths[i] = filepath.Join(r.t.TempDir(), "result.json")
 		command := r.NewCommand(r.t.Context(), append([]string{
-			"bench", "--skip-preload", "--echo-duration", "10ms", "--rate", fmt.Sprint(callsPerSecond),
+			"bench", "--skip-preload", "--rate", fmt.Sprint(callsPerSecond),
 			"--start-time", fmt.Sprint(startTime.Unix()), "--duration", loadDuration.String(), "--watch-cells", sourceCell.String(),
 			"--generator-count", fmt.Sprint(generatorCount), "--generator-index", fmt.Sprint(i), "--result-file", resultPaths[i],
 		}, dataset...)...)
@@ -36,21 +34,14 @@ func (r region) startGenerators(dataset []string, generatorCount, callsPerSecond
 	}
 	return func() *bench.Result {
 		running.Wait()
-		results := make([]bench.Result, generatorCount)
-		for i, path := range resultPaths {
-			content, err := os.ReadFile(path)
-			require.NoError(r.t, err, "%s", outputs[i])
-			require.NoError(r.t, json.Unmarshal(content, &results[i]))
-			if i > 0 {
-				require.NoError(r.t, results[0].Merge(&results[i]))
-			}
-		}
-		summary := results[0].Summarize(0)
+		result, err := bench.MergeResultFiles(resultPaths...)
+		require.NoError(r.t, err, "%s", outputs)
+		summary := result.Summarize(0)
 		require.Zero(r.t, summary.ErrorCount+summary.WrongAnswerCount, "samples: %v", summary.ErrorSamples)
 		if summary.IsVoid {
 			r.t.Logf("a generator of workload %q fell behind, so its latencies are void", summary.Workload)
 		}
-		return &results[0]
+		return result
 	}
 }
 

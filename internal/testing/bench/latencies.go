@@ -6,76 +6,86 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/DataDog/sketches-go/ddsketch"
+	"github.com/DataDog/sketches-go/ddsketch/mapping"
+	"github.com/DataDog/sketches-go/ddsketch/store"
 )
 
-const (
-	maxRecordedLatency = time.Minute
-	significantDigits  = 2
-)
+// binMapping assigns microseconds to bins with a relative error of at most 1%.
+// Result files omit it, so a change makes older files unreadable.
+var binMapping, _ = mapping.NewLogarithmicMapping(0.01)
 
 // Latencies is a latency distribution in which a failed call is infinitely slow.
 // The zero value is empty.
 type Latencies struct {
-	Microseconds *histogram `json:"microseconds,omitempty"`
-	FailureCount int64      `json:"failure_count,omitempty"`
+	Successes    *sketch
+	FailureCount int64
 }
 
-// histogram encodes as HdrHistogram's compressed interchange format.
-type histogram struct {
-	*hdrhistogram.Histogram
+// sketch is a histogram that takes about one byte per value in a file while it has
+// few values. A generator has one per cell and operation, and most stay nearly empty.
+type sketch struct {
+	bins store.Store
 }
 
-func (h *histogram) MarshalText() ([]byte, error) {
-	return h.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+func (s *sketch) MarshalBinary() (encoded []byte, _ error) {
+	const omitMapping = true
+	ddsketch.NewDDSketch(binMapping, s.bins, store.NewDenseStore()).Encode(&encoded, omitMapping)
+	return encoded, nil
 }
 
-func (h *histogram) UnmarshalText(text []byte) (err error) {
-	h.Histogram, err = hdrhistogram.Decode(text)
+func (s *sketch) UnmarshalBinary(encoded []byte) error {
+	decoded, err := ddsketch.DecodeDDSketch(encoded, store.BufferedPaginatedStoreConstructor, binMapping)
+	if err == nil {
+		s.bins = decoded.GetPositiveValueStore()
+	}
 	return err
 }
 
-func (l *Latencies) ensureHistogram() *histogram {
-	if l.Microseconds == nil {
-		l.Microseconds = &histogram{hdrhistogram.New(1, maxRecordedLatency.Microseconds(), significantDigits)}
+func (l *Latencies) ensureBins() store.Store {
+	if l.Successes == nil {
+		l.Successes = &sketch{store.NewBufferedPaginatedStore()}
 	}
-	return l.Microseconds
+	return l.Successes.bins
 }
 
-func (l *Latencies) record(latency time.Duration, err error) {
-	if err != nil || l.ensureHistogram().RecordValue(max(latency, 0).Microseconds()) != nil {
+// Record adds one call, which has failed unless err is nil.
+func (l *Latencies) Record(latency time.Duration, err error) {
+	if err != nil {
 		l.FailureCount++
+		return
 	}
+	l.ensureBins().Add(binMapping.Index(float64(max(latency.Microseconds(), 1))))
 }
 
 func (l *Latencies) merge(other Latencies) {
 	l.FailureCount += other.FailureCount
-	if other.Microseconds != nil {
-		l.ensureHistogram().Merge(other.Microseconds.Histogram)
+	if other.Successes != nil {
+		l.ensureBins().MergeWith(other.Successes.bins)
 	}
 }
 
 // SuccessCount returns the number of calls that did not fail.
 func (l Latencies) SuccessCount() int64 {
-	if l.Microseconds == nil {
+	if l.Successes == nil {
 		return 0
 	}
-	return l.Microseconds.TotalCount()
+	return int64(l.Successes.bins.TotalCount())
 }
 
 // CallCount returns the number of recorded calls.
 func (l Latencies) CallCount() int64 { return l.SuccessCount() + l.FailureCount }
 
-// Percentile returns the latency at percent, which is infinite if it falls among the failures.
+// Percentile returns the nearest-rank latency at percent, which is infinite if it falls among the failures.
 func (l Latencies) Percentile(percent float64) Milliseconds {
 	if l.CallCount() == 0 {
 		return 0
 	}
-	percent *= float64(l.CallCount()) / float64(l.SuccessCount())
-	if percent > 100 {
+	rank := max(math.Ceil(percent*float64(l.CallCount())/100), 1)
+	if rank > float64(l.SuccessCount()) {
 		return Milliseconds(math.Inf(1))
 	}
-	return Milliseconds(l.Microseconds.ValueAtQuantile(percent)) / 1000
+	return Milliseconds(math.Round(binMapping.Value(l.Successes.bins.KeyAtRank(rank-1))) / 1000)
 }
 
 // Milliseconds is a latency. In JSON, an infinite one is null.

@@ -3,81 +3,160 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
 const (
-	// probeInterval is the time between two probes of one cell.
-	probeInterval = 200 * time.Millisecond
-	probeName     = "probe"
+	// minProbeInterval is the least time between two probes of one cell.
+	minProbeInterval = 200 * time.Millisecond
+	// minCallsPerProbe limits the probes, each a read and a write, to 1% of the
+	// workload's calls and 2% of the standard workload's writes.
+	minCallsPerProbe = 200
+	probeName        = "probe"
 )
 
-// probe names an account whose probe bucket is in cell. Probes reveal that a
-// cell is impaired even for accounts that make no call at that time.
-type probe struct {
-	cell    routing.CellID
-	account string
+// ProbeResult describes the probes of a run. Second.ImpairedCells holds their outcomes.
+type ProbeResult struct {
+	// Interval is the longest time between two probes of one cell.
+	Interval time.Duration
+	// CellAccounts holds the indexes of the accounts with a bucket in each probed cell.
+	CellAccounts  map[routing.CellID][]int
+	LongestOutage Outage
 }
 
-// createProbes creates a bucket in every cell that holds a part of the data set.
-func createProbes(ctx context.Context, target Target, recorder *recorder) (probes []probe, err error) {
-	isCovered := map[routing.CellID]bool{}
-	err = runCalls(ctx, target, func(yield func(workload.Call) bool) {
-		// The search is bounded because a cell may own only moved buckets.
-		for i := range 100 * len(recorder.cellAccounts) {
-			bucket := &workload.Bucket{Account: fmt.Sprintf("%s-%d", probeName, i), Name: probeName}
-			cell := target.Locate(bucket.Account, bucket.Name)
-			if isCovered[cell] || recorder.cellAccounts[cell] == nil {
-				continue
-			}
-			isCovered[cell] = true
-			probes = append(probes, probe{cell, bucket.Account})
-			if !yield(workload.Call{Request: newCreateBucketRequest(bucket), Check: checkSetupCall}) {
-				return
-			}
-		}
-	})
-	return probes, err
+func (r *ProbeResult) merge(other ProbeResult) {
+	r.Interval = max(r.Interval, other.Interval)
+	r.CellAccounts = mergeMaps(r.CellAccounts, other.CellAccounts)
+	r.LongestOutage.keepLonger(other.LongestOutage)
 }
 
-// runProbes sends a read and a write to each cell in turn until ctx ends.
-func runProbes(ctx context.Context, target Target, recorder *recorder, probes []probe, timeout time.Duration) {
-	if len(probes) == 0 {
-		return
+// Outage is the time from the sending of a cell's oldest unanswered write probe
+// until the cell next acknowledged one, or until the end of the run.
+type Outage struct {
+	Cell    routing.CellID `json:"cell"`
+	Seconds float64        `json:"seconds"`
+	EndTime time.Time      `json:"end_time"`
+}
+
+func (o *Outage) keepLonger(other Outage) {
+	if other.Seconds > o.Seconds {
+		*o = other
 	}
-	var pending sync.WaitGroup
-	next := time.Now()
-	for i := 0; sleepUntil(ctx, next); i++ {
-		next = next.Add(probeInterval / time.Duration(len(probes)))
-		current, sentAt := probes[i%len(probes)], time.Now()
-		recorder.beginOutage(current.cell, sentAt)
-		for _, request := range []*cellindexv1.Request{
-			(&cellindexv1.GetBucketRequest{Account: current.account, Bucket: probeName}).Envelope(),
-			(&cellindexv1.PutObjectRequest{Account: current.account, Bucket: probeName, Key: probeName, Etag: probeName}).Envelope(),
-		} {
-			pending.Add(1)
-			target.Submit(request, sentAt.Add(timeout), func(_ *cellindexv1.Response, err error) {
-				recorder.recordProbe(current.cell, sentAt, err)
-				if err == nil && request.IsMutation() {
-					recorder.endOutage(current.cell)
-				}
-				pending.Done()
-			})
+}
+
+// prober sends a read and a write to each cell of a generator's share in turn. It
+// reveals that a cell is impaired even for accounts that make no call at that time.
+type prober struct {
+	target   Target
+	recorder *recorder
+	timeout  time.Duration
+	cells    []*probedCell
+
+	// mutex guards result.LongestOutage and each cell's outageStart.
+	mutex  sync.Mutex
+	result ProbeResult
+}
+
+type probedCell struct {
+	id routing.CellID
+	// account owns the probe bucket in the cell.
+	account string
+	// outageStart is the send time of the first write since the last acknowledgement, or zero.
+	outageStart time.Time
+}
+
+// newProber creates a bucket in each cell of config.Share that holds a part of the data set.
+func newProber(ctx context.Context, target Target, recorder *recorder, config *RunConfig) (*prober, error) {
+	p := &prober{target: target, recorder: recorder, timeout: config.Timeout}
+	p.result.CellAccounts = listCellAccounts(config.Dataset, recorder.bucketCells, config.Share)
+	var calls []workload.Call
+	isCovered, cellCount := map[routing.CellID]bool{}, len(p.result.CellAccounts)
+	// The search is bounded because a cell may own only moved buckets.
+	for i := 0; i < 100*cellCount*max(config.Share.Count, 1) && len(p.cells) < cellCount; i++ {
+		account := fmt.Sprintf("%s-%d", probeName, i)
+		cell := target.Locate(account, probeName)
+		if isCovered[cell] || p.result.CellAccounts[cell] == nil {
+			continue
 		}
+		isCovered[cell] = true
+		p.cells = append(p.cells, &probedCell{id: cell, account: account})
+		request := &cellindexv1.CreateBucketRequest{Account: account, Bucket: probeName}
+		calls = append(calls, workload.Call{Request: request.Envelope(), Check: checkSetupCall})
+	}
+	intervalSeconds := float64(len(p.cells)*minCallsPerProbe) / config.getLowestRate()
+	p.result.Interval = max(minProbeInterval, time.Duration(intervalSeconds*float64(time.Second)))
+	return p, runCalls(ctx, target, slices.Values(calls))
+}
+
+func listCellAccounts(dataset *workload.Dataset, bucketCells []routing.CellID, share Share) map[routing.CellID][]int {
+	cellAccounts := map[routing.CellID][]int{}
+	for bucketIndex, cell := range bucketCells {
+		if share.contains(int(cell)) {
+			cellAccounts[cell] = append(cellAccounts[cell], dataset.Buckets[bucketIndex].AccountIndex)
+		}
+	}
+	for cell, accounts := range cellAccounts {
+		slices.Sort(accounts)
+		cellAccounts[cell] = slices.Compact(accounts)
+	}
+	return cellAccounts
+}
+
+// run probes until end. Outages count from start.
+func (p *prober) run(ctx context.Context, start, end time.Time) ProbeResult {
+	var pending sync.WaitGroup
+	for i, next := 0, time.Now(); len(p.cells) > 0 && next.Before(end) && sleepUntil(ctx, next); i++ {
+		cell := p.cells[i%len(p.cells)]
+		if !next.Before(start) {
+			p.beginOutage(cell)
+		}
+		p.sendProbe(cell, &pending)
+		next = next.Add(p.result.Interval / time.Duration(len(p.cells)))
 	}
 	pending.Wait()
-	for _, current := range probes {
-		recorder.endOutage(current.cell)
+	for _, cell := range p.cells {
+		p.endOutage(cell)
+	}
+	return p.result
+}
+
+func (p *prober) sendProbe(cell *probedCell, pending *sync.WaitGroup) {
+	sentAt := time.Now()
+	read := &cellindexv1.GetBucketRequest{Account: cell.account, Bucket: probeName}
+	write := &cellindexv1.PutObjectRequest{Account: cell.account, Bucket: probeName, Key: probeName, Etag: probeName}
+	for _, request := range []*cellindexv1.Request{read.Envelope(), write.Envelope()} {
+		pending.Add(1)
+		p.target.Submit(request, sentAt.Add(p.timeout), func(_ *cellindexv1.Response, err error) {
+			defer pending.Done()
+			if err != nil || time.Since(sentAt) > impairedLatency {
+				p.recorder.recordImpairedCell(cell.id, sentAt, sentAt.Add(p.result.Interval))
+			}
+			if err == nil && request.IsMutation() {
+				p.endOutage(cell)
+			}
+		})
 	}
 }
 
-// sleepUntil reports whether ctx is still live at instant.
-func sleepUntil(ctx context.Context, instant time.Time) bool {
-	return concurrent.Sleep(ctx, time.Until(instant))
+func (p *prober) beginOutage(cell *probedCell) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if cell.outageStart.IsZero() {
+		cell.outageStart = time.Now()
+	}
+}
+
+func (p *prober) endOutage(cell *probedCell) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !cell.outageStart.IsZero() {
+		p.result.LongestOutage.keepLonger(Outage{cell.id, time.Since(cell.outageStart).Seconds(), time.Now()})
+		cell.outageStart = time.Time{}
+	}
 }

@@ -3,59 +3,65 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
-	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// RegionTarget is the Target of a cellindex region.
+// RegionTarget is the Target of one client of a cellindex region.
 type RegionTarget struct {
 	*client.Client
 }
 
 // Submit implements Target.
-func (r RegionTarget) Submit(request *cellindexv1.Request, deadline time.Time, done func(*cellindexv1.Response, error)) {
+func (r RegionTarget) Submit(request *cellindexv1.Request, deadline time.Time, done Callback) {
 	r.Start(request, max(time.Until(deadline), time.Nanosecond), done)
 }
 
-// MeasureEcho returns the echo floor: the latency of empty calls to random
-// reachable nodes, one at a time, over the connections that real calls use.
-func (r RegionTarget) MeasureEcho(ctx context.Context, duration time.Duration) (latencies Latencies) {
-	const pause = time.Millisecond
-	if duration <= 0 {
-		return latencies
-	}
-	nodes := r.connectNodes(ctx)
-	for end := time.Now().Add(duration); len(nodes) > 0 && time.Now().Before(end) && concurrent.Sleep(ctx, pause); {
-		sentAt := time.Now()
-		err := r.pingNode(ctx, nodes[rand.IntN(len(nodes))])
-		latencies.record(time.Since(sentAt), err)
-	}
-	return latencies
-}
+// ClientPool is the Target of several independent clients, each with its own connections and
+// routes. Each call goes to a random one, so Poisson arrivals are Poisson at each client too.
+type ClientPool []*client.Client
 
-// connectNodes returns the names of the nodes that answer.
-func (r RegionTarget) connectNodes(ctx context.Context) (names []string) {
-	var mutex sync.Mutex
-	var pending sync.WaitGroup
-	for _, node := range r.Map().Nodes() {
-		pending.Go(func() {
-			if r.pingNode(ctx, node.Name) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				names = append(names, node.Name)
-			}
+// NewClientPool calls connect clientCount times. The caller closes the pool.
+func NewClientPool(
+	ctx context.Context, clientCount int, connect func(context.Context) (*client.Client, error),
+) (ClientPool, error) {
+	const connectConcurrency = 8
+	pool := make(ClientPool, clientCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(connectConcurrency)
+	for i := range pool {
+		group.Go(func() (err error) {
+			pool[i], err = connect(ctx)
+			return err
 		})
 	}
-	pending.Wait()
-	return names
+	if err := group.Wait(); err != nil {
+		pool.Close()
+		return nil, err
+	}
+	return pool, nil
 }
 
-func (r RegionTarget) pingNode(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	return r.Ping(ctx, name)
+// Submit implements Target.
+func (p ClientPool) Submit(request *cellindexv1.Request, deadline time.Time, done Callback) {
+	RegionTarget{p[rand.IntN(len(p))]}.Submit(request, deadline, done)
+}
+
+// Locate implements Target.
+func (p ClientPool) Locate(account, bucket string) routing.CellID {
+	return p[0].Locate(account, bucket)
+}
+
+// Close closes every client.
+func (p ClientPool) Close() {
+	for _, connected := range p {
+		if connected != nil {
+			_ = connected.Close() // It always returns nil.
+		}
+	}
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,41 +13,33 @@ import (
 const maxErrorSampleCount = 5
 
 // Result is the raw record of a run, from one generator or merged from several.
+// It is not safe for concurrent use.
 type Result struct {
-	Workload     string    `json:"workload"`
-	AccountCount int       `json:"account_count"`
-	StartTime    time.Time `json:"start_time"`
-	Seeds        []uint64  `json:"seeds"`
+	Workload     string
+	AccountCount int
+	ClientCount  int
+	StartTime    time.Time
+	// Seeds has one element per merged generator, of GeneratorCount in the run.
+	Seeds          []uint64
+	GeneratorCount int
 
 	// Cells attributes each call to the cell that owned its bucket at the start.
-	Cells    map[routing.CellID]*OperationLatencies `json:"cells"`
-	Timeline []Second                               `json:"timeline"`
+	Cells    map[routing.CellID]*OperationLatencies
+	Timeline []Second
 	// SendLag is the time by which calls were sent after their scheduled time. Its
 	// failures are the calls that were not sent, any of which makes the run void.
-	SendLag          Latencies `json:"send_lag"`
-	WrongAnswerCount int64     `json:"wrong_answer_count"`
+	SendLag Latencies
+	// WarmupFailureCount counts the failed calls that were scheduled before StartTime.
+	WarmupFailureCount int64
+	WrongAnswerCount   int64
 	// ErrorSamples holds wrong answers in preference to other errors.
-	ErrorSamples []string `json:"error_samples"`
+	ErrorSamples []string
 
-	EchoBefore Latencies `json:"echo_before"`
-	EchoAfter  Latencies `json:"echo_after"`
-	// One generator measures these two.
-	ServerUsage   *ServerUsage `json:"server_usage,omitempty"`
-	LongestOutage Outage       `json:"longest_outage"`
-}
-
-// Outage is the time from the sending of a cell's oldest unanswered write probe
-// until the cell next acknowledged one, or until the end of the run.
-type Outage struct {
-	Cell    routing.CellID `json:"cell"`
-	Seconds float64        `json:"seconds"`
-	EndTime time.Time      `json:"end_time"`
-}
-
-func (o *Outage) keepLonger(other Outage) {
-	if other.Seconds > o.Seconds {
-		*o = other
-	}
+	Probes              ProbeResult
+	Garbage             GarbageResult
+	GeneratorCPUSeconds float64
+	// One generator measures ServerUsage.
+	ServerUsage *ServerUsage
 }
 
 // OperationLatencies is indexed by workload.Operation.
@@ -58,7 +51,7 @@ func (l *OperationLatencies) merge(other *OperationLatencies) {
 	}
 }
 
-func (l *OperationLatencies) total() (total Latencies) {
+func (l *OperationLatencies) mergeOperations() (total Latencies) {
 	for _, latencies := range l {
 		total.merge(latencies)
 	}
@@ -68,29 +61,68 @@ func (l *OperationLatencies) total() (total Latencies) {
 // Second covers the calls that were scheduled in one second of a run.
 type Second struct {
 	// Watched holds the calls to RunConfig.WatchedCells, and Other the rest.
-	Watched Latencies `json:"watched"`
-	Other   Latencies `json:"other"`
-	// ImpairedAccounts is a bit set, indexed by account.
-	ImpairedAccounts []byte `json:"impaired_accounts,omitempty"`
+	Watched, Other Latencies
+	// ImpairedAccounts had a failed or slow call, and ImpairedCells a failed or slow probe.
+	ImpairedAccounts accountSet
+	ImpairedCells    map[routing.CellID]bool
 }
 
 func (s *Second) merge(other Second) {
 	s.Watched.merge(other.Watched)
 	s.Other.merge(other.Other)
-	for i, bits := range other.ImpairedAccounts {
-		s.setImpairedBits(i, bits)
+	s.ImpairedAccounts.addSet(other.ImpairedAccounts)
+	s.ImpairedCells = mergeMaps(s.ImpairedCells, other.ImpairedCells)
+}
+
+// mergeMaps copies source into destination, which it allocates if that is nil.
+func mergeMaps[K comparable, V any](destination, source map[K]V) map[K]V {
+	if destination == nil {
+		return maps.Clone(source)
+	}
+	maps.Copy(destination, source)
+	return destination
+}
+
+// Completion is the outcome of one call.
+type Completion struct {
+	Cell        routing.CellID
+	IsWatched   bool
+	Operation   workload.Operation
+	ScheduledAt time.Time
+	// SendLag and Latency count from ScheduledAt.
+	SendLag, Latency time.Duration
+	Err              error
+}
+
+// Record adds a call to r. Of the warm-up, it keeps only the number of failures.
+func (r *Result) Record(call Completion) {
+	second := r.findSecond(call.ScheduledAt)
+	if second == nil {
+		if call.Err != nil && call.ScheduledAt.Before(r.StartTime) {
+			r.WarmupFailureCount++
+		}
+		return
+	}
+	if isUnsent(call.Err) {
+		r.SendLag.FailureCount++
+	} else {
+		r.SendLag.Record(call.SendLag, nil)
+	}
+	r.ensureCell(call.Cell)[call.Operation].Record(call.Latency, call.Err)
+	if call.IsWatched {
+		second.Watched.Record(call.Latency, call.Err)
+	} else {
+		second.Other.Record(call.Latency, call.Err)
 	}
 }
 
-func (s *Second) markImpaired(accountIndex int) {
-	s.setImpairedBits(accountIndex/8, 1<<(accountIndex%8))
-}
-
-func (s *Second) setImpairedBits(byteIndex int, bits byte) {
-	for len(s.ImpairedAccounts) <= byteIndex {
-		s.ImpairedAccounts = append(s.ImpairedAccounts, 0)
+// findSecond returns nil if instant is outside the timeline.
+func (r *Result) findSecond(instant time.Time) *Second {
+	offset := instant.Sub(r.StartTime)
+	if index := int(offset / time.Second); offset >= 0 && index < len(r.Timeline) {
+		return &r.Timeline[index]
 	}
-	s.ImpairedAccounts[byteIndex] |= bits
+	return nil
 }
 
 func (r *Result) ensureCell(cell routing.CellID) *OperationLatencies {
@@ -107,12 +139,14 @@ func (r *Result) ensureCell(cell routing.CellID) *OperationLatencies {
 func (r *Result) Merge(other *Result) error {
 	if other.Workload != r.Workload || other.AccountCount != r.AccountCount || len(other.Timeline) != len(r.Timeline) ||
 		other.StartTime.Sub(r.StartTime).Abs() > time.Second {
-		return fmt.Errorf("result covers %s, expected %s", other.describe(), r.describe())
+		return fmt.Errorf("result covers %s, expected %s", other.describeRun(), r.describeRun())
 	}
 	if slices.ContainsFunc(other.Seeds, func(seed uint64) bool { return slices.Contains(r.Seeds, seed) }) {
 		return fmt.Errorf("result with seeds %v is already merged", other.Seeds)
 	}
 	r.Seeds = append(r.Seeds, other.Seeds...)
+	slices.Sort(r.Seeds)
+	r.ClientCount += other.ClientCount
 	for cell, latencies := range other.Cells {
 		r.ensureCell(cell).merge(latencies)
 	}
@@ -120,10 +154,11 @@ func (r *Result) Merge(other *Result) error {
 		r.Timeline[i].merge(second)
 	}
 	r.SendLag.merge(other.SendLag)
-	r.EchoBefore.merge(other.EchoBefore)
-	r.EchoAfter.merge(other.EchoAfter)
+	r.WarmupFailureCount += other.WarmupFailureCount
 	r.addErrors(other.WrongAnswerCount, other.ErrorSamples...)
-	r.LongestOutage.keepLonger(other.LongestOutage)
+	r.Probes.merge(other.Probes)
+	r.Garbage.merge(other.Garbage)
+	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
 	if other.ServerUsage != nil {
 		r.ServerUsage = other.ServerUsage
 	}
@@ -140,7 +175,7 @@ func (r *Result) addErrors(wrongAnswerCount int64, samples ...string) {
 	r.ErrorSamples = samples[:min(len(samples), maxErrorSampleCount)]
 }
 
-func (r *Result) describe() string {
+func (r *Result) describeRun() string {
 	return fmt.Sprintf("workload %q with %d accounts for %d s from %s",
 		r.Workload, r.AccountCount, len(r.Timeline), r.StartTime.Format(time.RFC3339))
 }

@@ -1,19 +1,26 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
+
+// DefaultCallTimeout is the deadline of a call in the standard workload.
+const DefaultCallTimeout = 5 * time.Second
 
 // RunConfig configures one generator's part of a run.
 type RunConfig struct {
 	Dataset *workload.Dataset
 	Seed    uint64
+	// Share selects the cells that this generator probes.
+	Share Share
 	// Rate is the mean number of Poisson arrivals per second. If it is 0, the
 	// run is a closed loop with Concurrency calls in flight.
 	Rate        float64
@@ -28,8 +35,10 @@ type RunConfig struct {
 	Timeout time.Duration
 	// WatchedCells are reported apart from the other cells in the timeline.
 	WatchedCells []routing.CellID
-	// ProbeCells enables read-and-write probes of every cell.
+	// ProbeCells enables read-and-write probes.
 	ProbeCells bool
+	// GarbageCollector, if set, runs beside the load.
+	GarbageCollector *GarbageCollector
 	// MeasureUsage, if set, runs during the measured interval.
 	MeasureUsage func(ctx context.Context, start, end time.Time) *ServerUsage
 }
@@ -41,11 +50,13 @@ func (c *RunConfig) Validate() error {
 	case c.Duration < time.Second || c.Duration%time.Second != 0:
 		return fmt.Errorf("duration is %s, expected a positive whole number of seconds", c.Duration)
 	case c.Timeout <= 0 || c.Warmup < 0:
-		return fmt.Errorf("timeout is %s and warm-up is %s, expected a positive timeout and no negative warm-up", c.Timeout, c.Warmup)
+		return fmt.Errorf("timeout is %s and warm-up is %s, expected a positive timeout and no negative warm-up",
+			c.Timeout, c.Warmup)
 	case !(min(c.Rate, c.FinalRate) >= 0 && max(c.Rate, c.FinalRate) <= maxRate):
 		return fmt.Errorf("rate is %g and final rate is %g, expected 0 to %g", c.Rate, c.FinalRate, maxRate)
 	case c.Rate == 0 && (c.Concurrency < 1 || c.FinalRate > 0):
-		return fmt.Errorf("closed loop has concurrency %d and final rate %g, expected at least 1 and 0", c.Concurrency, c.FinalRate)
+		return fmt.Errorf("closed loop has concurrency %d and final rate %g, expected at least 1 and 0",
+			c.Concurrency, c.FinalRate)
 	}
 	return nil
 }
@@ -65,41 +76,68 @@ func (c *RunConfig) getRate(offset time.Duration) float64 {
 	return rate
 }
 
+// getLowestRate returns a lower bound of the call rate, for a closed loop while its calls are not impaired.
+func (c *RunConfig) getLowestRate() float64 {
+	if c.Rate == 0 {
+		return float64(c.Concurrency) / impairedLatency.Seconds()
+	}
+	return min(c.Rate, cmp.Or(c.FinalRate, c.Rate))
+}
+
+// resolveStartTime returns the start of measurement with a monotonic reading, so
+// that a step of the wall clock cannot disturb the run.
+func (c *RunConfig) resolveStartTime() (time.Time, error) {
+	if c.StartTime.IsZero() {
+		return time.Now().Add(c.Warmup), nil
+	}
+	delay := time.Until(c.StartTime)
+	if delay < 0 {
+		return time.Time{}, fmt.Errorf("start time %s has passed", c.StartTime.Format(time.RFC3339))
+	}
+	return time.Now().Add(delay), nil
+}
+
 // Run drives the workload against a preloaded target.
 func Run(ctx context.Context, target Target, config RunConfig) (*Result, error) {
-	if err := config.Validate(); err != nil {
+	err := config.Validate()
+	if err != nil {
 		return nil, err
 	}
 	recorder := newRecorder(target, &config)
-	var probes []probe
+	var probes *prober
 	if config.ProbeCells {
-		var err error
-		if probes, err = createProbes(ctx, target, recorder); err != nil {
+		probes, err = newProber(ctx, target, recorder, &config)
+		if err != nil {
 			return nil, fmt.Errorf("create probe buckets: %w", err)
 		}
 	}
-
-	// start carries a monotonic reading, so a step of the wall clock cannot disturb the run.
-	start := time.Now().Add(config.Warmup)
-	if !config.StartTime.IsZero() {
-		if start = time.Now().Add(time.Until(config.StartTime)); start.Before(time.Now()) {
-			return nil, fmt.Errorf("start time %s has passed", config.StartTime.Format(time.RFC3339))
-		}
+	start, err := config.resolveStartTime()
+	if err != nil {
+		return nil, err
 	}
-	recorder.result.StartTime = start
-	end := start.Add(config.Duration)
+	result, end := &recorder.result, start.Add(config.Duration)
+	result.StartTime = start
 	sleepUntil(ctx, start.Add(-config.Warmup))
 
 	var workers sync.WaitGroup
-	probeContext, stopProbes := context.WithDeadline(ctx, end)
-	defer stopProbes()
-	workers.Go(func() { runProbes(probeContext, target, recorder, probes, config.Timeout) })
+	workers.Go(func() { result.GeneratorCPUSeconds = MeasureOwnCPUSeconds(ctx, start, end) })
+	if probes != nil {
+		workers.Go(func() { result.Probes = probes.run(ctx, start, end) })
+	}
+	if config.GarbageCollector != nil {
+		workers.Go(func() { result.Garbage = config.GarbageCollector.run(ctx, target, end) })
+	}
 	if config.MeasureUsage != nil {
-		workers.Go(func() { recorder.result.ServerUsage = config.MeasureUsage(ctx, start, end) })
+		workers.Go(func() { result.ServerUsage = config.MeasureUsage(ctx, start, end) })
 	}
 	for _, sender := range newSenders(target, recorder, &config) {
 		workers.Go(func() { sender.run(ctx, start, end) })
 	}
 	workers.Wait()
-	return &recorder.result, ctx.Err()
+	return result, ctx.Err()
+}
+
+// sleepUntil reports whether ctx is still live at instant.
+func sleepUntil(ctx context.Context, instant time.Time) bool {
+	return concurrent.Sleep(ctx, time.Until(instant))
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"encoding/json"
 	"math"
 	"path/filepath"
 	"slices"
@@ -175,6 +174,7 @@ func TestRunDetectsLostWrites(t *testing.T) {
 func TestRunAttributesOutageToItsCellAndAccounts(t *testing.T) {
 	const failedCell routing.CellID = 2
 	target, config := preloadTarget(t, workload.StandardName)
+	config.Rate = 2 * minCallsPerProbe / minProbeInterval.Seconds()
 	config.ProbeCells, config.WatchedCells = true, []routing.CellID{failedCell}
 	target.handle = func(request *cellindexv1.Request) (*cellindexv1.Response, error) {
 		// The simulated clock starts at second 0.
@@ -197,31 +197,31 @@ func TestRunAttributesOutageToItsCellAndAccounts(t *testing.T) {
 	require.Equal(t, expectedAccountCount, summary.Impairment.AccountSeconds)
 	require.Equal(t, summary.ErrorCount, summary.Windows[1].Watched.ErrorCount)
 	require.Equal(t, failedCell, summary.LongestOutage.Cell)
-	require.InDelta(t, 1, summary.LongestOutage.Seconds, probeInterval.Seconds())
+	require.InDelta(t, 1, summary.LongestOutage.Seconds, minProbeInterval.Seconds())
 }
 
-func TestResultsMergeThroughJSON(t *testing.T) {
+func TestResultsMergeThroughFiles(t *testing.T) {
 	target, config := preloadTarget(t, workload.StandardName)
 	first := runSimulated(t, target, config)
 	config.Seed++
 	second := runSimulated(t, target, config)
 	expectedCallCount := first.SendLag.CallCount() + second.SendLag.CallCount()
-	encoded, err := json.Marshal(second)
+	path := filepath.Join(t.TempDir(), "second.result")
+	require.NoError(t, second.WriteFile(path))
+	decoded, err := MergeResultFiles(path)
 	require.NoError(t, err)
-	var decoded Result
-	require.NoError(t, json.Unmarshal(encoded, &decoded))
 
-	require.NoError(t, first.Merge(&decoded))
+	require.NoError(t, first.Merge(decoded))
 	require.Equal(t, expectedCallCount, first.Summarize(0).Total.Region.CallCount)
-	require.ErrorContains(t, first.Merge(&decoded), "already merged")
+	require.ErrorContains(t, first.Merge(decoded), "already merged")
 	decoded.StartTime = decoded.StartTime.Add(time.Minute)
-	require.ErrorContains(t, first.Merge(&decoded), "result covers")
+	require.ErrorContains(t, first.Merge(decoded), "result covers")
 }
 
 func TestLatenciesCountFailuresAsInfinitelySlow(t *testing.T) {
 	var latencies Latencies
 	for i := range 98 {
-		latencies.record(time.Duration(i+1)*time.Millisecond, nil)
+		latencies.Record(time.Duration(i+1)*time.Millisecond, nil)
 	}
 	latencies.FailureCount = 2
 	require.InEpsilon(t, 50, float64(latencies.Percentile(50)), 0.01)

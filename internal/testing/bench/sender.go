@@ -14,6 +14,8 @@ import (
 
 var errUnsent = errors.New("call was not sent: the generator's send lag exceeded half of the call timeout")
 
+func isUnsent(err error) bool { return errors.Is(err, errUnsent) }
+
 // sender is one of the goroutines that share a generator's load.
 type sender struct {
 	target    Target
@@ -49,7 +51,7 @@ func (s *sender) run(ctx context.Context, start, end time.Time) {
 }
 
 func (s *sender) runClosedLoop(ctx context.Context, end time.Time) {
-	limiter := make(callLimiter, (s.config.Concurrency+s.share.Index)/s.share.Count)
+	limiter := make(callLimiter, s.share.CountItems(s.config.Concurrency))
 	defer limiter.waitUntilIdle()
 	release := limiter.release
 	for now := time.Now(); now.Before(end) && ctx.Err() == nil; {
@@ -68,7 +70,8 @@ func (s *sender) runOpenLoop(ctx context.Context, start, end time.Time) {
 	var pending sync.WaitGroup
 	var dropped []backlog
 	done := pending.Done
-	for scheduledAt := s.drawArrival(start, time.Now()); scheduledAt.Before(end) && ctx.Err() == nil; scheduledAt = s.drawArrival(start, scheduledAt) {
+	scheduledAt := s.drawArrival(start, time.Now())
+	for ; scheduledAt.Before(end) && ctx.Err() == nil; scheduledAt = s.drawArrival(start, scheduledAt) {
 		time.Sleep(time.Until(scheduledAt))
 		if lag := time.Since(scheduledAt); lag > s.config.Timeout/2 {
 			dropped = append(dropped, backlog{scheduledAt, scheduledAt.Add(lag)})
@@ -82,8 +85,8 @@ func (s *sender) runOpenLoop(ctx context.Context, start, end time.Time) {
 	// Recording the dropped calls during the run would take CPU from the others.
 	// A canceled run records them too, because Run still returns its result.
 	for _, calls := range dropped {
-		for scheduledAt := calls.first; scheduledAt.Before(calls.end); scheduledAt = s.drawArrival(start, scheduledAt) {
-			s.recorder.recordCall(s.generator.NextUnsent(), scheduledAt, 0, errUnsent)
+		for arrival := calls.first; arrival.Before(calls.end); arrival = s.drawArrival(start, arrival) {
+			s.recorder.recordCall(s.generator.NextUnsent(), arrival, 0, errUnsent)
 		}
 	}
 }

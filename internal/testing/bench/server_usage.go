@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/node/resources"
 )
 
 // ServerUsage is what a run cost the servers.
@@ -19,17 +20,31 @@ type ServerUsage struct {
 	DiskBytesPerObject float64 `json:"disk_bytes_per_object"`
 }
 
+// MeasureOwnCPUSeconds returns the user and system time of this process between start and end.
+func MeasureOwnCPUSeconds(ctx context.Context, start, end time.Time) float64 {
+	sleepUntil(ctx, start)
+	before := resources.GetProcessUsage().CPUTime.Seconds()
+	sleepUntil(ctx, end)
+	return resources.GetProcessUsage().CPUTime.Seconds() - before
+}
+
 // MeasureServerUsage compares the region's status at start and at end. It
 // returns nil if either is unavailable or a node restarted in between, because
 // the CPU time would then be incomplete.
-func MeasureServerUsage(ctx context.Context, getStatus func(context.Context) (*cellindexv1.RegionStatus, error), objectCount int, start, end time.Time) *ServerUsage {
+func MeasureServerUsage(
+	ctx context.Context,
+	getStatus func(context.Context) (*cellindexv1.RegionStatus, error),
+	objectCount int,
+	start, end time.Time,
+) *ServerUsage {
 	var statuses [2]*cellindexv1.RegionStatus
 	for i, instant := range []time.Time{start, end} {
 		sleepUntil(ctx, instant)
-		var err error
-		if statuses[i], err = getStatus(ctx); err != nil {
+		status, err := getStatus(ctx)
+		if err != nil {
 			return nil
 		}
+		statuses[i] = status
 	}
 	usage := &ServerUsage{}
 	for _, cell := range statuses[0].Cells {
@@ -42,7 +57,8 @@ func MeasureServerUsage(ctx context.Context, getStatus func(context.Context) (*c
 	}
 	for _, node := range statuses[1].Nodes {
 		before := nodesBefore[node.Name]
-		if node.Reachable != before.GetReachable() || (node.Reachable && float64(node.UptimeSeconds+1) < end.Sub(start).Seconds()) {
+		hasRestarted := node.Reachable && float64(node.UptimeSeconds+1) < end.Sub(start).Seconds()
+		if hasRestarted || node.Reachable != before.GetReachable() {
 			return nil
 		}
 		usage.CPUSeconds += node.CpuSeconds - before.GetCpuSeconds()

@@ -1,8 +1,9 @@
 package bench
 
 import (
+	"fmt"
 	"maps"
-	"math/bits"
+	"math"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -15,12 +16,16 @@ const MaxSendLag Milliseconds = 20
 
 // Summary is the report of a run.
 type Summary struct {
-	Workload         string   `json:"workload"`
+	Workload string `json:"workload"`
+	// Seeds has one element per merged generator, of GeneratorCount in the run.
 	Seeds            []uint64 `json:"seeds"`
+	GeneratorCount   int      `json:"generator_count"`
+	ClientCount      int      `json:"client_count"`
 	DurationSeconds  int      `json:"duration_seconds"`
 	OfferedRate      float64  `json:"offered_rate"`
 	AchievedRate     float64  `json:"achieved_rate"`
 	ErrorCount       int64    `json:"error_count"`
+	WarmupErrorCount int64    `json:"warmup_error_count"`
 	WrongAnswerCount int64    `json:"wrong_answer_count"`
 	ErrorSamples     []string `json:"error_samples,omitempty"`
 	// FailedCells are the cells in which at least one call failed.
@@ -31,14 +36,15 @@ type Summary struct {
 	Operations []OperationSummary `json:"operations"`
 	Total      OperationSummary   `json:"total"`
 	SendLag    Percentiles        `json:"send_lag"`
-	EchoBefore Percentiles        `json:"echo_before"`
-	EchoAfter  Percentiles        `json:"echo_after"`
 
-	Impairment    Impairment `json:"impairment"`
-	LongestOutage Outage     `json:"longest_outage"`
+	Impairment           Impairment    `json:"impairment"`
+	LongestOutage        Outage        `json:"longest_outage"`
+	ProbeIntervalSeconds float64       `json:"probe_interval_seconds"`
+	Garbage              GarbageResult `json:"garbage,omitzero"`
 
-	ServerUsage            *ServerUsage `json:"server_usage,omitempty"`
-	CPUMicrosecondsPerCall float64      `json:"cpu_microseconds_per_call,omitempty"`
+	ServerUsage                     *ServerUsage `json:"server_usage,omitempty"`
+	CPUMicrosecondsPerCall          float64      `json:"cpu_microseconds_per_call,omitempty"`
+	GeneratorCPUMicrosecondsPerCall float64      `json:"generator_cpu_microseconds_per_call"`
 
 	Windows []WindowSummary `json:"windows,omitempty"`
 }
@@ -59,14 +65,8 @@ type OperationSummary struct {
 	Region      Percentiles    `json:"region"`
 	WorstCellID routing.CellID `json:"worst_cell_id"`
 	WorstCell   Percentiles    `json:"worst_cell"`
-}
-
-// Impairment counts the seconds in which an account had a failed or slow call or probe.
-type Impairment struct {
-	AccountSeconds       int     `json:"account_seconds"`
-	PeakAccountFraction  float64 `json:"peak_account_fraction"`
-	MaxSecondsPerAccount int     `json:"max_seconds_per_account"`
-	AffectedAccountCount int     `json:"affected_account_count"`
+	// Floor is set by Summary.AddFloor.
+	Floor *Percentiles `json:"floor,omitempty"`
 }
 
 // WindowSummary covers consecutive seconds of a run.
@@ -77,25 +77,35 @@ type WindowSummary struct {
 }
 
 func (l Latencies) summarize() Percentiles {
-	return Percentiles{l.CallCount(), l.FailureCount, l.Percentile(50), l.Percentile(99), l.Percentile(99.9), l.Percentile(100)}
+	return Percentiles{
+		CallCount:  l.CallCount(),
+		ErrorCount: l.FailureCount,
+		P50:        l.Percentile(50),
+		P99:        l.Percentile(99),
+		P999:       l.Percentile(99.9),
+		Max:        l.Percentile(100),
+	}
 }
 
 // Summarize reports r, and its timeline in windows of windowSeconds if that is positive.
 func (r *Result) Summarize(windowSeconds int) Summary {
 	summary := Summary{
-		Workload:         r.Workload,
-		Seeds:            r.Seeds,
-		DurationSeconds:  len(r.Timeline),
-		WrongAnswerCount: r.WrongAnswerCount,
-		ErrorSamples:     r.ErrorSamples,
-		IsVoid:           r.SendLag.Percentile(99) > MaxSendLag || r.SendLag.FailureCount > 0,
-		Total:            r.summarizeCells("ALL", (*OperationLatencies).total),
-		SendLag:          r.SendLag.summarize(),
-		EchoBefore:       r.EchoBefore.summarize(),
-		EchoAfter:        r.EchoAfter.summarize(),
-		Impairment:       r.summarizeImpairment(),
-		LongestOutage:    r.LongestOutage,
-		ServerUsage:      r.ServerUsage,
+		Workload:             r.Workload,
+		Seeds:                r.Seeds,
+		DurationSeconds:      len(r.Timeline),
+		ClientCount:          r.ClientCount,
+		GeneratorCount:       max(r.GeneratorCount, len(r.Seeds)),
+		WarmupErrorCount:     r.WarmupFailureCount,
+		WrongAnswerCount:     r.WrongAnswerCount,
+		ErrorSamples:         r.ErrorSamples,
+		IsVoid:               r.SendLag.Percentile(99) > MaxSendLag || r.SendLag.FailureCount > 0,
+		Total:                r.summarizeCells("ALL", (*OperationLatencies).mergeOperations),
+		SendLag:              r.SendLag.summarize(),
+		Impairment:           r.summarizeImpairment(),
+		LongestOutage:        r.Probes.LongestOutage,
+		ProbeIntervalSeconds: r.Probes.Interval.Seconds(),
+		Garbage:              r.Garbage,
+		ServerUsage:          r.ServerUsage,
 	}
 	for operation := range workload.OperationCount {
 		selectOperation := func(cell *OperationLatencies) Latencies { return cell[operation] }
@@ -104,7 +114,7 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 		}
 	}
 	for _, cell := range slices.Sorted(maps.Keys(r.Cells)) {
-		if r.Cells[cell].total().FailureCount > 0 {
+		if r.Cells[cell].mergeOperations().FailureCount > 0 {
 			summary.FailedCells = append(summary.FailedCells, cell)
 		}
 	}
@@ -113,13 +123,33 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 	summary.ErrorCount = total.ErrorCount
 	summary.OfferedRate = float64(total.CallCount) / float64(len(r.Timeline))
 	summary.AchievedRate = successCount / float64(len(r.Timeline))
+	summary.GeneratorCPUMicrosecondsPerCall = r.GeneratorCPUSeconds * 1e6 / float64(max(total.CallCount, 1))
 	if r.ServerUsage != nil && successCount > 0 {
-		summary.CPUMicrosecondsPerCall = r.ServerUsage.CPUSeconds * 1e6 / successCount
+		// The servers also worked for the generators that r lacks.
+		mergedFraction := float64(len(r.Seeds)) / float64(summary.GeneratorCount)
+		summary.CPUMicrosecondsPerCall = mergedFraction * r.ServerUsage.CPUSeconds * 1e6 / successCount
 	}
 	if windowSeconds > 0 {
 		summary.Windows = r.summarizeWindows(windowSeconds)
 	}
 	return summary
+}
+
+// AddFloor sets the floor of each operation from a run of the null service, unless it
+// has one with a lower p99. The null service's PUT is the floor of DELETE too.
+func (s *Summary) AddFloor(floor Summary) {
+	floors := map[string]*Percentiles{}
+	for _, row := range floor.Operations {
+		if !math.IsInf(float64(row.Region.P99), 0) {
+			floors[row.Operation] = &row.Region
+		}
+	}
+	floors[workload.Delete.String()] = floors[workload.Put.String()]
+	for i, row := range s.Operations {
+		if added := floors[row.Operation]; added != nil && (row.Floor == nil || added.P99 < row.Floor.P99) {
+			s.Operations[i].Floor = added
+		}
+	}
 }
 
 func (r *Result) summarizeCells(name string, selectLatencies func(*OperationLatencies) Latencies) OperationSummary {
@@ -138,30 +168,32 @@ func (r *Result) summarizeCells(name string, selectLatencies func(*OperationLate
 
 func (r *Result) summarizeWindows(windowSeconds int) (windows []WindowSummary) {
 	for seconds := range slices.Chunk(r.Timeline, windowSeconds) {
-		var window Second
+		var watched, other Latencies
 		for _, second := range seconds {
-			window.merge(second)
+			watched.merge(second.Watched)
+			other.merge(second.Other)
 		}
-		windows = append(windows, WindowSummary{len(windows) * windowSeconds, window.Watched.summarize(), window.Other.summarize()})
+		windows = append(windows, WindowSummary{len(windows) * windowSeconds, watched.summarize(), other.summarize()})
 	}
 	return windows
 }
 
-func (r *Result) summarizeImpairment() (impairment Impairment) {
-	secondsByAccount := map[int]int{}
-	for _, second := range r.Timeline {
-		impairedCount := 0
-		for byteIndex, remaining := range second.ImpairedAccounts {
-			for ; remaining != 0; remaining &= remaining - 1 {
-				accountIndex := byteIndex*8 + bits.TrailingZeros8(remaining)
-				secondsByAccount[accountIndex]++
-				impairment.MaxSecondsPerAccount = max(impairment.MaxSecondsPerAccount, secondsByAccount[accountIndex])
-				impairedCount++
-			}
-		}
-		impairment.AccountSeconds += impairedCount
-		impairment.PeakAccountFraction = max(impairment.PeakAccountFraction, float64(impairedCount)/float64(r.AccountCount))
+// CheckCalls returns an error if a call failed or had a wrong answer, also during the warm-up.
+func (s *Summary) CheckCalls() error {
+	if s.ErrorCount+s.WarmupErrorCount+s.WrongAnswerCount == 0 {
+		return nil
 	}
-	impairment.AffectedAccountCount = len(secondsByAccount)
-	return impairment
+	return fmt.Errorf("run had %d failed calls and %d wrong answers", s.ErrorCount+s.WarmupErrorCount, s.WrongAnswerCount)
+}
+
+// CheckSendLag returns an error if the run is void.
+func (s *Summary) CheckSendLag() error {
+	switch {
+	case s.SendLag.ErrorCount > 0:
+		return fmt.Errorf("run is void: the generator fell behind and did not send %d calls; "+
+			"lower --rate or add generators", s.SendLag.ErrorCount)
+	case s.IsVoid:
+		return fmt.Errorf("run is void: p99 send lag is %s ms, expected at most %s ms", s.SendLag.P99, MaxSendLag)
+	}
+	return nil
 }

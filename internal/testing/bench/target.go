@@ -11,11 +11,14 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
+// Callback receives the outcome of a call.
+type Callback = func(*cellindexv1.Response, error)
+
 // Target is the system under test. It must be safe for concurrent use.
 type Target interface {
 	// Submit starts a call without waiting for it. It calls done once, on any
 	// goroutine, at about deadline at the latest.
-	Submit(request *cellindexv1.Request, deadline time.Time, done func(*cellindexv1.Response, error))
+	Submit(request *cellindexv1.Request, deadline time.Time, done Callback)
 	// Locate returns the cell that owns a bucket.
 	Locate(account, bucket string) routing.CellID
 }
@@ -31,6 +34,12 @@ func (s Share) Validate() error {
 		return fmt.Errorf("generator index is %d and generator count is %d, expected 0 <= index < count", s.Index, s.Count)
 	}
 	return nil
+}
+
+// CountItems returns how many of totalCount items belong to the share.
+func (s Share) CountItems(totalCount int) int {
+	count := max(s.Count, 1)
+	return (totalCount + count - 1 - s.Index) / count
 }
 
 func (s Share) contains(itemIndex int) bool { return itemIndex%max(s.Count, 1) == s.Index }

@@ -82,8 +82,8 @@ func (g *Generator) Next() Call {
 // NextUnsent returns the next call without its Request and Check.
 func (g *Generator) NextUnsent() Call {
 	spec := &g.dataset.Spec
-	call := Call{Operation: List, BucketIndex: int(sampleZipf(g.random, uint64(len(g.dataset.Buckets)), spec.BucketPopularitySkew))}
-	switch draw, mix := g.random.Float64()*spec.Mix.total(), spec.Mix; {
+	call := Call{Operation: List, BucketIndex: g.drawBucketIndex()}
+	switch draw, mix := g.random.Float64()*spec.Mix.sumWeights(), spec.Mix; {
 	case draw < mix.Get:
 		call.Operation = Get
 	case draw < mix.Get+mix.Put:
@@ -92,6 +92,20 @@ func (g *Generator) NextUnsent() Call {
 		call.Operation = Delete
 	}
 	return call
+}
+
+func (g *Generator) drawBucketIndex() int {
+	spec, bucketCount := &g.dataset.Spec, uint64(len(g.dataset.Buckets))
+	hasHotBucket := spec.HotBucketFraction > 0 && bucketCount > 1
+	if hasHotBucket && g.random.Float64() < spec.HotBucketFraction {
+		return 0
+	}
+	for {
+		index := sampleZipf(g.random, bucketCount, spec.BucketPopularitySkew)
+		if index > 0 || !hasHotBucket {
+			return int(index)
+		}
+	}
 }
 
 // drawPopularObject scatters the popularity ranks over the bucket by

@@ -37,6 +37,7 @@ type Spec struct {
 	BucketSizeSkew          float64 `yaml:"bucket_size_skew"`
 	BucketPopularitySkew    float64 `yaml:"bucket_popularity_skew"`
 	KeyPopularitySkew       float64 `yaml:"key_popularity_skew"`
+	HotBucketFraction       float64 `yaml:"hot_bucket_fraction"`
 	KeyTemplate             string  `yaml:"key_template"`
 	ObjectsPerDirectory     int     `yaml:"objects_per_directory"`
 	DirectoriesPerGroup     int     `yaml:"directories_per_group"`
@@ -51,7 +52,7 @@ type Mix struct {
 	Get, Put, Delete, List float64
 }
 
-func (m Mix) total() float64 { return m.Get + m.Put + m.Delete + m.List }
+func (m Mix) sumWeights() float64 { return m.Get + m.Put + m.Delete + m.List }
 
 // Burst multiplies the rate during the first Duration of each Period.
 type Burst struct {
@@ -83,7 +84,7 @@ func (s Spec) validate() error {
 	return errors.Join(
 		checkRange("length of name", len(s.Name), 1, 32),
 		checkRange("lowest weight of mix", min(s.Mix.Get, s.Mix.Put, s.Mix.Delete, s.Mix.List), 0, maxCount),
-		checkRange("total weight of mix", s.Mix.total(), 1e-9, maxCount),
+		checkRange("total weight of mix", s.Mix.sumWeights(), 1e-9, maxCount),
 		checkRange("absent_get_fraction", s.AbsentGetFraction, 0, 1),
 		checkRange("new_key_put_fraction", s.NewKeyPutFraction, 0, 1),
 		checkRange("delimiter_list_fraction", s.DelimiterListFraction, 0, 1),
@@ -94,6 +95,7 @@ func (s Spec) validate() error {
 		checkRange("bucket_size_skew", s.BucketSizeSkew, 0, maxSkew),
 		checkRange("bucket_popularity_skew", s.BucketPopularitySkew, 0, maxSkew),
 		checkRange("key_popularity_skew", s.KeyPopularitySkew, 0, maxSkew),
+		checkRange("hot_bucket_fraction", s.HotBucketFraction, 0, 1),
 		checkRange("objects_per_directory", s.ObjectsPerDirectory, 1, 10_000),
 		checkRange("directories_per_group", s.DirectoriesPerGroup, 1, 10_000),
 		checkRange("location_bytes", s.LocationBytes, 8, 1024),

@@ -19,6 +19,8 @@ versioned_bucket_fraction: 0.2
 bucket_size_skew: 0.8
 bucket_popularity_skew: 0.9
 key_popularity_skew: 0.99
+# The share of all calls that goes to the most popular bucket; 0 keeps its Zipf share.
+hot_bucket_fraction: 0
 
 # {directory} changes every objects_per_directory objects and {group} every
 # directories_per_group directories. {index} is the object's sequence number,
