@@ -54,6 +54,8 @@ type Network interface {
 	Queue(address string, message *peerpb.RaftMessage)
 	// Flush sends the messages buffered for address. It must not block.
 	Flush(address string)
+	// FetchTable copies the file of table from the member at address to path, and syncs it.
+	FetchTable(ctx context.Context, address string, table kv.Table, path string) error
 	// SendSnapshot copies snapshot to the node at address, and returns the
 	// result of InstallSnapshot there. It does not close snapshot.
 	SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Snapshot) error
@@ -77,7 +79,8 @@ type Command interface {
 }
 
 // BulkCommand marks a Command whose effects are as large as those of a full batch,
-// so that it does not wait for others to share its entry.
+// so that it does not wait for others to share its entry. It is the first command
+// of that entry, and may therefore ingest tables.
 type BulkCommand struct{ Command }
 
 // StateMachine keeps in-memory state that derives from the store. Its methods

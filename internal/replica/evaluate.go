@@ -52,6 +52,9 @@ func (r *Replica) beginEvaluationLocked() *evaluation {
 	if position := slices.IndexFunc(lead.queued[:count], isFunctionCommand); position >= 0 {
 		count = max(position, 1)
 	}
+	if position := slices.IndexFunc(lead.queued[1:count], isBulkCommand); position >= 0 {
+		count = position + 1
+	}
 	batch := &evaluation{lead: lead, commands: lead.queued[:count:count]}
 	if lead.queued = lead.queued[count:]; len(lead.queued) == 0 {
 		lead.queued = nil

@@ -150,6 +150,7 @@ func (r *Replica) startCatchUpLocked(replicaID uint64, peer *peer) {
 		}
 		r.updateLeadership(lead, func() {
 			peer.catchingUp = false
+			r.tables.hideReleasedEntriesLocked(entries)
 			// A heartbeat response is the one event that makes raft resume a paused member.
 			r.log.loaded = entries
 			r.stepRaftLocked(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &replicaID, Term: new(lead.term)})

@@ -125,6 +125,10 @@ func (r *Replica) proposeEvaluatedLocked() bool {
 
 func (r *Replica) proposeLocked(proposal *proposal) error {
 	if proposal.system == nil {
+		missing := r.tables.retainTables(proposal.effects, proposal.index)
+		if len(missing) > 0 {
+			return fmt.Errorf("the reservation of table %s has expired", missing[0].FileName())
+		}
 		r.counters.CommandsProposed += uint64(len(proposal.commands))
 		return r.raft.Propose(proposal.effects)
 	}

@@ -53,6 +53,10 @@ func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
 		r.receiveReadIndexRequestLocked(message)
 	case peerpb.RaftMessage_READ_INDEX_RESPONSE:
 		r.receiveReadIndexLocked(message)
+	case peerpb.RaftMessage_STAGE_TABLE:
+		r.tables.receiveRequestLocked(message)
+	case peerpb.RaftMessage_STAGE_TABLE_RESPONSE:
+		r.tables.receiveResponseLocked(message)
 	case peerpb.RaftMessage_DIGEST_REQUEST:
 		r.answerDigestRequestLocked(message)
 	case peerpb.RaftMessage_DIGEST_RESPONSE:
@@ -77,6 +81,10 @@ func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
 			ErrLogBehind, r.log.lastIndex, message.From, message.Commit))
 		return
 	case !isHeartbeat && r.writer.queuedSize+r.machine.committed.size > maxBacklogSize:
+		return
+	}
+	hasAdmissibleContent := r.tables.admitEntriesLocked(message)
+	if !hasAdmissibleContent {
 		return
 	}
 	r.following.observeReadRound(message.Term, message.ReadRound)

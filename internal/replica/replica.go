@@ -50,6 +50,7 @@ type Replica struct {
 	// overrides the descriptor, which may be out of date or lack the peer.
 	addresses map[uint64]string
 	snapshots snapshotReceiver
+	tables    tableReplicator
 	digest    *digestJob
 	tickCount uint64
 	counters  peerpb.ReplicaCounters

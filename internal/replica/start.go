@@ -35,6 +35,8 @@ func Start(config Config) (*Replica, error) {
 	}
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	r.descriptor.Store(config.Descriptor)
+	r.tables = tableReplicator{replica: r, files: config.Store.Tables()}
+	r.tables.files.RetainAll(config.Log.LastIndex())
 	if err := cmp.Or(r.load(), r.Err()); err != nil {
 		r.cancel(err)
 		return nil, fmt.Errorf("start replica %d: %w", r.id, err)

@@ -31,5 +31,6 @@ func (r *Replica) truncateLog() error {
 		}
 		r.log.firstIndex = max(r.log.firstIndex, index+1)
 	})
+	r.config.Store.Tables().Release(index)
 	return log.Truncate(index)
 }

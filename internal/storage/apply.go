@@ -72,7 +72,7 @@ func (s *Store) adviseMemtableHugePages() {
 // limitUnflushedSize starts a flush at each threshold, after the previous one
 // has finished. At most two thresholds of effects are therefore unflushed.
 func (s *Store) limitUnflushedSize(addedSize int) (err error) {
-	if s.sizeUntilFlush -= addedSize; s.sizeUntilFlush >= 0 {
+	if s.sizeUntilFlush -= addedSize; s.sizeUntilFlush >= 0 && !s.ingestions.isFlushDue() {
 		return nil
 	}
 	if s.lastFlush != nil {
@@ -86,6 +86,7 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 	threshold, state := s.engine.drawFlushThreshold(), *s.state.Load()
 	s.sizeUntilFlush, state.filter = threshold-addedSize, state.filter.rotate(threshold)
 	s.state.Store(&state)
+	s.ingestions.recordFlush()
 	s.lastFlush, err = s.startFlush()
 	return err
 }
@@ -132,6 +133,8 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 	case kv.OperationDelete:
 		state.caches.recordDeletion(operation.Key, state.applied.index)
 		return batch.Delete(operation.Key, nil)
+	case kv.OperationIngestTable:
+		return s.applyIngestion(state, operation.Table())
 	case kv.OperationTableChunk:
 		return s.applyTableChunk(state, operation)
 	default:
@@ -139,7 +142,7 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 		bounds := kv.Range{Start: operation.Key, End: operation.End}
 		s.reclaimer.recordRangeDeletion(bounds)
 		state.caches.recordRangeDeletion(bounds, state.applied.index)
-		s.staging.recordRangeDeletion(bounds, state.applied.index)
+		s.ingestions.recordRangeDeletion(bounds, state.applied.index)
 		return batch.DeleteRange(operation.Key, operation.End, nil)
 	}
 }

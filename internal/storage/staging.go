@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -37,25 +36,11 @@ const (
 type staging struct {
 	// obsoletePaths are the files that had no key when Apply began its last flush.
 	obsoletePaths []string
-	// barrierIndex is an entry that must be flushed before the next ingestion.
-	barrierIndex uint64
-	// deletionIndexes holds the last entry that deleted a range in each keyspace.
-	deletionIndexes [256]uint64
 
 	// writingBack is locked while a goroutine of writebacks runs.
 	writingBack sync.Mutex
 	writebacks  sync.WaitGroup
 }
-
-func (s *staging) recordRangeDeletion(bounds kv.Range, index uint64) {
-	for keyspace := kv.GetKeyspace(bounds.Start); keyspace <= kv.GetKeyspace(bounds.End); keyspace++ {
-		s.deletionIndexes[keyspace] = index
-	}
-}
-
-// SetIngestionBarrier ensures that a replay through the last applied entry finds
-// no table of a later entry in the store. It must not overlap Apply.
-func (s *Store) SetIngestionBarrier() { s.staging.barrierIndex, _ = s.Applied() }
 
 func (s *Store) getStagingDirectory() string {
 	return s.engine.config.FS.PathJoin(s.directory, "staged")
@@ -128,45 +113,12 @@ func (s *Store) startWriteback(path string, size int64) {
 	})
 }
 
-// ingestStagedFile ingests a second link to the file, because Pebble removes its
-// input and a replay needs the file.
 func (s *Store) ingestStagedFile(state *storeState, path string) error {
-	fs := s.engine.config.FS
 	s.staging.writebacks.Wait()
-	if err := errors.Join(s.updateFile(path, vfs.File.Sync), s.health.getFailure(), fs.MkdirAll(s.getIncomingDirectory(), 0o700)); err != nil {
+	if err := errors.Join(s.updateFile(path, vfs.File.Sync), s.health.getFailure()); err != nil {
 		return err
 	}
-	bounds, err := s.readFileBounds(path)
-	if err != nil {
-		return err
-	}
-	// The table's range is empty, so only a range deletion can put a memtable in its
-	// way. Pebble would flush that itself, but its wait cannot fail.
-	if s.FlushedIndex() < max(s.staging.barrierIndex, s.staging.deletionIndexes[kv.GetKeyspace(bounds.Start)]) {
-		if err := s.Flush(); err != nil {
-			return err
-		}
-	}
-	linkPath := fs.PathJoin(s.getIncomingDirectory(), fs.PathBase(path))
-	if err := vfs.LinkOrCopy(fs, path, linkPath); err != nil {
-		return err
-	}
-	state.caches.recordIngestion(bounds, state.applied.index)
-	if err := s.db.Ingest(context.Background(), []string{linkPath}); err != nil {
-		return err
-	}
-	s.warmTable(bounds.Start)
-	return nil
-}
-
-// warmTable opens the table that holds key, and loads its filter and top-level index
-// into the block cache while the file is still in the page cache. A follower would
-// otherwise do that for all tables of a move in its first reads after the cutover.
-// It ignores errors, which a later read meets again.
-func (s *Store) warmTable(key []byte) {
-	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
-	defer view.Close()
-	_, _, _ = view.getUncached(key)
+	return s.ingestFile(state, path)
 }
 
 // listStagedKeys returns the table key of each staged file.

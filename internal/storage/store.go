@@ -24,6 +24,7 @@ type Store struct {
 	sweeper   *sweeper
 	reclaimer *reclaimer
 
+	tables         TableFiles
 	metadata       metadataChecksums
 	tableChecksums tableChecksums
 
@@ -33,6 +34,7 @@ type Store struct {
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	sizeUntilFlush int
 	lastFlush      <-chan struct{}
+	ingestions     ingestionOrder
 	staging        staging
 }
 
@@ -62,6 +64,9 @@ func (e *Engine) Open(directory string) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
+	if err := s.tables.open(s.engine.config.FS, s.directory); err != nil {
+		return err
+	}
 	fs := s.engine.config.FS
 	if err := completeReplacement(fs, s.directory); err != nil {
 		return err
@@ -107,6 +112,7 @@ func (s *Store) Close() error {
 	s.sweeper.wait()
 	s.reclaimer.wait()
 	s.staging.writebacks.Wait()
+	s.tables.removals.Wait()
 	return s.db.Close()
 }
 

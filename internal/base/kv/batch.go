@@ -19,12 +19,13 @@ const (
 	OperationDelete      OperationKind = 2
 	OperationDeleteRange OperationKind = 3
 	OperationTableChunk  OperationKind = 4
+	OperationIngestTable OperationKind = 5
 )
 
 // Operation is one write of a Batch. Its slices alias the Batch.
 type Operation struct {
 	Kind OperationKind
-	// Key is the written key, or the start of the deleted range.
+	// Key is the written key, the start of the deleted range, or an encoded Table.
 	Key []byte
 	// Value is set for OperationSet and OperationTableChunk.
 	Value []byte
@@ -32,7 +33,7 @@ type Operation struct {
 	End []byte
 }
 
-// ApplyTo performs the operation on writer. It ignores an OperationTableChunk,
+// ApplyTo performs the operation on writer. It ignores tables and their chunks,
 // which only a store can apply.
 func (o Operation) ApplyTo(writer Writer) {
 	switch o.Kind {
@@ -111,6 +112,8 @@ func decodeOperation(data []byte) (operation Operation, remaining []byte, ok boo
 	case OperationSet, OperationTableChunk:
 		operation.Value, remaining, ok = cutString(remaining)
 	case OperationDelete:
+	case OperationIngestTable:
+		ok = len(operation.Key) == encodedTableSize
 	case OperationDeleteRange:
 		operation.End, remaining, ok = cutString(remaining)
 		ok = ok && !Range{Start: operation.Key, End: operation.End}.IsEmpty()

@@ -37,16 +37,3 @@ func (o Operation) DecodeTableChunk() (TableChunk, error) {
 	}
 	return TableChunk{Key: o.Key, Offset: int64(packed >> 1), Data: o.Value[headerSize:], IsLast: packed&1 != 0}, nil
 }
-
-// CompletesTable reports whether the batch holds the last chunk of a table.
-func (b Batch) CompletesTable() bool {
-	for operation, err := range b.All() {
-		if err != nil || operation.Kind != OperationTableChunk {
-			continue
-		}
-		if chunk, err := operation.DecodeTableChunk(); err == nil && chunk.IsLast {
-			return true
-		}
-	}
-	return false
-}

@@ -97,6 +97,9 @@ const (
 	RaftMessage_DIGEST_RESPONSE     RaftMessage_Type = 67
 	RaftMessage_READ_INDEX          RaftMessage_Type = 68
 	RaftMessage_READ_INDEX_RESPONSE RaftMessage_Type = 69
+	// The context of these two is a batch of effects that ingests the table.
+	RaftMessage_STAGE_TABLE          RaftMessage_Type = 80
+	RaftMessage_STAGE_TABLE_RESPONSE RaftMessage_Type = 81
 )
 
 // Enum value maps for RaftMessage_Type.
@@ -118,24 +121,28 @@ var (
 		67: "DIGEST_RESPONSE",
 		68: "READ_INDEX",
 		69: "READ_INDEX_RESPONSE",
+		80: "STAGE_TABLE",
+		81: "STAGE_TABLE_RESPONSE",
 	}
 	RaftMessage_Type_value = map[string]int32{
-		"UNSPECIFIED":         0,
-		"APPEND":              3,
-		"APPEND_RESPONSE":     4,
-		"VOTE":                5,
-		"VOTE_RESPONSE":       6,
-		"HEARTBEAT":           8,
-		"HEARTBEAT_RESPONSE":  9,
-		"TIMEOUT_NOW":         14,
-		"PRE_VOTE":            17,
-		"PRE_VOTE_RESPONSE":   18,
-		"TERM_CHECK":          64,
-		"TERM_CHECK_RESPONSE": 65,
-		"DIGEST_REQUEST":      66,
-		"DIGEST_RESPONSE":     67,
-		"READ_INDEX":          68,
-		"READ_INDEX_RESPONSE": 69,
+		"UNSPECIFIED":          0,
+		"APPEND":               3,
+		"APPEND_RESPONSE":      4,
+		"VOTE":                 5,
+		"VOTE_RESPONSE":        6,
+		"HEARTBEAT":            8,
+		"HEARTBEAT_RESPONSE":   9,
+		"TIMEOUT_NOW":          14,
+		"PRE_VOTE":             17,
+		"PRE_VOTE_RESPONSE":    18,
+		"TERM_CHECK":           64,
+		"TERM_CHECK_RESPONSE":  65,
+		"DIGEST_REQUEST":       66,
+		"DIGEST_RESPONSE":      67,
+		"READ_INDEX":           68,
+		"READ_INDEX_RESPONSE":  69,
+		"STAGE_TABLE":          80,
+		"STAGE_TABLE_RESPONSE": 81,
 	}
 )
 
@@ -1430,7 +1437,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x97\x06\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xc2\x06\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1451,7 +1458,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"read_round\x18\x0e \x01(\x04R\treadRound\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\bR\astalled\x12\x1f\n" +
 	"\vregion_hash\x18\x10 \x01(\x06R\n" +
-	"regionHash\"\xad\x02\n" +
+	"regionHash\"\xd8\x02\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1471,7 +1478,9 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0fDIGEST_RESPONSE\x10C\x12\x0e\n" +
 	"\n" +
 	"READ_INDEX\x10D\x12\x17\n" +
-	"\x13READ_INDEX_RESPONSE\x10E\"K\n" +
+	"\x13READ_INDEX_RESPONSE\x10E\x12\x0f\n" +
+	"\vSTAGE_TABLE\x10P\x12\x18\n" +
+	"\x14STAGE_TABLE_RESPONSE\x10Q\"K\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12\x12\n" +

@@ -180,6 +180,7 @@ func (r *hostedReplica) serve(application Application, started *replica.Replica,
 	running := &instance{r, ctx, started, store, time.Now(), semaphore.NewWeighted(maxStoreUserCount)}
 	r.publishInstance(running)
 	helpers.Go(running.runScrubs)
+	helpers.Go(running.shareTables)
 	helpers.Go(running.sampleDiskUsage)
 	helpers.Go(func() {
 		_ = concurrent.WaitForClose(ctx, started.Done())

@@ -8,6 +8,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 // inboxCapacity is the number of undelivered messages beyond which a node loses them.
@@ -63,6 +64,7 @@ type delivery struct {
 // endpoint is the replica.Network of one process.
 type endpoint struct {
 	node    *Node
+	disk    *faultfs.FS
 	address string
 }
 

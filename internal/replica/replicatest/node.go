@@ -154,7 +154,7 @@ func (n *Node) startReplica() {
 	options := n.group.options
 	config := replica.Config{
 		ReplicaID: n.replicaID, Descriptor: n.descriptor, Log: n.log, Store: n.store,
-		StateMachine: StatelessMachine{}, Network: endpoint{n, n.Member().Address},
+		StateMachine: StatelessMachine{}, Network: endpoint{n, n.disk, n.Member().Address},
 	}
 	if options.NewStateMachine != nil {
 		config.StateMachine = options.NewStateMachine(n)

@@ -1,0 +1,135 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// stageTable returns a table that sets key to "ingested".
+func stageTable(t *testing.T, leader *node, key string) kv.Table {
+	encoder := leader.Store().NewTableEncoder()
+	var sets kv.Batch
+	sets.Set([]byte(key), []byte("ingested"))
+	require.NoError(t, encoder.AddKeys(sets))
+	require.NoError(t, encoder.Close())
+	table, err := leader.Store().Tables().Write(t.Context(), encoder.TakeOutput())
+	require.NoError(t, err)
+	require.NoError(t, leader.Replica().StageTables(newContext(t), table))
+	return table
+}
+
+func ingestTable(t *testing.T, leader *node, table kv.Table) error {
+	return leader.Replica().Execute(newContext(t), func(transaction kv.Transaction) error {
+		transaction.(*storage.Transaction).IngestTable(table)
+		return nil
+	})
+}
+
+func hasTableFile(n *node, table kv.Table) bool {
+	file, err := n.Store().Tables().Open(table)
+	return err == nil && file.Close() == nil
+}
+
+func requireIngested(t *testing.T, g *group, keys ...string) {
+	g.RequireEqualDigests()
+	for _, key := range keys {
+		require.Equal(t, "ingested", readLocalValue(t, g.WaitForLeader(), key))
+	}
+}
+
+func TestIngestedTableSurvivesPowerLossOfAllNodes(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		require.NoError(t, ingestTable(t, leader, stageTable(t, leader, "key")))
+		for _, n := range g.Nodes() {
+			n.Crash()
+		}
+		for _, n := range g.ListOthers(leader) {
+			n.Restart()
+		}
+		g.WaitForLeader()
+		leader.Restart()
+		requireIngested(t, g, "key")
+	})
+}
+
+func TestFollowerFetchesMissedTablesFromTheNextLeaderWithoutSnapshot(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		follower, keys := g.ListOthers(leader)[0], []string{"a", "b", "c", "d", "e", "f"}
+		follower.Crash()
+		for _, key := range keys {
+			require.NoError(t, ingestTable(t, leader, stageTable(t, leader, key)))
+		}
+		time.Sleep(time.Second)
+		for _, n := range g.ListOthers(follower) {
+			require.NoError(t, n.Store().Flush())
+		}
+		time.Sleep(10 * time.Minute)
+		leader.Crash()
+		follower.Restart()
+		putValues(t, g.WaitForLeader(), "later", 1)
+		leader.Restart()
+		requireIngested(t, g, keys...)
+		require.Zero(t, follower.Replica().Status().Counters.SnapshotsInstalled)
+	})
+}
+
+func TestEntryCommitsOnlyOnceAMajorityHasItsTable(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		followers := g.ListOthers(leader)
+		followers[0].Crash()
+		table := stageTable(t, leader, "key")
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate { return fate{Drop: message == nil} })
+		followers[0].Restart()
+		followers[1].Crash()
+		require.Error(t, ingestTable(t, leader, table))
+		require.Empty(t, readLocalValue(t, leader, "key"))
+
+		g.SetFilter(nil)
+		g.WaitUntil("the entry is applied", func() bool { return readLocalValue(t, followers[0], "key") != "" })
+	})
+}
+
+func TestTableFilesAreRemovedWithTheirEntriesOrReservations(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.RequireEqualDigests()
+		ingested, abandoned := stageTable(t, leader, "ingested"), stageTable(t, leader, "abandoned")
+		require.NoError(t, ingestTable(t, leader, ingested))
+		for range 3 {
+			time.Sleep(10 * time.Second)
+			putValues(t, leader, "later", 1)
+		}
+		for _, n := range g.Nodes() {
+			require.False(t, hasTableFile(n, ingested), n.Name)
+			require.True(t, hasTableFile(n, abandoned), n.Name)
+		}
+		time.Sleep(10 * time.Minute)
+		for _, n := range g.Nodes() {
+			require.False(t, hasTableFile(n, abandoned), n.Name)
+		}
+		requireIngested(t, g, "ingested")
+	})
+}
+
+func TestLeaderSendsSnapshotForAnEntryWhoseTableIsGone(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		follower := g.ListOthers(leader)[0]
+		follower.Crash()
+		require.NoError(t, ingestTable(t, leader, stageTable(t, leader, "key")))
+		time.Sleep(time.Second)
+		for _, n := range g.ListOthers(follower) {
+			require.NoError(t, n.Store().Flush())
+			n.Crash()
+			require.NoError(t, n.Disk().RemoveAll(n.Store().Tables().Directory()))
+			n.Restart()
+		}
+		follower.Restart()
+		requireIngested(t, g, "key")
+	})
+}

@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+)
+
+// ingestionFlushDelay bounds the tables that a restart ingests again, and the time for
+// which the log keeps their files. A flush for each table would multiply compactions.
+const ingestionFlushDelay = 5 * time.Second
+
+// ingestionOrder relates ingestions to flushes. Only Apply uses it.
+//
+// An ingestion can survive a crash that loses earlier writes. A replay then repeats
+// both in order.
+type ingestionOrder struct {
+	// barrierIndex is an entry that must be flushed before the next ingestion.
+	barrierIndex uint64
+	// deletionIndexes holds the last entry that deleted a range in each keyspace.
+	deletionIndexes [256]uint64
+	// firstUnflushedTime is that of the first ingestion since Apply began a flush, or zero.
+	firstUnflushedTime time.Time
+}
+
+func (o *ingestionOrder) recordRangeDeletion(bounds kv.Range, index uint64) {
+	for keyspace := kv.GetKeyspace(bounds.Start); keyspace <= kv.GetKeyspace(bounds.End); keyspace++ {
+		o.deletionIndexes[keyspace] = index
+	}
+}
+
+func (o *ingestionOrder) recordFlush() { o.firstUnflushedTime = time.Time{} }
+
+func (o *ingestionOrder) isFlushDue() bool {
+	return !o.firstUnflushedTime.IsZero() && time.Since(o.firstUnflushedTime) >= ingestionFlushDelay
+}
+
+// SetIngestionBarrier ensures that a replay through the last applied entry finds
+// no table of a later entry in the store. It must not overlap Apply.
+func (s *Store) SetIngestionBarrier() { s.ingestions.barrierIndex, _ = s.Applied() }
+
+// IngestTable adds the keys of a table in the store's TableFiles. It must precede every
+// other kind of write. The table must pass CheckTable and lie in one keyspace, and its
+// keys must be absent. Transactions see them only once the store has applied this one.
+func (t *Transaction) IngestTable(table kv.Table) { t.effects.IngestTable(table) }
+
+// applyIngestion applies an operation of the entries that lead to state.
+func (s *Store) applyIngestion(state *storeState, table kv.Table) error {
+	err := classifyError(s.ingestFile(state, s.tables.getPath(table)))
+	if errors.Is(err, os.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", kv.ErrCorruption, err)
+	}
+	if err != nil {
+		return fmt.Errorf("ingest table %s: %w", table.FileName(), err)
+	}
+	return nil
+}
+
+// ingestFile ingests a second link to a synced file, because Pebble removes its
+// input and a replay needs the file.
+func (s *Store) ingestFile(state *storeState, path string) error {
+	fs, order := s.engine.config.FS, &s.ingestions
+	if err := fs.MkdirAll(s.getIncomingDirectory(), 0o700); err != nil {
+		return err
+	}
+	bounds, err := s.readFileBounds(path)
+	if err != nil {
+		return err
+	}
+	// Pebble would flush a range deletion that covers the table, but its wait cannot fail.
+	if s.FlushedIndex() < max(order.barrierIndex, order.deletionIndexes[kv.GetKeyspace(bounds.Start)]) {
+		if err := s.Flush(); err != nil {
+			return err
+		}
+	}
+	linkPath := fs.PathJoin(s.getIncomingDirectory(), fs.PathBase(path))
+	if err := vfs.LinkOrCopy(fs, path, linkPath); err != nil {
+		return err
+	}
+	state.caches.recordIngestion(bounds, state.applied.index)
+	if err := s.db.Ingest(context.Background(), []string{linkPath}); err != nil {
+		return err
+	}
+	if order.firstUnflushedTime.IsZero() {
+		order.firstUnflushedTime = time.Now()
+	}
+	s.warmTable(bounds.Start)
+	return nil
+}
+
+// warmTable opens the table that holds key, and loads its filter and top-level index
+// into the block cache while the file is still in the page cache. A follower would
+// otherwise do that for all tables of a move in its first reads after the cutover.
+// It ignores errors, which a later read meets again.
+func (s *Store) warmTable(key []byte) {
+	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
+	defer view.Close()
+	_, _, _ = view.getUncached(key)
+}
