@@ -48,9 +48,10 @@ func newRootCommand(env *environment) *cobra.Command {
 	root := newGroupCommand("cellindex", "Run and operate a cell-partitioned object metadata index", newCommands(env)...)
 	root.Long = root.Short + `.
 
-Every flag can also be set by a CELLINDEX_* environment variable (--data-dir by
-CELLINDEX_DATA_DIR) or by a key of the YAML file that --config names. A flag
-overrides a variable, and a variable overrides the file.
+The global flags and those of a node or router can also be set by a CELLINDEX_*
+environment variable (--data-dir by CELLINDEX_DATA_DIR) or by a key of the YAML
+file that --config names. A flag overrides a variable, and a variable overrides
+the file. Flags such as --dry-run and --cancel come from the command line only.
 
 Exit codes: 0 success, 1 error, 2 invalid usage, 3 refused, 4 wait timeout`
 	root.Example = `  cellindex dev

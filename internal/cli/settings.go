@@ -21,23 +21,57 @@ const (
 	commandLineOnly = "command-line-only"
 )
 
-// restrictToCommandLine keeps variables and files from setting these flags. A node's
-// own "rack" must not add that rack to a drain, nor a stale variable confirm a loss of data.
+// A setting is a flag that a variable or the configuration file may set. Every other
+// flag decides what one invocation does, so an inherited value would change the
+// meaning of a command, or of its exit code.
+var (
+	// configurableCommands are the long-running processes, whose flags are all settings.
+	configurableCommands = []string{"cellindex node start", "cellindex router start", "cellindex dev", "cellindex bench"}
+	// sharedSettings are settings in each command that has them, like the global flags.
+	sharedSettings = []string{
+		"wait-timeout", "ca-dir", "validity", "cells", "replicas", "shards-per-account", "garbage-grace-period",
+	}
+)
+
+// restrictToCommandLine makes command ignore variables and keys for these flags, which
+// are safe to omit. A node's own "rack" must not add that rack to a drain, nor a stale
+// variable confirm a loss of data.
 func restrictToCommandLine(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		command.Flag(name).Annotations = map[string][]string{commandLineOnly: {}}
 	}
 }
 
-func acceptsSetting(flag *pflag.Flag) bool {
-	return flag != nil && !flag.Changed && flag.Annotations[commandLineOnly] == nil
+func isSetting(command *cobra.Command, flag *pflag.Flag) bool {
+	isShared := command.Root().PersistentFlags().Lookup(flag.Name) != nil || slices.Contains(sharedSettings, flag.Name)
+	isConfigurable := slices.Contains(configurableCommands, command.CommandPath())
+	return (isShared || isConfigurable) && !ignoresSettings(flag)
+}
+
+// ignoresSettings includes the hidden flags, which inject faults.
+func ignoresSettings(flag *pflag.Flag) bool {
+	return flag.Hidden || flag.Annotations[commandLineOnly] != nil
+}
+
+// applySetting calls set if flag is a setting that the command line left unset. It
+// rejects a value that no command accepts: ignoring "dry-run" would apply a change.
+func applySetting(command *cobra.Command, flag *pflag.Flag, set func() error) error {
+	switch {
+	case flag == nil || flag.Changed || ignoresSettings(flag):
+		return nil
+	case isSetting(command, flag):
+		return set()
+	case definesFlag(command.Root(), flag.Name, isSetting):
+		return nil
+	}
+	return fmt.Errorf("--%s is accepted only on the command line", flag.Name)
 }
 
 // applySettings fills the flags that the command line left unset, first from
 // environment variables and then from the configuration file.
 func applySettings(command *cobra.Command) error {
 	flags := command.Flags()
-	if err := applyVariables(flags); err != nil {
+	if err := applyVariables(command); err != nil {
 		return err
 	}
 	path, _ := flags.GetString(configFlag)
@@ -50,37 +84,46 @@ func applySettings(command *cobra.Command) error {
 	}
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
 		value := settings[key]
-		if key == configFlag || !definesFlag(command.Root(), key) {
+		if key == configFlag || !definesFlag(command.Root(), key, isAnyFlag) {
 			return fmt.Errorf("%s: line %d: unknown key %q, expected a flag name such as data-dir", path, value.Line, key)
 		}
 		// A key that belongs to another command is skipped, so that one file
 		// can serve a node and the commands that inspect it.
-		if flag := flags.Lookup(key); acceptsSetting(flag) {
-			if err := setFlagFromYAML(flags, flag, &value); err != nil {
-				return fmt.Errorf("%s: line %d: key %q: %w", path, value.Line, key, err)
-			}
+		flag := flags.Lookup(key)
+		err := applySetting(command, flag, func() error { return setFlagFromYAML(flags, flag, &value) })
+		if err != nil {
+			return fmt.Errorf("%s: line %d: key %q: %w", path, value.Line, key, err)
 		}
 	}
 	return nil
 }
 
-func applyVariables(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
+func applyVariables(command *cobra.Command) (err error) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		variable := "CELLINDEX_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && acceptsSetting(flag) {
-			if setErr := flags.Set(flag.Name, value); setErr != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
-			}
+		value := os.Getenv(variable)
+		if value == "" {
+			return
+		}
+		setErr := applySetting(command, flag, func() error { return command.Flags().Set(flag.Name, value) })
+		if setErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
 		}
 	})
 	return err
 }
 
-// definesFlag reports whether command or a descendant has a flag called name.
-func definesFlag(command *cobra.Command, name string) bool {
-	return command.Flag(name) != nil ||
-		slices.ContainsFunc(command.Commands(), func(child *cobra.Command) bool { return definesFlag(child, name) })
+// definesFlag reports whether command or a descendant has a matching flag called name.
+func definesFlag(command *cobra.Command, name string, matches func(*cobra.Command, *pflag.Flag) bool) bool {
+	if flag := command.Flag(name); flag != nil && matches(command, flag) {
+		return true
+	}
+	return slices.ContainsFunc(command.Commands(), func(child *cobra.Command) bool {
+		return definesFlag(child, name, matches)
+	})
 }
+
+func isAnyFlag(*cobra.Command, *pflag.Flag) bool { return true }
 
 func setFlagFromYAML(flags *pflag.FlagSet, flag *pflag.Flag, value *yaml.Node) error {
 	items := []*yaml.Node{value}

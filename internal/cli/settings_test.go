@@ -5,9 +5,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 )
 
@@ -53,5 +55,43 @@ func TestOnlyTheCommandLineConfirmsARecovery(t *testing.T) {
 	for _, command := range []*cobra.Command{newCellRecoverCommand(&environment{}), newCellRecreateCommand(&environment{})} {
 		require.NoError(t, applySettings(command))
 		require.False(t, command.Flags().Changed("discard"), command.Name())
+	}
+}
+
+func TestSettingsCannotChangeWhatACommandDoes(t *testing.T) {
+	for commandLine, flag := range map[string]string{
+		"maintenance begin node-1": "dry-run",
+		"maintenance begin node-2": "help",
+		"maintenance end node-1":   "no-wait",
+		"node remove node-1":       "cancel",
+		"cell add":                 "count",
+		"object delete a/b/c":      "version-id",
+	} {
+		t.Run(commandLine, func(t *testing.T) {
+			requireRejection := func(arguments ...string) {
+				var stderr bytes.Buffer
+				code := Run(t.Context(), append(strings.Fields(commandLine), arguments...), io.Discard, &stderr)
+				require.Equal(t, int(exitUsage), code)
+				require.Contains(t, stderr.String(), "--"+flag+" is accepted only on the command line")
+			}
+			// The invalid endpoint keeps a command that passes the check from connecting.
+			t.Setenv("CELLINDEX_ENDPOINTS", "invalid")
+			requireRejection("--config", writeSettingsFile(t, flag+": 1"))
+			t.Setenv("CELLINDEX_"+strings.ToUpper(strings.ReplaceAll(flag, "-", "_")), "1")
+			requireRejection()
+		})
+	}
+}
+
+func TestSettingsOfANodeInjectNoFaultAndSelectNoRack(t *testing.T) {
+	t.Setenv("CELLINDEX_INJECT_FAULTS", "rules.json")
+	t.Setenv("CELLINDEX_RACK", "rack-1")
+	for commandLine, expected := range map[string][]string{"node start": {"rack"}, "node drain": nil} {
+		command, _, err := newRootCommand(&environment{}).Find(strings.Fields(commandLine))
+		require.NoError(t, err)
+		require.NoError(t, applySettings(command))
+		var actual []string
+		command.Flags().Visit(func(flag *pflag.Flag) { actual = append(actual, flag.Name) })
+		require.Equal(t, expected, actual, commandLine)
 	}
 }

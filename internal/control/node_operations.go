@@ -73,7 +73,8 @@ func (l *leader) selectNodes(selector *cellindexv1.NodeSelector) ([]string, erro
 
 func (l *leader) listNodesInRacks(racks ...string) (names []string) {
 	for _, node := range l.routingMap.Nodes() {
-		if slices.Contains(racks, node.Rack) {
+		isRackOfNode := func(rack string) bool { return routing.NormalizeRack(rack) == routing.NormalizeRack(node.Rack) }
+		if slices.ContainsFunc(racks, isRackOfNode) {
 			names = append(names, node.Name)
 		}
 	}

@@ -75,10 +75,11 @@ func NewLayout(nodes []Node, cells []Cell, replicaCount int) *Layout {
 	}
 	rackIDs := make(map[string]int)
 	for _, node := range nodes {
-		if _, found := rackIDs[node.Rack]; !found {
-			rackIDs[node.Rack] = l.allocateRackID()
+		rack := routing.NormalizeRack(node.Rack)
+		if _, found := rackIDs[rack]; !found {
+			rackIDs[rack] = l.allocateRackID()
 		}
-		l.addNode(node, rackIDs[node.Rack])
+		l.addNode(node, rackIDs[rack])
 	}
 	for _, cell := range cells {
 		state := &cellState{id: cell.ID, sizeBytes: cell.SizeBytes, pinned: cell.Pinned}

@@ -54,8 +54,8 @@ func (l *Layout) scoreNodes(cell *cellState, source *nodeState) {
 }
 
 // FindRebalance moves one replica between accepting nodes, and reports whether
-// any move is an improvement. A move reduces excess overlap, or evens out the
-// replica counts without adding overlap, so repeated calls come to an end.
+// any move is an improvement. A move restores the rack rule, reduces excess overlap,
+// or evens out the replica counts without adding overlap, so repeated calls come to an end.
 func (l *Layout) FindRebalance() (cell routing.CellID, from, to string, found bool) {
 	sources := slices.DeleteFunc(slices.Clone(l.nodes), func(node *nodeState) bool { return !node.Accepting })
 	slices.SortStableFunc(sources, func(a, b *nodeState) int { return cmp.Compare(len(b.cells), len(a.cells)) })
@@ -74,6 +74,9 @@ func (l *Layout) FindRebalance() (cell routing.CellID, from, to string, found bo
 func (l *Layout) findBetterNode(cell *cellState, source *nodeState, lowestCount int) *nodeState {
 	if cell.pinned {
 		return nil
+	}
+	if l.countReplicasByRack(cell, source)[source.rackID] >= l.getMinoritySize() {
+		return l.chooseNode(cell, source, math.MaxInt)
 	}
 	sourceCount := len(source.cells)
 	if sourceCount > lowestCount+1 {
