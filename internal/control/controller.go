@@ -74,8 +74,8 @@ func runCommand[Response any](ctx context.Context, c *Controller, command func(c
 	if current == nil {
 		return nil, newNotLeaderError()
 	}
-	call := submission{result: make(chan error), command: func(ctx context.Context, l *leader) (err error) {
-		response, err = command(ctx, l)
+	call := submission{result: make(chan error), command: func(ctx context.Context) (err error) {
+		response, err = command(ctx, current)
 		return err
 	}}
 	err = submit(ctx, current, current.commands, call, call.result)

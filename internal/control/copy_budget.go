@@ -22,23 +22,13 @@ type copyBudget struct {
 	receiveCounts       map[string]int
 }
 
-// countFreeMoveSlots returns how many more moves may start. Moves get what the
-// replacements leave, and never delay one.
-func (l *leader) countFreeMoveSlots() int {
-	if l.isPaused() {
-		return 0
-	}
-	budget := l.newCopyBudget()
-	return budget.limit - budget.runningCount - l.countRunningMoves()
-}
-
-func (l *leader) newCopyBudget() *copyBudget {
-	nodeCount := l.routingMap.NodeCount()
+func (r *region) newCopyBudget() *copyBudget {
+	nodeCount := r.routingMap.NodeCount()
 	budget := &copyBudget{limit: max(minCopyLimit, nodeCount/nodesPerCopy), sendCounts: map[string]int{}, receiveCounts: map[string]int{}}
-	if float64(len(l.failures.unreachableSince)) > massFailureFraction*float64(nodeCount) {
+	if float64(len(r.failures.unreachableSince)) > massFailureFraction*float64(nodeCount) {
 		budget.limit = massFailureCopyLimit
 	}
-	for _, cell := range l.cells {
+	for _, cell := range r.cells {
 		if !cell.Status.Serving {
 			continue
 		}

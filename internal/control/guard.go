@@ -20,6 +20,9 @@ const (
 	checkRetryDelay      = 400 * time.Millisecond
 )
 
+// guard decides which nodes may be stopped, and has the cells record each decision as a permit.
+type guard struct{ *region }
+
 // explainUnavailable returns why a replica does not count toward a majority, or "".
 func (r reservations) explainUnavailable(replica *cellindexv1.CellReplicaStatus) string {
 	switch {
@@ -51,31 +54,31 @@ func (r reservations) describeHealth(cell *status.Cell) placement.CellHealth {
 	return health
 }
 
-// checkMajorities judges an operation as a whole: with all of its nodes stopped,
+// checkMajorities checks an operation as a whole: with all of its nodes stopped,
 // every cell on them must keep a majority of healthy, unreserved voters.
 //
 // A drain stops nothing and adds each replica before it removes one, so it may
 // hold the majority of a cell whose other voters are all available.
-func (l *leader) checkMajorities(operation *cellindexv1.Operation) error {
-	reserved := newReservations(l.state.Operations...)
-	var judged []placement.CellHealth
-	for _, cell := range l.cells {
+func (g *guard) checkMajorities(operation *cellindexv1.Operation) error {
+	reserved := g.listReservations()
+	var checkedCells []placement.CellHealth
+	for _, cell := range g.cells {
 		if operation.Kind != cellindexv1.Operation_DRAIN || !cell.Status.Serving || len(reserved.listUnavailableVoters(cell, operation.Nodes...)) > 0 {
-			judged = append(judged, reserved.describeHealth(cell))
+			checkedCells = append(checkedCells, reserved.describeHealth(cell))
 		}
 	}
-	return l.checkStop(judged, operation.Nodes, reserved)
+	return g.checkStop(checkedCells, operation.Nodes, reserved)
 }
 
-// checkStop returns a refusal if stopping nodes leaves one of the judged cells without a majority.
-func (l *leader) checkStop(judged []placement.CellHealth, nodes []string, reserved reservations) error {
-	violations := placement.CheckStop(judged, nodes)
+// checkStop returns a refusal if stopping nodes leaves one of checkedCells without a majority.
+func (g *guard) checkStop(checkedCells []placement.CellHealth, nodes []string, reserved reservations) error {
+	violations := placement.CheckStop(checkedCells, nodes)
 	if len(violations) == 0 {
 		return nil
 	}
-	refusal := &cellindexv1.Refusal{SafeNodes: placement.LargestSafeSubset(judged, nodes)}
+	refusal := &cellindexv1.Refusal{SafeNodes: placement.LargestSafeSubset(checkedCells, nodes)}
 	for _, violation := range violations {
-		cell := l.findCell(violation.Cell)
+		cell := g.findCell(violation.Cell)
 		detail := &cellindexv1.Refusal_Cell{
 			Cell:              cell.ID.String(),
 			VoterCount:        uint32(violation.VoterCount),
@@ -90,28 +93,22 @@ func (l *leader) checkStop(judged []placement.CellHealth, nodes []string, reserv
 		}
 		refusal.Cells = append(refusal.Cells, detail)
 	}
-	return newRefusal(fmt.Sprintf("%d of %d cells would be left without a majority", len(violations), len(l.cells)), refusal)
+	return newRefusal(fmt.Sprintf("%d of %d cells would be left without a majority", len(violations), len(g.cells)), refusal)
 }
 
 // retryWhileTransient repeats a failed check on new reports while a reachable voter
 // is unhealthy. The reports are not simultaneous, so even a leadership transfer
 // of a millisecond can make a cell look leaderless.
-func (l *leader) retryWhileTransient(ctx context.Context, check func() error) error {
+func (g *guard) retryWhileTransient(ctx context.Context, check func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
-		if err := check(); err == nil || attemptCount == maxCheckAttemptCount || !slices.ContainsFunc(l.cells, l.hasRecoveringVoter) {
+		if err := check(); err == nil || attemptCount == maxCheckAttemptCount || !slices.ContainsFunc(g.cells, g.hasRecoveringVoter) {
 			return err
 		}
 		concurrent.Sleep(ctx, checkRetryDelay)
-		if err := l.observe(ctx); err != nil {
+		if err := g.observe(ctx); err != nil {
 			return err
 		}
 	}
-}
-
-func (l *leader) hasRecoveringVoter(cell *status.Cell) bool {
-	return slices.ContainsFunc(cell.Status.Replicas, func(replica *cellindexv1.CellReplicaStatus) bool {
-		return replica.Voter && !replica.Healthy && l.reports[replica.Node] != nil
-	})
 }
 
 func newRefusal(message string, detail *cellindexv1.Refusal) error {
@@ -128,23 +125,23 @@ func newRefusal(message string, detail *cellindexv1.Refusal) error {
 // PlanMaintenance implements cellindexv1.AdminServiceServer.
 func (c *Controller) PlanMaintenance(ctx context.Context, _ *cellindexv1.PlanMaintenanceRequest) (*cellindexv1.MaintenancePlan, error) {
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (plan *cellindexv1.MaintenancePlan, err error) {
-		err = l.retryWhileTransient(ctx, func() (err error) {
-			plan, err = l.planWaves()
+		err = l.guard.retryWhileTransient(ctx, func() (err error) {
+			plan, err = l.guard.planWaves()
 			return err
 		})
 		return plan, err
 	})
 }
 
-func (l *leader) planWaves() (*cellindexv1.MaintenancePlan, error) {
-	reserved := newReservations(l.state.Operations...)
+func (g *guard) planWaves() (*cellindexv1.MaintenancePlan, error) {
+	reserved := g.listReservations()
 	var cells []placement.CellHealth
-	for _, cell := range l.cells {
+	for _, cell := range g.cells {
 		cells = append(cells, reserved.describeHealth(cell))
 	}
-	waves, blocked := placement.PlanWaves(cells, l.describeNodes(anyNode))
+	waves, blocked := placement.PlanWaves(cells, g.describeNodes(anyNode))
 	if len(blocked) > 0 {
-		return nil, l.checkStop(slices.DeleteFunc(cells, survivesAnySingleStop), blocked, reserved)
+		return nil, g.checkStop(slices.DeleteFunc(cells, survivesAnySingleStop), blocked, reserved)
 	}
 	plan := &cellindexv1.MaintenancePlan{}
 	for _, wave := range waves {

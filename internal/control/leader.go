@@ -5,18 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/control/status"
-	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
 // The pause between rounds grows with the region, which bounds the rate of
@@ -30,45 +23,22 @@ const (
 var errSuperseded = fmt.Errorf("%w: the control cell is superseded", errNotLeading)
 
 // step is a reconciler or a command. It runs on the leader's goroutine.
-type step func(context.Context, *leader) error
+type step func(context.Context) error
 
-// reconcilers run in this order in every round.
-var reconcilers = []step{
-	advanceMoves,
-	recordOwners,
-	recordCellSettings,
-	fenceCells,
-	reconcilePermits,
-	recordMemberships,
-	replaceReplicas,
-	finishNodeOperations,
-	evacuateLeaders,
-	spreadLeaders,
-	createPendingCells,
-	advanceCellOperations,
-	deleteRemovedCells,
-	balanceBuckets,
-}
+// blockReasons says, by node or cell name, why the last round started no step for it.
+type blockReasons map[string][]string
 
-// leader is the state of one period of leadership. Only its own goroutine
-// accesses it, except for the channels and published.
+// leader serializes the rounds and commands of one period of leadership. Only its
+// own goroutine accesses it and its parts, except for the channels and published.
 type leader struct {
-	Config
-	store
-	caller *peer.Caller
-
-	// These are the latest observation. cells is sorted by ID.
-	reports        status.Reports
-	cells          []*status.Cell
-	disputingCells map[routing.CellID]bool
-
-	failures        failureDetector
-	leaderChangedAt map[routing.CellID]time.Time
-	loadAverages    map[routing.CellID]loadAverage
-	overloadedSince map[routing.CellID]time.Time
-	// obstacles says, by node or cell name, why the last round started no step for it.
-	obstacles          map[string][]string
-	pendingRepairCount int
+	*region
+	guard        *guard
+	nodeOperator *nodeOperator
+	mover        *mover
+	replacer     *replacer
+	resizer      *resizer
+	leaders      *leaderBalancer
+	buckets      *bucketBalancer
 
 	commands      chan submission
 	registrations chan registration
@@ -88,16 +58,39 @@ type snapshot struct {
 }
 
 func newLeader(config Config, log replicatedLog) *leader {
-	return &leader{
-		Config:          config,
-		store:           store{log: log},
-		caller:          peer.NewCaller(config.Pool),
-		leaderChangedAt: map[routing.CellID]time.Time{},
-		loadAverages:    map[routing.CellID]loadAverage{},
-		commands:        make(chan submission),
-		registrations:   make(chan registration),
-		stopped:         make(chan struct{}),
+	region := newRegion(config, log)
+	l := &leader{
+		region:        region,
+		guard:         &guard{region},
+		mover:         &mover{region},
+		replacer:      &replacer{region: region},
+		leaders:       newLeaderBalancer(region),
+		commands:      make(chan submission),
+		registrations: make(chan registration),
+		stopped:       make(chan struct{}),
 	}
+	l.nodeOperator = &nodeOperator{region: region, guard: l.guard, leaders: l.leaders}
+	l.resizer = &resizer{region: region, mover: l.mover}
+	l.buckets = &bucketBalancer{region: region, mover: l.mover}
+	return l
+}
+
+// runRound runs every reconciler.
+func (l *leader) runRound(ctx context.Context) error {
+	return runSteps(ctx,
+		l.mover.advanceMoves,
+		l.recordOwners,
+		l.recordCellSettings,
+		l.fenceCells,
+		l.guard.reconcilePermits,
+		l.recordMemberships,
+		l.replacer.replaceReplicas,
+		l.nodeOperator.finishNodeOperations,
+		l.leaders.evacuateLeaders,
+		l.leaders.spreadLeaders,
+		l.resizer.resizeCells,
+		l.buckets.balanceBuckets,
+	)
 }
 
 // run alternates rounds and commands until leadership is lost or ctx ends.
@@ -114,7 +107,8 @@ func (l *leader) run(ctx context.Context) (err error) {
 		case first := <-l.registrations:
 			err = l.registerWaitingNodes(ctx, first)
 		case <-nextRound.C:
-			if err = l.runStep(ctx, runReconcilers); err != nil && ctx.Err() == nil {
+			err = l.runStep(ctx, l.runRound)
+			if err != nil && ctx.Err() == nil {
 				l.Logger.Warn("control round failed", "error", err)
 			}
 			nextRound.Reset(max(minRoundInterval, time.Duration(l.routingMap.NodeCount())*roundIntervalPerNode))
@@ -142,52 +136,18 @@ func (l *leader) runStep(ctx context.Context, run step) error {
 	if err := l.observe(ctx); err != nil {
 		return err
 	}
-	err := run(ctx, l)
+	err := run(ctx)
 	l.published.Store(&snapshot{l.state, l.describeOperations()})
 	return cmp.Or(err, l.distributeMap(ctx))
 }
 
-// observe collects the reports, and only then confirms leadership. Whatever they
-// show therefore predates every later leader, whose permits and moves this one
-// would otherwise undo as unknown.
-func (l *leader) observe(ctx context.Context) error {
-	if newest := l.Maps.Current(); newest != nil && newest.Version().ControlEpoch > l.controlEpoch() {
-		return fmt.Errorf("%w: its epoch is %d, and the newest is %d", errSuperseded, l.controlEpoch(), newest.Version().ControlEpoch)
-	}
-	l.reports = status.CollectReports(ctx, l.Pool, l.routingMap)
-	l.cells = status.ObserveCells(l.routingMap, l.reports)
-	l.disputingCells = findDisputingCells(l.cells)
-	l.failures.update(l.cells, l.reports, newReservations(l.state.Operations...))
-	return l.confirm(ctx)
-}
-
-func runReconcilers(ctx context.Context, l *leader) (err error) {
-	l.obstacles = map[string][]string{}
-	for _, reconcile := range reconcilers {
-		if err = errors.Join(err, reconcile(ctx, l)); errors.Is(err, errNotLeading) {
+// runSteps continues after a failed step, unless leadership is lost.
+func runSteps(ctx context.Context, steps ...step) (err error) {
+	for _, run := range steps {
+		err = errors.Join(err, run(ctx))
+		if errors.Is(err, errNotLeading) {
 			break
 		}
 	}
 	return err
-}
-
-func (l *leader) controlEpoch() uint64 { return l.routingMap.Version().ControlEpoch }
-
-func (l *leader) isPaused() bool { return l.state.Automation.GetPaused() }
-
-// findCell returns nil for a cell that was not in the map at the last observation.
-func (l *leader) findCell(id routing.CellID) *status.Cell {
-	index, found := slices.BinarySearchFunc(l.cells, id, func(cell *status.Cell, id routing.CellID) int { return cmp.Compare(cell.ID, id) })
-	if !found {
-		return nil
-	}
-	return l.cells[index]
-}
-
-// findDataCell returns the cell that a request names.
-func (l *leader) findDataCell(name string) (*status.Cell, error) {
-	if id, err := routing.ParseCellID(name); err == nil && id != routing.ControlCell && l.findCell(id) != nil {
-		return l.findCell(id), nil
-	}
-	return nil, grpcstatus.Errorf(codes.NotFound, "the region has no data cell %q", name)
 }

@@ -38,7 +38,7 @@ func (s MoveService) MoveBucket(ctx context.Context, request *cellindexv1.MoveBu
 			Span: span.Proto(), Account: request.Account, Bucket: request.Bucket,
 			Destination: request.Destination, BytesPerSecond: request.BytesPerSecond, Reason: operatorReason,
 		}
-		return move, l.startMove(ctx, move)
+		return move, l.mover.startMove(ctx, move)
 	})
 }
 

@@ -28,12 +28,12 @@ const moveSpaceFactor = 1.25
 
 // startMove completes and announces a move. The caller sets Span and Reason, and
 // optionally Account, Bucket, Destination and BytesPerSecond.
-func (l *leader) startMove(ctx context.Context, move *cellindexv1.Move) error {
-	order, err := l.planMove(move.Span)
+func (m *mover) startMove(ctx context.Context, move *cellindexv1.Move) error {
+	order, err := m.planMove(move.Span)
 	if err != nil {
 		return err
 	}
-	size, err := callDataCell(ctx, l, order.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
+	size, err := callDataCell(ctx, m.region, order.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
 		return source.MeasureSpan(ctx, order.Proto())
 	})
 	if err != nil {
@@ -42,34 +42,34 @@ func (l *leader) startMove(ctx context.Context, move *cellindexv1.Move) error {
 	if move.Bucket != "" && size.BucketCount == 0 {
 		return grpcstatus.Errorf(codes.NotFound, "account %q has no bucket %q", move.Account, move.Bucket)
 	}
-	if order.Destination, err = l.chooseDestination(move.Destination, order.Source, size.DiskBytes); err != nil {
+	if order.Destination, err = m.chooseDestination(move.Destination, order.Source, size.DiskBytes); err != nil {
 		return err
 	}
 	move.Id, move.State, move.StartTime = order.ID, cellindexv1.Move_ANNOUNCING, timestamppb.Now()
 	move.Source, move.Destination, move.Epoch = order.Source.String(), order.Destination.String(), uint64(order.Epoch)
 	move.RecordCount, move.DiskBytes = size.RecordCount, size.DiskBytes
-	l.Logger.Info("starting move", "move", order, "reason", move.Reason)
-	return l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
-		state.Moves, change.SetRoutes = append(state.Moves, move), l.listMoveRoutes(order, move.State)
+	m.Logger.Info("starting move", "move", order, "reason", move.Reason)
+	return m.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+		state.Moves, change.SetRoutes = append(state.Moves, move), m.listMoveRoutes(order, move.State)
 	})
 }
 
 func newMoveID() string { return "move-" + strings.ToLower(rand.Text()[:10]) }
 
 // planMove returns the move of a span, without a destination.
-func (l *leader) planMove(message *cellindexv1.Span) (ownership.Move, error) {
+func (m *mover) planMove(message *cellindexv1.Span) (ownership.Move, error) {
 	span, err := routing.ParseSpan(message)
 	if err != nil {
 		return ownership.Move{}, err
 	}
-	if running := findRunningMove(l.state.Moves, span); running != nil {
+	if running := findRunningMove(m.state.Moves, span); running != nil {
 		return ownership.Move{}, newRefusal(fmt.Sprintf("%s to %s must finish first", running.Id, running.Destination), nil)
 	}
-	order := ownership.Move{ID: newMoveID(), Span: span, Source: l.routingMap.Lookup(span.First).Cell}
-	for route := range l.routingMap.RoutesIn(span) {
+	order := ownership.Move{ID: newMoveID(), Span: span, Source: m.routingMap.Lookup(span.First).Cell}
+	for route := range m.routingMap.RoutesIn(span) {
 		order.Epoch = max(order.Epoch, route.Epoch+1)
 	}
-	if !l.findCell(order.Source).Status.Serving {
+	if !m.findCell(order.Source).Status.Serving {
 		return ownership.Move{}, newRefusal(fmt.Sprintf("the source, %s, is not serving", order.Source), nil)
 	}
 	return order, nil
@@ -77,22 +77,22 @@ func (l *leader) planMove(message *cellindexv1.Span) (ownership.Move, error) {
 
 // chooseDestination checks the requested cell or, if name is empty, returns the
 // least used cell that passes the check.
-func (l *leader) chooseDestination(name string, source routing.CellID, diskBytes uint64) (routing.CellID, error) {
+func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes uint64) (routing.CellID, error) {
 	if name != "" {
-		destination, err := l.findDataCell(name)
+		destination, err := m.findDataCell(name)
 		if err != nil {
 			return 0, err
 		}
 		if destination.ID == source {
 			return 0, grpcstatus.Errorf(codes.AlreadyExists, "the bucket is already in %s", source)
 		}
-		return destination.ID, l.checkDestination(destination, source, diskBytes)
+		return destination.ID, m.checkDestination(destination, source, diskBytes)
 	}
-	candidates := slices.DeleteFunc(slices.Clone(l.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source })
-	slices.SortStableFunc(candidates, func(a, b *status.Cell) int { return cmp.Compare(l.estimateUsage(a), l.estimateUsage(b)) })
+	candidates := slices.DeleteFunc(slices.Clone(m.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source })
+	slices.SortStableFunc(candidates, func(a, b *status.Cell) int { return cmp.Compare(m.estimateUsage(a), m.estimateUsage(b)) })
 	var firstRefusal error
 	for _, candidate := range candidates {
-		refusal := l.checkDestination(candidate, source, diskBytes)
+		refusal := m.checkDestination(candidate, source, diskBytes)
 		if refusal == nil {
 			return candidate.ID, nil
 		}
@@ -102,36 +102,36 @@ func (l *leader) chooseDestination(name string, source routing.CellID, diskBytes
 }
 
 // estimateUsage adds a cell's load and its future size, as fractions of their limits.
-func (l *leader) estimateUsage(cell *status.Cell) float64 {
+func (m *mover) estimateUsage(cell *status.Cell) float64 {
 	recordCount := cell.Leader.GetCell().GetContents().GetRecordCount()
-	for _, move := range l.state.Moves {
+	for _, move := range m.state.Moves {
 		if isMoveRunning(move) && move.Destination == cell.Status.Id {
 			recordCount += move.RecordCount
 		}
 	}
-	limits := l.state.Automation
+	limits := m.state.Automation
 	return cell.Status.CallsPerSecond/float64(limits.MaxCellCallsPerSecond) + float64(recordCount)/float64(limits.MaxCellRecordCount)
 }
 
-func (l *leader) checkDestination(cell *status.Cell, source routing.CellID, diskBytes uint64) error {
+func (m *mover) checkDestination(cell *status.Cell, source routing.CellID, diskBytes uint64) error {
 	if !cell.Status.Serving {
 		return newRefusal(fmt.Sprintf("the destination, %s, is not serving", cell.ID), nil)
 	}
 	if node := cell.FindVoterWithoutData(); node != "" {
 		return newRefusal(fmt.Sprintf("the destination, %s, must first rebuild its replica on %s", cell.ID, node), nil)
 	}
-	if err := l.checkMoveFormats(source, cell.ID); err != nil {
+	if err := m.checkMoveFormats(source, cell.ID); err != nil {
 		return newRefusal(err.Error(), nil)
 	}
-	for _, operation := range l.state.Operations {
+	for _, operation := range m.state.Operations {
 		if isRunning(operation) && operation.Kind == cellindexv1.Operation_REMOVE_CELLS && slices.Contains(operation.Cells, cell.Status.Id) {
 			return newRefusal(fmt.Sprintf("%s is removing %s", operation.Id, cell.ID), nil)
 		}
 	}
 	for _, node := range cell.Status.Voters {
-		disk := l.reports[node].GetDisk()
+		disk := m.reports[node].GetDisk()
 		freeBytes := disk.GetAvailableBytes() - min(disk.GetAvailableBytes(), disk.GetReserveBytes())
-		requiredBytes := uint64(float64(diskBytes+l.sumIncomingBytes(node)) * moveSpaceFactor)
+		requiredBytes := uint64(float64(diskBytes+m.sumIncomingBytes(node)) * moveSpaceFactor)
 		if disk.GetFull() || (disk.GetTotalBytes() > 0 && freeBytes < requiredBytes) {
 			return newRefusal(fmt.Sprintf("the move does not fit in %s: %s has %s free above its reserve, and needs %s",
 				cell.ID, node, humanize.IBytes(freeBytes), humanize.IBytes(requiredBytes)), nil)
@@ -141,11 +141,11 @@ func (l *leader) checkDestination(cell *status.Cell, source routing.CellID, disk
 }
 
 // checkMoveFormats refuses a move that some leader of source would cancel.
-func (l *leader) checkMoveFormats(source, destination routing.CellID) (err error) {
-	for _, sender := range l.routingMap.CellNodes(source) {
-		for _, receiver := range l.routingMap.CellNodes(destination) {
-			if report := l.reports[sender.Name]; report != nil {
-				err = cmp.Or(err, move.CheckFormat(report.ProtocolVersion, l.reports[receiver.Name]))
+func (m *mover) checkMoveFormats(source, destination routing.CellID) (err error) {
+	for _, sender := range m.routingMap.CellNodes(source) {
+		for _, receiver := range m.routingMap.CellNodes(destination) {
+			if report := m.reports[sender.Name]; report != nil {
+				err = cmp.Or(err, move.CheckFormat(report.ProtocolVersion, m.reports[receiver.Name]))
 			}
 		}
 	}
@@ -153,10 +153,10 @@ func (l *leader) checkMoveFormats(source, destination routing.CellID) (err error
 }
 
 // sumIncomingBytes returns the size of the running moves to the cells of node.
-func (l *leader) sumIncomingBytes(node string) (totalBytes uint64) {
-	for _, move := range l.state.Moves {
+func (m *mover) sumIncomingBytes(node string) (totalBytes uint64) {
+	for _, move := range m.state.Moves {
 		destination, _ := routing.ParseCellID(move.Destination)
-		if cell, _ := l.routingMap.Cell(destination); isMoveRunning(move) && slices.Contains(cell.Nodes, node) {
+		if cell, _ := m.routingMap.Cell(destination); isMoveRunning(move) && slices.Contains(cell.Nodes, node) {
 			totalBytes += move.DiskBytes
 		}
 	}
@@ -165,12 +165,12 @@ func (l *leader) sumIncomingBytes(node string) (totalBytes uint64) {
 
 // callDataCell runs call against the leader of cell id.
 func callDataCell[Response any](
-	ctx context.Context, l *leader, id routing.CellID,
+	ctx context.Context, r *region, id routing.CellID,
 	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	return peer.CallLeader(ctx, l.caller, l.findTarget(l.findCell(id)), func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
+	return peer.CallLeader(ctx, r.caller, r.findTarget(r.findCell(id)), func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
 		return call(ctx, peerpb.NewTransferServiceClient(connection))
 	})
 }

@@ -22,6 +22,9 @@ const (
 	maxEndedMoveCount   = 64
 )
 
+// mover starts the moves of spans between cells, and records their outcomes.
+type mover struct{ *region }
+
 func isMoveRunning(move *cellindexv1.Move) bool {
 	return move.State != cellindexv1.Move_SUCCEEDED && move.State != cellindexv1.Move_CANCELED
 }
@@ -54,31 +57,31 @@ func findRunningMove(moves []*cellindexv1.Move, span routing.Span) *cellindexv1.
 
 // advanceMoves orders announced moves, and copies their outcomes into the map. The
 // two cells complete a move by themselves, so nothing here is urgent.
-func advanceMoves(ctx context.Context, l *leader) error {
-	moves := adoptReportedMoves(l.state.CloneVT().Moves, l.cells)
+func (m *mover) advanceMoves(ctx context.Context) error {
+	moves := adoptReportedMoves(m.state.CloneVT().Moves, m.cells)
 	routes := make([][]routing.Route, len(moves))
 	var calls errgroup.Group
 	for i, move := range moves {
-		if !isMoveRunning(move) || l.isAnnouncing(move) {
+		if !isMoveRunning(move) || m.isAnnouncing(move) {
 			continue
 		}
 		calls.Go(func() (err error) {
-			routes[i], err = l.reconcileMove(ctx, move)
+			routes[i], err = m.reconcileMove(ctx, move)
 			return err
 		})
 	}
-	return errors.Join(calls.Wait(), l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+	return errors.Join(calls.Wait(), m.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		state.Moves, change.SetRoutes = forgetOldMoves(moves), slices.Concat(routes...)
 	}))
 }
 
 // isAnnouncing reports whether a reachable node may still lack the map that names the destination.
-func (l *leader) isAnnouncing(move *cellindexv1.Move) bool {
+func (m *mover) isAnnouncing(move *cellindexv1.Move) bool {
 	if move.State != cellindexv1.Move_ANNOUNCING || time.Since(move.StartTime.AsTime()).Abs() > announcementTimeout {
 		return false
 	}
-	for _, report := range l.reports {
-		if routing.ParseVersion(report.RoutingMapVersion).Compare(l.routingMap.Version()) < 0 {
+	for _, report := range m.reports {
+		if routing.ParseVersion(report.RoutingMapVersion).Compare(m.routingMap.Version()) < 0 {
 			return true
 		}
 	}
@@ -86,12 +89,12 @@ func (l *leader) isAnnouncing(move *cellindexv1.Move) bool {
 }
 
 // reconcileMove updates move from its source. If that ends it, it returns the new routes.
-func (l *leader) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]routing.Route, error) {
+func (m *mover) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]routing.Route, error) {
 	order, err := parseMoveOrder(move)
-	if source := l.findCell(order.Source); err != nil || source == nil || !source.Status.Serving {
+	if source := m.findCell(order.Source); err != nil || source == nil || !source.Status.Serving {
 		return nil, err
 	}
-	transfer, err := callDataCell(ctx, l, order.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
+	transfer, err := callDataCell(ctx, m.region, order.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
 		return source.ReconcileMove(ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto(), CancelReason: move.CancelReason})
 	})
 	if err != nil {
@@ -111,13 +114,13 @@ func (l *leader) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]r
 		return nil, nil
 	}
 	move.EndTime = timestamppb.Now()
-	l.Logger.Info("move has ended", "move", order, "state", move.State, "cancel_reason", move.CancelReason)
-	return l.listMoveRoutes(order, move.State), nil
+	m.Logger.Info("move has ended", "move", order, "state", move.State, "cancel_reason", move.CancelReason)
+	return m.listMoveRoutes(order, move.State), nil
 }
 
 // listMoveRoutes returns the routes of the span of order for a move in state.
-func (l *leader) listMoveRoutes(order ownership.Move, state cellindexv1.Move_State) (routes []routing.Route) {
-	for route := range l.routingMap.RoutesIn(order.Span) {
+func (m *mover) listMoveRoutes(order ownership.Move, state cellindexv1.Move_State) (routes []routing.Route) {
+	for route := range m.routingMap.RoutesIn(order.Span) {
 		switch {
 		case route.Epoch >= order.Epoch:
 			continue
@@ -148,4 +151,23 @@ func parseMoveOrder(move *cellindexv1.Move) (ownership.Move, error) {
 	order.Source, sourceErr = routing.ParseCellID(move.Source)
 	order.Destination, destinationErr = routing.ParseCellID(move.Destination)
 	return order, errors.Join(spanErr, sourceErr, destinationErr)
+}
+
+func (m *mover) countRunningMoves() (moveCount int) {
+	for _, move := range m.state.Moves {
+		if isMoveRunning(move) {
+			moveCount++
+		}
+	}
+	return moveCount
+}
+
+// countFreeMoveSlots returns how many more moves may start. Moves get what the
+// replacements leave, and never delay one.
+func (m *mover) countFreeMoveSlots() int {
+	if m.isPaused() {
+		return 0
+	}
+	budget := m.newCopyBudget()
+	return budget.limit - budget.runningCount - m.countRunningMoves()
 }

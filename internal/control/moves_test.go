@@ -23,7 +23,8 @@ func newMoveLeader(t *testing.T) *leader {
 	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
 	require.NoError(t, err)
 	config := routing.MapConfig{RegionID: "test", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher, Routes: routing.InitialRoutes(3)}
-	l := &leader{reports: status.Reports{}}
+	l := newLeader(Config{}, nil)
+	l.reports = status.Reports{}
 	for id := range routing.CellID(4) {
 		node := fmt.Sprintf("node-%d", id)
 		config.Nodes = append(config.Nodes, routing.Node{Name: node, Rack: node, Address: node + ":1"})
@@ -42,25 +43,25 @@ func newMoveLeader(t *testing.T) *leader {
 func TestChooseDestinationTakesTheLeastUsedCellThatFits(t *testing.T) {
 	l := newMoveLeader(t)
 	for diskBytes, expected := range map[uint64]routing.CellID{1 << 30: 2, 2 << 30: 3} {
-		actual, err := l.chooseDestination("", 1, diskBytes)
+		actual, err := l.mover.chooseDestination("", 1, diskBytes)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
 
-	_, err := l.chooseDestination("cell-002", 1, 2<<30)
+	_, err := l.mover.chooseDestination("cell-002", 1, 2<<30)
 	require.Equal(t, codes.FailedPrecondition, grpcstatus.Code(err))
 	require.ErrorContains(t, err, "node-2 has 2.0 GiB free above its reserve, and needs 2.5 GiB")
 
 	l.state.Moves = []*cellindexv1.Move{{State: cellindexv1.Move_COPYING, Destination: "cell-003", DiskBytes: 1 << 30}}
-	_, err = l.chooseDestination("", 1, 2<<30)
+	_, err = l.mover.chooseDestination("", 1, 2<<30)
 	require.ErrorContains(t, err, "does not fit")
 
 	l.findCell(2).Status.Replicas = []*cellindexv1.CellReplicaStatus{{Node: "node-2", Voter: true, State: "missing"}}
-	_, err = l.chooseDestination("cell-002", 1, 0)
+	_, err = l.mover.chooseDestination("cell-002", 1, 0)
 	require.ErrorContains(t, err, "rebuild its replica on node-2")
 
 	l.findCell(2).Status.Serving = false
-	_, err = l.chooseDestination("cell-002", 1, 0)
+	_, err = l.mover.chooseDestination("cell-002", 1, 0)
 	require.ErrorContains(t, err, "not serving")
 }
 
@@ -68,11 +69,11 @@ func TestMoveBetweenCellsWithDifferentFormatsIsRefused(t *testing.T) {
 	l := newMoveLeader(t)
 	l.reports["node-1"].ProtocolVersion, l.reports["node-3"].ProtocolVersion = 1, 1
 	l.reports["node-2"].Name = "node-2"
-	_, err := l.chooseDestination("cell-002", 1, 0)
+	_, err := l.mover.chooseDestination("cell-002", 1, 0)
 	require.Equal(t, codes.FailedPrecondition, grpcstatus.Code(err))
 	require.ErrorContains(t, err, "node-2 has version 0, and the source has version 1")
 
-	actual, err := l.chooseDestination("", 1, 0)
+	actual, err := l.mover.chooseDestination("", 1, 0)
 	require.NoError(t, err)
 	require.Equal(t, routing.CellID(3), actual)
 }
@@ -80,7 +81,7 @@ func TestMoveBetweenCellsWithDifferentFormatsIsRefused(t *testing.T) {
 func TestReportedMoveReplacesItsRecoveredPlaceholder(t *testing.T) {
 	l := newMoveLeader(t)
 	expected := ownership.Move{ID: "move-a", Span: routing.SingleKeySpan(routing.Key{1}), Source: 1, Destination: 2, Epoch: 2}
-	announced, err := l.routingMap.Apply(routing.Change{SetRoutes: l.listMoveRoutes(expected, cellindexv1.Move_ANNOUNCING)})
+	announced, err := l.routingMap.Apply(routing.Change{SetRoutes: l.mover.listMoveRoutes(expected, cellindexv1.Move_ANNOUNCING)})
 	require.NoError(t, err)
 	moves := recoverMoves(announced)
 	require.Len(t, moves, 1)

@@ -9,11 +9,11 @@ func containsSorted(sorted []string, name string) bool {
 	return found
 }
 
-// unite returns the sorted union of first and second, which need not be sorted.
-func unite(first, second []string) []string {
-	union := slices.Concat(first, second)
-	slices.Sort(union)
-	return slices.Compact(union)
+// union returns the sorted union of first and second, which need not be sorted.
+func union(first, second []string) []string {
+	names := slices.Concat(first, second)
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // subtract returns a copy of names without the sorted excluded ones.

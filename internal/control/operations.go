@@ -18,7 +18,7 @@ import (
 const (
 	maxOperationIDLength      = 64
 	maxFinishedOperationCount = 32
-	maxObstacleCount          = 10
+	maxBlockReasonCount       = 10
 	minRepairDelay            = time.Second
 )
 
@@ -43,7 +43,7 @@ func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.St
 	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Operation, error) {
 		if operation := findOperation(l.state.Operations, request.Id); operation != nil {
-			return operation, l.checkRepetition(operation, request)
+			return operation, checkRepetition(l.routingMap, operation, request)
 		}
 		operation := &cellindexv1.Operation{Id: request.Id, Kind: request.Kind, State: cellindexv1.Operation_RUNNING, StartTime: timestamppb.Now()}
 		if request.DryRun {
@@ -51,11 +51,11 @@ func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.St
 		}
 		switch request.Kind {
 		case cellindexv1.Operation_DRAIN, cellindexv1.Operation_REMOVE, cellindexv1.Operation_MAINTENANCE:
-			return operation, l.startNodeOperation(ctx, operation, request.Selector)
+			return operation, l.nodeOperator.startNodeOperation(ctx, operation, request.Selector)
 		case cellindexv1.Operation_ADD_CELLS:
-			return operation, l.startCellAddition(ctx, operation, int(request.CellCount))
+			return operation, l.resizer.startCellAddition(ctx, operation, int(request.CellCount))
 		case cellindexv1.Operation_REMOVE_CELLS:
-			return operation, l.startCellRemoval(ctx, operation, request.Cells)
+			return operation, l.resizer.startCellRemoval(ctx, operation, request.Cells)
 		default:
 			return nil, grpcstatus.Errorf(codes.InvalidArgument, "kind is %s, expected an operation", request.Kind)
 		}
@@ -63,8 +63,8 @@ func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.St
 }
 
 // checkRepetition keeps a reused ID from looking like a permission for other nodes.
-func (l *leader) checkRepetition(operation *cellindexv1.Operation, request *cellindexv1.StartOperationRequest) error {
-	nodes := slices.Concat(request.Selector.GetNodes(), l.listNodesInRacks(request.Selector.GetRacks()...))
+func checkRepetition(routingMap *routing.Map, operation *cellindexv1.Operation, request *cellindexv1.StartOperationRequest) error {
+	nodes := slices.Concat(request.Selector.GetNodes(), listNodesInRacks(routingMap, request.Selector.GetRacks()...))
 	if request.Kind != operation.Kind || len(subtract(nodes, operation.Nodes)) > 0 {
 		return grpcstatus.Errorf(codes.AlreadyExists, "id %q belongs to a %s of %v, expected a new id", request.Id, operation.Kind, slices.Concat(operation.Nodes, operation.Cells))
 	}
@@ -100,7 +100,7 @@ func (c *Controller) loadSnapshot() (snapshot, error) {
 
 // describeOperations adds the observed progress to the stored operations.
 func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
-	response := &cellindexv1.ListOperationsResponse{Automation: l.state.Automation, PendingRepairCount: uint32(l.pendingRepairCount)}
+	response := &cellindexv1.ListOperationsResponse{Automation: l.state.Automation, PendingRepairCount: uint32(l.replacer.pendingRepairCount)}
 	for _, stored := range l.state.Operations {
 		operation := stored.CloneVT()
 		response.Operations = append(response.Operations, operation)
@@ -114,9 +114,9 @@ func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
 			operation.Obstacles = []string{"automation is paused"}
 		}
 		for _, subject := range slices.Concat(operation.Nodes, operation.Cells) {
-			operation.Obstacles = append(operation.Obstacles, l.obstacles[subject]...)
+			operation.Obstacles = slices.Concat(operation.Obstacles, l.replacer.blockReasons[subject], l.resizer.blockReasons[subject])
 		}
-		operation.Obstacles = operation.Obstacles[:min(len(operation.Obstacles), maxObstacleCount)]
+		operation.Obstacles = operation.Obstacles[:min(len(operation.Obstacles), maxBlockReasonCount)]
 	}
 	return response
 }

@@ -28,16 +28,16 @@ type order struct {
 
 // sendOrders sends orders concurrently and returns the first failure. A reconciler
 // need not retry, because the next round derives the same order again.
-func (l *leader) sendOrders(ctx context.Context, orders []order) error {
+func (r *region) sendOrders(ctx context.Context, orders []order) error {
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentOrders)
 	for _, next := range orders {
 		request := next.request
-		request.RegionId, request.CellId, request.ControlEpoch = l.routingMap.RegionID(), uint32(next.cell.ID), l.controlEpoch()
+		request.RegionId, request.CellId, request.ControlEpoch = r.routingMap.RegionID(), uint32(next.cell.ID), r.controlEpoch()
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 			defer cancel()
-			_, err := peer.CallLeader(ctx, l.caller, l.findTarget(next.cell), func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.CellDescriptor, error) {
+			_, err := peer.CallLeader(ctx, r.caller, r.findTarget(next.cell), func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.CellDescriptor, error) {
 				return peerpb.NewNodeServiceClient(connection).ChangeCell(ctx, request)
 			})
 			return err
@@ -47,10 +47,10 @@ func (l *leader) sendOrders(ctx context.Context, orders []order) error {
 }
 
 // findTarget uses the cell's observed members, which the map may not list yet.
-func (l *leader) findTarget(cell *status.Cell) peer.Target {
+func (r *region) findTarget(cell *status.Cell) peer.Target {
 	target := peer.Target{Cell: cell.ID, AttemptTimeout: orderTimeout}
 	for _, name := range cell.Status.Voters {
-		if node, found := l.routingMap.Node(name); found && l.reports[name] != nil {
+		if node, found := r.routingMap.Node(name); found && r.reports[name] != nil {
 			target.Nodes = append(target.Nodes, node)
 		}
 	}
@@ -58,15 +58,15 @@ func (l *leader) findTarget(cell *status.Cell) peer.Target {
 }
 
 // fenceCells makes every cell refuse orders from the control cell that this one replaced.
-func fenceCells(ctx context.Context, l *leader) error {
+func (r *region) fenceCells(ctx context.Context) error {
 	var orders []order
-	for _, cell := range l.cells {
-		if l.controlEpoch() > max(cell.Descriptor.GetControlEpoch(), 1) && cell.Status.Serving {
+	for _, cell := range r.cells {
+		if r.controlEpoch() > max(cell.Descriptor.GetControlEpoch(), 1) && cell.Status.Serving {
 			fence := &peerpb.ChangeCellRequest_FenceControlEpoch_{FenceControlEpoch: &peerpb.ChangeCellRequest_FenceControlEpoch{}}
 			orders = append(orders, order{cell, &peerpb.ChangeCellRequest{Change: fence}})
 		}
 	}
-	return l.sendOrders(ctx, orders)
+	return r.sendOrders(ctx, orders)
 }
 
 func newReplaceOrder(cell *status.Cell, oldReplicaID uint64, target routing.Node) order {

@@ -57,18 +57,18 @@ func findPermit(permits []*peerpb.Permit, operationID string) *peerpb.Permit {
 // acquirePermits has every affected cell commit a permit for operation. It runs
 // before operation is committed: if it fails or this leader dies, the permits
 // belong to no operation, and reconcilePermits releases them.
-func (l *leader) acquirePermits(ctx context.Context, operation *cellindexv1.Operation) error {
+func (g *guard) acquirePermits(ctx context.Context, operation *cellindexv1.Operation) error {
 	var grants, releases []order
 	requested := newReservations(operation)
-	for _, cell := range l.cells {
+	for _, cell := range g.cells {
 		for _, permit := range requested.listPermits(cell) {
 			grants, releases = append(grants, newGrantOrder(cell, permit)), append(releases, newReleaseOrder(cell, operation.Id))
 		}
 	}
-	err := l.sendOrders(ctx, grants)
+	err := g.sendOrders(ctx, grants)
 	if err != nil {
-		if releaseErr := l.sendOrders(ctx, releases); releaseErr != nil {
-			l.Logger.Warn("a refused operation's permits remain until the next round", "operation", operation.Id, "error", releaseErr)
+		if releaseErr := g.sendOrders(ctx, releases); releaseErr != nil {
+			g.Logger.Warn("a refused operation's permits remain until the next round", "operation", operation.Id, "error", releaseErr)
 		}
 	}
 	return err
@@ -76,10 +76,10 @@ func (l *leader) acquirePermits(ctx context.Context, operation *cellindexv1.Oper
 
 // reconcilePermits makes each cell's permits match the running operations, so
 // that a grant that arrives after its release does not last.
-func reconcilePermits(ctx context.Context, l *leader) error {
+func (g *guard) reconcilePermits(ctx context.Context) error {
 	var orders []order
-	reserved := newReservations(l.state.Operations...)
-	for _, cell := range l.cells {
+	reserved := g.listReservations()
+	for _, cell := range g.cells {
 		if !cell.Status.Serving {
 			continue
 		}
@@ -95,5 +95,5 @@ func reconcilePermits(ctx context.Context, l *leader) error {
 			}
 		}
 	}
-	return l.sendOrders(ctx, orders)
+	return g.sendOrders(ctx, orders)
 }

@@ -19,12 +19,12 @@ func isControlNode(report *peerpb.NodeReport) bool { return report.ControlOnly }
 
 // describeNodes returns every node. One accepts replicas if it matches filter,
 // is reachable, and is neither reserved, excluded nor among the sorted leavingNodes.
-func (l *leader) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes []placement.Node) {
-	reserved := newReservations(l.state.Operations...)
-	uncopiedBytes := l.sumUncopiedBytes()
-	for _, node := range l.routingMap.Nodes() {
-		report := l.reports[node.Name]
-		isLeaving := containsSorted(l.state.ExcludedNodes, node.Name) || containsSorted(leavingNodes, node.Name)
+func (r *region) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes []placement.Node) {
+	reserved := r.listReservations()
+	uncopiedBytes := r.sumUncopiedBytes()
+	for _, node := range r.routingMap.Nodes() {
+		report := r.reports[node.Name]
+		isLeaving := containsSorted(r.state.ExcludedNodes, node.Name) || containsSorted(leavingNodes, node.Name)
 		nodes = append(nodes, placement.Node{
 			Name:      node.Name,
 			Rack:      node.Rack,
@@ -36,9 +36,9 @@ func (l *leader) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes
 }
 
 // sumUncopiedBytes returns, by node, the space that running copies have yet to fill.
-func (l *leader) sumUncopiedBytes() map[string]int64 {
+func (r *region) sumUncopiedBytes() map[string]int64 {
 	uncopiedBytes := map[string]int64{}
-	for _, cell := range l.cells {
+	for _, cell := range r.cells {
 		for _, member := range cell.Status.Replicas {
 			if !member.Voter {
 				uncopiedBytes[member.Node] += int64(cell.Status.DiskBytes - member.DiskBytes)
@@ -78,23 +78,23 @@ func describePlacement(cell *status.Cell, reserved reservations) placement.Cell 
 
 // planner chooses the nodes of new replicas, and accounts for its own choices.
 type planner struct {
-	leader       *leader
+	region       *region
 	leavingNodes []string
 	dataLayout   *placement.Layout
 	controlCell  placement.Cell
 }
 
-func (l *leader) newPlanner(leavingNodes ...string) *planner {
-	reserved := newReservations(l.state.Operations...)
+func (r *region) newPlanner(leavingNodes ...string) *planner {
+	reserved := r.listReservations()
 	var cells []placement.Cell
-	for _, cell := range l.cells {
+	for _, cell := range r.cells {
 		cells = append(cells, describePlacement(cell, reserved))
 	}
-	for _, pending := range l.state.PendingCells {
+	for _, pending := range r.state.PendingCells {
 		cells = append(cells, placement.Cell{ID: routing.CellID(pending.Id), Nodes: pending.Nodes, Pinned: true})
 	}
-	layout := placement.NewLayout(l.describeNodes(isDataNode, leavingNodes...), cells[1:], int(l.state.ReplicaCount))
-	return &planner{leader: l, leavingNodes: leavingNodes, dataLayout: layout, controlCell: cells[0]}
+	layout := placement.NewLayout(r.describeNodes(isDataNode, leavingNodes...), cells[1:], int(r.state.ReplicaCount))
+	return &planner{region: r, leavingNodes: leavingNodes, dataLayout: layout, controlCell: cells[0]}
 }
 
 // chooseNode returns the node that replaces oldNode in a cell. An empty oldNode
@@ -110,7 +110,7 @@ func (p *planner) chooseNode(cell routing.CellID, oldNode string) (newNode strin
 }
 
 func (p *planner) chooseControlNode(filter nodeFilter, oldNode string) (newNode string, err error) {
-	layout := placement.NewLayout(p.leader.describeNodes(filter, p.leavingNodes...), []placement.Cell{p.controlCell}, ReplicaCount)
+	layout := placement.NewLayout(p.region.describeNodes(filter, p.leavingNodes...), []placement.Cell{p.controlCell}, ReplicaCount)
 	newNode, err = layout.Replace(routing.ControlCell, oldNode)
 	p.controlCell = layout.Cells()[0]
 	return newNode, err
@@ -118,10 +118,10 @@ func (p *planner) chooseControlNode(filter nodeFilter, oldNode string) (newNode 
 
 // planEvacuation places every replica of the sorted nodes elsewhere. The replicas
 // of earlier drains are placed too, since they compete for the same space.
-func (l *leader) planEvacuation(nodes []string) (moves []*cellindexv1.ReplicaMove, err error) {
-	planner := l.newPlanner(nodes...)
-	leavingNodes := unite(nodes, l.state.ExcludedNodes)
-	for _, cell := range l.cells {
+func (r *region) planEvacuation(nodes []string) (moves []*cellindexv1.ReplicaMove, err error) {
+	planner := r.newPlanner(nodes...)
+	leavingNodes := union(nodes, r.state.ExcludedNodes)
+	for _, cell := range r.cells {
 		for _, source := range listFinalNodes(cell) {
 			if !containsSorted(leavingNodes, source) {
 				continue

@@ -59,7 +59,7 @@ func (p *propertyRun) chooseNodes() []string {
 	}
 	var nodes []string
 	for range 1 + p.random.IntN(4) {
-		nodes = unite(nodes, []string{formatNodeName(p.random.IntN(p.nodeCount))})
+		nodes = union(nodes, []string{formatNodeName(p.random.IntN(p.nodeCount))})
 	}
 	return nodes
 }
@@ -88,7 +88,7 @@ func (p *propertyRun) sendConcurrentRequests() {
 	calls.Wait()
 	for i, request := range requests {
 		if errs[i] == nil {
-			p.acceptedNodes[request.Kind] = unite(p.acceptedNodes[request.Kind], request.Selector.Nodes)
+			p.acceptedNodes[request.Kind] = union(p.acceptedNodes[request.Kind], request.Selector.Nodes)
 		}
 	}
 	for i, request := range requests {
@@ -106,7 +106,7 @@ func (p *propertyRun) sendConcurrentRequests() {
 }
 
 func (p *propertyRun) requireMajoritiesWithout(nodes []string) {
-	stoppable := unite(p.acceptedNodes[maintenance], p.acceptedNodes[removal])
+	stoppable := union(p.acceptedNodes[maintenance], p.acceptedNodes[removal])
 	for _, cell := range p.ListCells() {
 		if voters := listVoterNodes(cell); len(subtract(voters, nodes)) < len(voters) {
 			remaining := slices.DeleteFunc(subtract(voters, stoppable), func(node string) bool { return !p.DescribeNode(node).Running })
@@ -134,6 +134,6 @@ func (p *propertyRun) requireConvergence() {
 		require.NoError(p.t, err)
 		return !slices.ContainsFunc(response.Operations, isRunning) && len(p.listCells(hasPermits))+len(p.listCells(hasLearner)) == 0
 	})
-	require.Zero(p.t, p.countReplicas(unite(p.acceptedNodes[drain], p.acceptedNodes[removal])...))
+	require.Zero(p.t, p.countReplicas(union(p.acceptedNodes[drain], p.acceptedNodes[removal])...))
 	p.requireFullCells()
 }

@@ -17,47 +17,47 @@ func (c *Controller) RecoverControl(ctx context.Context, request *cellindexv1.Re
 	c.recoveryMutex.Lock()
 	defer c.recoveryMutex.Unlock()
 	// The future leader has no log yet, so it only observes and plans.
-	l := newLeader(c.config, nil)
+	r := newRegion(c.config, nil)
 	var err error
-	if l.routingMap, l.reports, err = status.CollectWithNewestMap(ctx, l.Pool, l.Maps); err != nil {
+	if r.routingMap, r.reports, err = status.CollectWithNewestMap(ctx, r.Pool, r.Maps); err != nil {
 		return nil, err
 	}
-	l.cells = status.ObserveCells(l.routingMap, l.reports)
-	if err := l.checkRecovery(); err != nil {
+	r.cells = status.ObserveCells(r.routingMap, r.reports)
+	if err := r.checkRecovery(); err != nil {
 		return nil, err
 	}
-	if l.state, err = l.recoverState(); err != nil {
+	if r.state, err = r.recoverState(); err != nil {
 		return nil, err
 	}
-	recoveredMap, err := l.recoverMap()
+	recoveredMap, err := r.recoverMap()
 	if err != nil {
 		return nil, err
 	}
 	controlCell, _ := recoveredMap.Cell(routing.ControlCell)
-	response := l.describeRecovery(recoveredMap.Version().ControlEpoch, controlCell.Nodes)
+	response := r.describeRecovery(recoveredMap.Version().ControlEpoch, controlCell.Nodes)
 	if request.DryRun {
 		return response, nil
 	}
-	effects, err := encodeInitialState(l.state, recoveredMap)
+	effects, err := encodeInitialState(r.state, recoveredMap)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.createReplicas(ctx, controlCell, response.ControlEpoch, effects); err != nil {
+	if err := r.createReplicas(ctx, controlCell, response.ControlEpoch, effects); err != nil {
 		return nil, err
 	}
-	return response, pushMap(ctx, c.config, recoveredMap, l.reports)
+	return response, pushMap(ctx, c.config, recoveredMap, r.reports)
 }
 
-func (l *leader) describeRecovery(controlEpoch uint64, voters []string) *cellindexv1.ControlRecovery {
+func (r *region) describeRecovery(controlEpoch uint64, voters []string) *cellindexv1.ControlRecovery {
 	recovery := &cellindexv1.ControlRecovery{
 		ControlEpoch: controlEpoch,
 		Voters:       voters,
-		MoveCount:    uint32(len(l.state.Moves)),
-		Automation:   l.state.Automation,
-		Operations:   l.state.Operations,
-		SettingsLost: len(l.routingMap.ControlBackup()) == 0,
+		MoveCount:    uint32(len(r.state.Moves)),
+		Automation:   r.state.Automation,
+		Operations:   r.state.Operations,
+		SettingsLost: len(r.routingMap.ControlBackup()) == 0,
 	}
-	for _, operation := range l.state.Operations {
+	for _, operation := range r.state.Operations {
 		if permitsStop(operation.Kind) {
 			recovery.ReservationCount++
 		}
@@ -65,10 +65,10 @@ func (l *leader) describeRecovery(controlEpoch uint64, voters []string) *cellind
 	return recovery
 }
 
-func (l *leader) checkRecovery() error {
-	controlCell, intactCount := l.findCell(routing.ControlCell), 0
+func (r *region) checkRecovery() error {
+	controlCell, intactCount := r.findCell(routing.ControlCell), 0
 	for _, name := range controlCell.Status.Voters {
-		if report := controlCell.Replicas[name]; report != nil && report.State <= peerpb.ReplicaReport_RUNNING && report.Incarnation >= l.controlEpoch() {
+		if report := controlCell.Replicas[name]; report != nil && report.State <= peerpb.ReplicaReport_RUNNING && report.Incarnation >= r.controlEpoch() {
 			intactCount++
 		}
 	}
@@ -76,8 +76,8 @@ func (l *leader) checkRecovery() error {
 		return newRefusal(fmt.Sprintf("%d of the control cell's %d voters are intact, so it recovers by itself", intactCount, voterCount), nil)
 	}
 	// Two sides of a partition must not both create a control cell.
-	otherCount, reachableCount := len(l.routingMap.Nodes())-len(controlCell.Status.Voters), 0
-	for name := range l.reports {
+	otherCount, reachableCount := len(r.routingMap.Nodes())-len(controlCell.Status.Voters), 0
+	for name := range r.reports {
 		if !slices.Contains(controlCell.Status.Voters, name) {
 			reachableCount++
 		}
@@ -89,19 +89,19 @@ func (l *leader) checkRecovery() error {
 }
 
 // recoverState completes the backup in the routing map, which can be outdated, from the reports.
-func (l *leader) recoverState() (*peerpb.ControlState, error) {
-	state, err := restoreBackup(l.routingMap)
+func (r *region) recoverState() (*peerpb.ControlState, error) {
+	state, err := restoreBackup(r.routingMap)
 	if err != nil {
 		return nil, err
 	}
-	state.Moves = recoverMoves(l.routingMap)
-	for _, cell := range l.cells {
+	state.Moves = recoverMoves(r.routingMap)
+	for _, cell := range r.cells {
 		importPermits(state, cell.Descriptor.GetPermits())
-		if cell.Descriptor != nil && len(l.routingMap.ControlBackup()) == 0 {
+		if cell.Descriptor != nil && len(r.routingMap.ControlBackup()) == 0 {
 			state.ReplicaCount = max(state.ReplicaCount, uint32(len(listFinalNodes(cell))))
 		}
 	}
-	for _, report := range l.reports {
+	for _, report := range r.reports {
 		for _, replica := range report.Replicas {
 			state.NextCellId = max(state.NextCellId, replica.CellId+1)
 		}
@@ -117,33 +117,33 @@ func importPermits(state *peerpb.ControlState, permits []*peerpb.Permit) {
 			operation = &cellindexv1.Operation{Id: permit.OperationId, Kind: cellindexv1.Operation_MAINTENANCE, State: cellindexv1.Operation_RUNNING}
 			addOperation(state, operation)
 		}
-		operation.Nodes = unite(operation.Nodes, permit.Nodes)
+		operation.Nodes = union(operation.Nodes, permit.Nodes)
 	}
 }
 
 // recoverMap returns the first map of a new control epoch, with a new control cell.
-func (l *leader) recoverMap() (*routing.Map, error) {
-	planner := l.newPlanner()
+func (r *region) recoverMap() (*routing.Map, error) {
+	planner := r.newPlanner()
 	planner.controlCell.Nodes = nil
 	for range ReplicaCount {
 		if _, err := planner.chooseNode(routing.ControlCell, ""); err != nil {
 			return nil, newRefusal(err.Error(), nil)
 		}
 	}
-	routingMap, err := adoptNewerRoutes(l.routingMap, l.cells)
+	routingMap, err := adoptNewerRoutes(r.routingMap, r.cells)
 	if err != nil {
 		return nil, err
 	}
 	config := routing.MapConfig{
 		RegionID:      routingMap.RegionID(),
-		Version:       routing.Version{ControlEpoch: max(l.controlEpoch(), l.findCell(routing.ControlCell).Status.Incarnation) + 1, Sequence: 1},
+		Version:       routing.Version{ControlEpoch: max(r.controlEpoch(), r.findCell(routing.ControlCell).Status.Incarnation) + 1, Sequence: 1},
 		Hasher:        routingMap.Hasher(),
 		Nodes:         routingMap.Nodes(),
 		Cells:         append(routingMap.DataCells(), routing.Cell{ID: routing.ControlCell, Nodes: planner.controlCell.Nodes}),
 		Routes:        slices.Collect(routingMap.Routes()),
 		ControlBackup: routingMap.ControlBackup(),
 	}
-	for _, cell := range l.cells {
+	for _, cell := range r.cells {
 		config.Version.ControlEpoch = max(config.Version.ControlEpoch, cell.Descriptor.GetControlEpoch()+1)
 	}
 	return routing.NewMap(config)

@@ -38,7 +38,7 @@ func (c *Controller) RegisterNode(ctx context.Context, request *peerpb.RegisterN
 // take n² reports and n² deliveries of the map.
 func (l *leader) registerWaitingNodes(ctx context.Context, first registration) error {
 	batch := []registration{first}
-	err := l.runStep(ctx, func(ctx context.Context, l *leader) error {
+	err := l.runStep(ctx, func(ctx context.Context) error {
 		batch = appendWaiting(batch, l.registrations)
 		batch = slices.DeleteFunc(batch, func(call registration) bool {
 			refusal := l.checkRegistration(call)
@@ -77,12 +77,13 @@ func appendWaiting(batch []registration, queue <-chan registration) []registrati
 func (l *leader) checkRegistration(call registration) error {
 	node := call.node
 	listed, found := l.routingMap.Node(node.Name)
+	changesRack := found && routing.NormalizeRack(listed.Rack) != routing.NormalizeRack(node.Rack)
 	switch {
 	case !call.isNew && containsSorted(l.state.RemovedNodes, node.Name):
 		return grpcstatus.Errorf(codes.FailedPrecondition, "%s was removed from the region: empty its data directory to join again", node.Name)
 	case found && listed.Address != node.Address && l.reports[node.Name].GetAddress() == listed.Address:
 		return grpcstatus.Errorf(codes.AlreadyExists, "another node named %s is running at %s", node.Name, listed.Address)
-	case found && listed.Rack != node.Rack && l.countReplicas([]string{node.Name}) > 0:
+	case changesRack && l.countReplicas([]string{node.Name}) > 0:
 		return grpcstatus.Errorf(codes.FailedPrecondition, "rack of %s is %q, expected %q: drain the node before changing its rack", node.Name, node.Rack, listed.Rack)
 	}
 	return nil

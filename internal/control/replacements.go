@@ -13,9 +13,16 @@ import (
 // lostLearnerTimeout is how long a replacement waits for an unreachable destination.
 const lostLearnerTimeout = 10 * time.Second
 
+// replacer moves replicas between nodes, for repairs, drains and balance.
+type replacer struct {
+	*region
+	blockReasons       blockReasons
+	pendingRepairCount int
+}
+
 // replacementRound collects the membership changes of one round.
 type replacementRound struct {
-	*leader
+	*region
 	reserved reservations
 	planner  *planner
 	budget   *copyBudget
@@ -24,34 +31,34 @@ type replacementRound struct {
 
 // replaceReplicas starts the replacements that repairs and drains need. When
 // none can proceed, it evens out the replicas over the nodes.
-func replaceReplicas(ctx context.Context, l *leader) error {
-	round := &replacementRound{leader: l, reserved: newReservations(l.state.Operations...), planner: l.newPlanner(), budget: l.newCopyBudget()}
-	needs := l.listNeeds(round.reserved)
-	l.pendingRepairCount = 0
-	for _, next := range needs {
+func (r *replacer) replaceReplicas(ctx context.Context) error {
+	round := &replacementRound{region: r.region, reserved: r.listReservations(), planner: r.newPlanner(), budget: r.newCopyBudget()}
+	pending := r.listPendingReplacements(round.reserved)
+	r.blockReasons, r.pendingRepairCount = blockReasons{}, 0
+	for _, next := range pending {
 		if next.isRepair() {
-			l.pendingRepairCount++
+			r.pendingRepairCount++
 		}
 	}
-	if l.isPaused() {
+	if r.isPaused() {
 		return nil
 	}
-	for _, cell := range l.cells {
+	for _, cell := range r.cells {
 		round.cancelIfObsolete(cell)
 	}
 	blockedCount := 0
-	for _, next := range needs {
-		if err := round.meetNeed(next); err != nil {
+	for _, next := range pending {
+		if err := round.startReplacement(next); err != nil {
 			node := next.old.GetNode()
-			l.obstacles[node] = append(l.obstacles[node], err.Error())
+			r.blockReasons[node] = append(r.blockReasons[node], err.Error())
 			blockedCount++
 		}
 	}
-	if blockedCount == len(needs) {
+	if blockedCount == len(pending) {
 		round.moveControlCellOffDataNodes()
 		round.rebalance()
 	}
-	return l.sendOrders(ctx, round.orders)
+	return r.sendOrders(ctx, round.orders)
 }
 
 // cancelIfObsolete cancels a replacement whose destination is lost, reserved or leaving.
@@ -75,7 +82,7 @@ func (r *replacementRound) cancelIfObsolete(cell *status.Cell) {
 
 // checkStep is repeated before every step, so a cell's drain waits when another
 // of its nodes fails. A repair does not wait, since it can only help.
-func (r *replacementRound) checkStep(next need) error {
+func (r *replacementRound) checkStep(next pendingReplacement) error {
 	if !next.cell.Status.Serving {
 		return fmt.Errorf("%s is not serving", next.cell.ID)
 	}
@@ -88,13 +95,13 @@ func (r *replacementRound) checkStep(next need) error {
 	return nil
 }
 
-func (r *replacementRound) meetNeed(next need) error {
+func (r *replacementRound) startReplacement(next pendingReplacement) error {
 	if err := r.checkStep(next); err != nil || next.cell.Descriptor.Replacement != nil || !r.budget.canSend(next.cell) {
 		return err
 	}
 	destination, err := r.planner.chooseNode(next.cell.ID, next.old.GetNode())
 	if err == nil && r.budget.canReceive(destination) {
-		r.start(next, destination)
+		r.addOrder(next, destination)
 	}
 	return err
 }
@@ -110,7 +117,7 @@ func (r *replacementRound) moveControlCellOffDataNodes() {
 			continue
 		}
 		if destination, err := r.planner.chooseControlNode(isControlNode, member.Node); err == nil {
-			r.start(need{cell, member}, destination)
+			r.addOrder(pendingReplacement{cell, member}, destination)
 			return
 		}
 	}
@@ -129,13 +136,13 @@ func (r *replacementRound) rebalance() {
 		isMoving[cellID] = true
 		for _, member := range cell.Status.Replicas {
 			if member.Node == source {
-				r.start(need{cell, member}, destination)
+				r.addOrder(pendingReplacement{cell, member}, destination)
 			}
 		}
 	}
 }
 
-func (r *replacementRound) start(next need, destination string) {
+func (r *replacementRound) addOrder(next pendingReplacement, destination string) {
 	target, _ := r.routingMap.Node(destination)
 	r.Logger.Info("replacing a replica", "cell", next.cell.ID, "source", next.old.GetNode(), "destination", destination, "repair", next.isRepair())
 	r.budget.charge(next.cell, destination)

@@ -14,11 +14,11 @@ import (
 
 // recordMemberships copies each serving cell's members into the routing map.
 // Learners are included, so that clients know a node before it can lead.
-func recordMemberships(ctx context.Context, l *leader) error {
-	return l.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
-		for _, cell := range l.cells {
-			recorded, found := l.routingMap.Cell(cell.ID)
-			observed := listMemberNodes(l.routingMap, cell)
+func (r *region) recordMemberships(ctx context.Context) error {
+	return r.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
+		for _, cell := range r.cells {
+			recorded, found := r.routingMap.Cell(cell.ID)
+			observed := listMemberNodes(r.routingMap, cell)
 			if found && cell.Status.Serving && !slices.Equal(recorded.Nodes, observed) {
 				change.SetCells = append(change.SetCells, routing.Cell{ID: cell.ID, Nodes: observed})
 			}
@@ -38,12 +38,12 @@ func listMemberNodes(routingMap *routing.Map, cell *status.Cell) (nodes []string
 
 // recordOwners copies into the routing map the changes of ownership that no move
 // explains, which come from the recovery of a cell.
-func recordOwners(ctx context.Context, l *leader) error {
-	corrected, err := adoptNewerRoutes(l.routingMap, l.cells)
-	if err != nil || corrected == l.routingMap {
+func (r *region) recordOwners(ctx context.Context) error {
+	corrected, err := adoptNewerRoutes(r.routingMap, r.cells)
+	if err != nil || corrected == r.routingMap {
 		return err
 	}
-	return l.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) { *change = corrected.Diff(l.routingMap) })
+	return r.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) { *change = corrected.Diff(r.routingMap) })
 }
 
 // adoptNewerRoutes applies the activations that routingMap has missed. The higher
@@ -83,8 +83,8 @@ func listActivatedRoutes(cells []*status.Cell) (routes []routing.Route, err erro
 }
 
 // distributeMap sends the committed map to every reachable node that lacks it.
-func (l *leader) distributeMap(ctx context.Context) error {
-	return pushMap(ctx, l.Config, l.routingMap, l.reports)
+func (r *region) distributeMap(ctx context.Context) error {
+	return pushMap(ctx, r.Config, r.routingMap, r.reports)
 }
 
 func pushMap(ctx context.Context, config Config, routingMap *routing.Map, reports status.Reports) error {

@@ -63,7 +63,7 @@ func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error
 
 // fetchOwnership is linearizable, unlike the report of cell, which can be from a deposed leader.
 func (l *leader) fetchOwnership(ctx context.Context, cell routing.CellID) (*ownership.State, error) {
-	message, err := callDataCell(ctx, l, cell, func(ctx context.Context, client peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
+	message, err := callDataCell(ctx, l.region, cell, func(ctx context.Context, client peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
 		return client.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(cell)})
 	})
 	if err != nil {
@@ -77,7 +77,7 @@ func describeSpanRepairs(repairs []ownership.Repair) *cellindexv1.SpanRepairPlan
 	for _, repair := range repairs {
 		plan.Spans = append(plan.Spans, &cellindexv1.SpanRepair{Span: repair.Span.Proto(), Owner: repair.Cell.String(), Outcome: repair.Outcome})
 		if repair.Outcome != cellindexv1.SpanRecovery_KEPT {
-			plan.LossyOwners = unite(plan.LossyOwners, []string{repair.Cell.String()})
+			plan.LossyOwners = union(plan.LossyOwners, []string{repair.Cell.String()})
 		}
 	}
 	return plan
@@ -86,7 +86,7 @@ func describeSpanRepairs(repairs []ownership.Repair) *cellindexv1.SpanRepairPlan
 // applySpanRepair does not report a failure as a refusal, because earlier assignments remain.
 func (l *leader) applySpanRepair(ctx context.Context, repair ownership.Repair) error {
 	for _, assignment := range repair.Assignments {
-		_, err := callDataCell(ctx, l, assignment.Recipient, func(ctx context.Context, cell peerpb.TransferServiceClient) (*peerpb.AssignSpanResponse, error) {
+		_, err := callDataCell(ctx, l.region, assignment.Recipient, func(ctx context.Context, cell peerpb.TransferServiceClient) (*peerpb.AssignSpanResponse, error) {
 			return cell.AssignSpan(ctx, assignment.Proto())
 		})
 		if err != nil {

@@ -178,3 +178,9 @@ func writeMap(writer kv.Writer, previous, next *routing.Map) error {
 		return writeRecord(writer, binary.BigEndian.AppendUint64(deltaKeyPrefix, sequence), next.DeltaFrom(previous))
 	}
 }
+
+func (s *store) controlEpoch() uint64 { return s.routingMap.Version().ControlEpoch }
+
+func (s *store) isPaused() bool { return s.state.Automation.GetPaused() }
+
+func (s *store) listReservations() reservations { return newReservations(s.state.Operations...) }

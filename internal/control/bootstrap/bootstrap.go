@@ -38,8 +38,8 @@ type Service struct {
 	Pool *transport.Pool
 }
 
-// foundingNode is one of the nodes with which a region starts.
-type foundingNode struct {
+// initialNode is one of the nodes with which a region starts.
+type initialNode struct {
 	report     *peerpb.NodeReport
 	connection *grpc.ClientConn
 }
@@ -73,8 +73,8 @@ func (s *Service) InitializeRegion(ctx context.Context, request *cellindexv1.Ini
 }
 
 // contactNodes returns the nodes at addresses, sorted by name.
-func (s *Service) contactNodes(ctx context.Context, addresses []string) ([]foundingNode, error) {
-	nodes := make([]foundingNode, len(addresses))
+func (s *Service) contactNodes(ctx context.Context, addresses []string) ([]initialNode, error) {
+	nodes := make([]initialNode, len(addresses))
 	err := runConcurrently(ctx, len(addresses), func(ctx context.Context, i int) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, nodeStartTimeout)
 		defer cancel()
@@ -87,13 +87,13 @@ func (s *Service) contactNodes(ctx context.Context, addresses []string) ([]found
 		}
 		return nil
 	})
-	slices.SortFunc(nodes, func(a, b foundingNode) int { return cmp.Compare(a.report.GetName(), b.report.GetName()) })
+	slices.SortFunc(nodes, func(a, b initialNode) int { return cmp.Compare(a.report.GetName(), b.report.GetName()) })
 	return nodes, err
 }
 
 // fetchExistingMap returns nil if no node holds a map.
-func fetchExistingMap(ctx context.Context, nodes []foundingNode) (*routing.Map, error) {
-	index := slices.IndexFunc(nodes, func(node foundingNode) bool { return node.report.RoutingMapVersion != nil })
+func fetchExistingMap(ctx context.Context, nodes []initialNode) (*routing.Map, error) {
+	index := slices.IndexFunc(nodes, func(node initialNode) bool { return node.report.RoutingMapVersion != nil })
 	if index < 0 {
 		return nil, nil
 	}
@@ -102,7 +102,7 @@ func fetchExistingMap(ctx context.Context, nodes []foundingNode) (*routing.Map, 
 	return maps.Current(), err
 }
 
-func createCells(ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []foundingNode) (*routing.Map, error) {
+func createCells(ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode) (*routing.Map, error) {
 	reports := make([]*peerpb.NodeReport, len(nodes))
 	for i, node := range nodes {
 		reports[i] = node.report
@@ -111,7 +111,7 @@ func createCells(ctx context.Context, request *cellindexv1.InitializeRegionReque
 	if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node foundingNode) bool { return plan.replicasByNode[node.report.Name] == nil })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node initialNode) bool { return plan.replicasByNode[node.report.Name] == nil })
 	createReplicas := func(ctx context.Context, i int) error {
 		name := nodes[i].report.Name
 		for _, replica := range plan.replicasByNode[name] {
@@ -128,7 +128,7 @@ func createCells(ctx context.Context, request *cellindexv1.InitializeRegionReque
 	return plan.routingMap, runConcurrently(ctx, len(nodes), createReplicas)
 }
 
-func distributeMap(ctx context.Context, routingMap *routing.Map, nodes []foundingNode) error {
+func distributeMap(ctx context.Context, routingMap *routing.Map, nodes []initialNode) error {
 	update := &cellindexv1.RoutingMapUpdate{Full: routingMap.Proto()}
 	return runConcurrently(ctx, len(nodes), func(ctx context.Context, i int) error {
 		if _, err := peerpb.NewNodeServiceClient(nodes[i].connection).PushRoutingMap(ctx, update); err != nil {

@@ -170,3 +170,16 @@ func BenchmarkFullRegion(b *testing.B) {
 		})
 	}
 }
+
+func TestSpellingsOfOneRackAreOneFailureDomain(t *testing.T) {
+	nodes := newNodes(4, 4)
+	nodes[1].Rack = "Rack_00"
+	_, err := PlaceRegion(nodes[:3], 1, 3)
+	require.ErrorIs(t, err, ErrNoCapacity)
+
+	layout := NewLayout(nodes, []Cell{{ID: 1, Nodes: []string{"node-0", "node-1", "node-2"}}}, 3)
+	_, source, destination, _ := layout.FindRebalance()
+	require.Equal(t, []string{"node-0", "node-3"}, []string{source, destination})
+	_, _, _, found := layout.FindRebalance()
+	require.False(t, found)
+}

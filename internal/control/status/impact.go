@@ -49,9 +49,13 @@ func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map
 	region.AffectedAccountFraction = shares.estimateFraction(stopped)
 	region.MaxCellOverlap = findMaxOverlap(cells)
 	region.WorstNodeFailure = findWorstFailure(serving, shares, func(node string) string { return node })
+	rackNames := map[string]string{}
+	for _, node := range routingMap.Nodes() {
+		rackNames[routing.NormalizeRack(node.Rack)] = node.Rack
+	}
 	region.WorstRackFailure = findWorstFailure(serving, shares, func(name string) string {
 		node, _ := routingMap.Node(name)
-		return node.Rack
+		return rackNames[routing.NormalizeRack(node.Rack)]
 	})
 }
 

@@ -26,35 +26,42 @@ const (
 	balancerBytesPerSecond = 20 << 20
 )
 
+// bucketBalancer moves buckets between cells.
+type bucketBalancer struct {
+	*region
+	mover           *mover
+	overloadedSince map[routing.CellID]time.Time
+}
+
 // balanceBuckets moves buckets out of cells that stay above their limits.
-func balanceBuckets(ctx context.Context, l *leader) (err error) {
+func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
 	limits := balancer.Usage{
-		balancer.CallsPerSecond: float64(l.state.Automation.MaxCellCallsPerSecond),
-		balancer.Records:        float64(l.state.Automation.MaxCellRecordCount),
+		balancer.CallsPerSecond: float64(b.state.Automation.MaxCellCallsPerSecond),
+		balancer.Records:        float64(b.state.Automation.MaxCellRecordCount),
 	}
 	var cells, overloaded []balancer.Cell
-	previous := l.overloadedSince
-	l.overloadedSince = map[routing.CellID]time.Time{}
-	for _, observed := range l.cells[1:] {
-		if !l.canMoveSpans(observed) || observed.Leader.Cell.GetContents() == nil {
+	previous := b.overloadedSince
+	b.overloadedSince = map[routing.CellID]time.Time{}
+	for _, observed := range b.cells[1:] {
+		if !b.canMoveSpans(observed) || observed.Leader.Cell.GetContents() == nil {
 			continue
 		}
 		cell := describeUsage(observed)
 		cells = append(cells, cell)
 		if cell.Usage.Exceeds(limits) {
-			l.overloadedSince[cell.ID] = cmp.Or(previous[cell.ID], time.Now())
+			b.overloadedSince[cell.ID] = cmp.Or(previous[cell.ID], time.Now())
 			overloaded = append(overloaded, cell)
 		}
 	}
 	for _, source := range overloaded {
-		if time.Since(l.overloadedSince[source.ID]) < overloadPeriod || l.countRunningMoves() >= maxBalancerMoves || l.countFreeMoveSlots() <= 0 {
+		if time.Since(b.overloadedSince[source.ID]) < overloadPeriod || b.mover.countRunningMoves() >= maxBalancerMoves || b.mover.countFreeMoveSlots() <= 0 {
 			continue
 		}
-		source.Buckets = slices.DeleteFunc(listBuckets(l.findCell(source.ID).Leader.Cell), l.hasMovedRecently)
+		source.Buckets = slices.DeleteFunc(listBuckets(b.findCell(source.ID).Leader.Cell), b.hasMovedRecently)
 		if move, found := balancer.PlanBucketMove(source, cells, limits); found {
 			cells = slices.DeleteFunc(cells, func(cell balancer.Cell) bool { return cell.ID == move.Destination })
-			delete(l.overloadedSince, source.ID)
-			err = errors.Join(err, l.startMove(ctx, &cellindexv1.Move{
+			delete(b.overloadedSince, source.ID)
+			err = errors.Join(err, b.mover.startMove(ctx, &cellindexv1.Move{
 				Span:           routing.SingleKeySpan(move.Bucket.Key).Proto(),
 				Account:        move.Bucket.Account,
 				Bucket:         move.Bucket.Name,
@@ -65,27 +72,6 @@ func balanceBuckets(ctx context.Context, l *leader) (err error) {
 		}
 	}
 	return err
-}
-
-// canMoveSpans reports whether automation may start a move into or out of cell.
-func (l *leader) canMoveSpans(cell *status.Cell) bool {
-	if cell == nil || !cell.Status.Serving || hasMoves(cell) || l.disputingCells[cell.ID] {
-		return false
-	}
-	return !slices.ContainsFunc(l.state.Moves, func(move *cellindexv1.Move) bool {
-		return isMoveRunning(move) && (move.Source == cell.Status.Id || move.Destination == cell.Status.Id)
-	})
-}
-
-// findDisputingCells returns the cells of each dispute. Removing one would leave it unresolved.
-func findDisputingCells(cells []*status.Cell) map[routing.CellID]bool {
-	disputing := map[routing.CellID]bool{}
-	for _, cell := range cells {
-		for _, dispute := range cell.Leader.GetCell().GetDisputes() {
-			disputing[cell.ID], disputing[routing.CellID(dispute.Peer)], disputing[routing.CellID(dispute.NextPeer)] = true, true, true
-		}
-	}
-	return disputing
 }
 
 func describeUsage(cell *status.Cell) balancer.Cell {
@@ -113,17 +99,8 @@ func listBuckets(report *peerpb.CellReport) (buckets []balancer.Bucket) {
 	return buckets
 }
 
-func (l *leader) hasMovedRecently(bucket balancer.Bucket) bool {
-	return slices.ContainsFunc(l.state.Moves, func(move *cellindexv1.Move) bool {
+func (b *bucketBalancer) hasMovedRecently(bucket balancer.Bucket) bool {
+	return slices.ContainsFunc(b.state.Moves, func(move *cellindexv1.Move) bool {
 		return move.Account == bucket.Account && move.Bucket == bucket.Name && time.Since(move.StartTime.AsTime()) < bucketCooldown
 	})
-}
-
-func (l *leader) countRunningMoves() (moveCount int) {
-	for _, move := range l.state.Moves {
-		if isMoveRunning(move) {
-			moveCount++
-		}
-	}
-	return moveCount
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
 )
@@ -23,49 +24,60 @@ const (
 	minTransferLimit = 8
 )
 
+// leaderBalancer transfers the leadership of data cells.
+type leaderBalancer struct {
+	*region
+	leaderChangedAt map[routing.CellID]time.Time
+	loadAverages    map[routing.CellID]loadAverage
+}
+
+func newLeaderBalancer(region *region) *leaderBalancer {
+	return &leaderBalancer{region, map[routing.CellID]time.Time{}, map[routing.CellID]loadAverage{}}
+}
+
 // evacuateLeaders moves leaders off reserved nodes, so that stopping one needs no
 // election. It is part of the operator's request, and so ignores a pause.
-func evacuateLeaders(ctx context.Context, l *leader) error {
-	reserved := newReservations(l.state.Operations...)
+func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
+	reserved := b.listReservations()
 	var orders []order
-	for _, cell := range l.cells[1:] {
+	for _, cell := range b.cells[1:] {
 		if !cell.Status.Serving || reserved[cell.Status.Leader] == nil {
 			continue
 		}
-		if candidates := l.listLeaderCandidates(cell, reserved, 0); len(candidates) > 0 {
+		if candidates := b.listLeaderCandidates(cell, reserved, 0); len(candidates) > 0 {
 			orders = append(orders, newTransferOrder(cell, candidates[int(cell.ID)%len(candidates)]))
 		}
 	}
-	return l.sendOrders(ctx, orders)
+	return b.sendOrders(ctx, orders)
 }
 
 // spreadLeaders evens out the load of the leaders over the nodes.
-func spreadLeaders(ctx context.Context, l *leader) error {
-	if l.isPaused() {
+func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
+	if b.isPaused() {
 		return nil
 	}
-	reserved := newReservations(l.state.Operations...)
-	incoming := sumIncomingLoads(l.cells, l.state.Moves)
+	reserved := b.listReservations()
+	incoming := sumIncomingLoads(b.cells, b.state.Moves)
 	var leaderships []placement.CellLeadership
-	for _, cell := range l.cells[1:] {
+	for _, cell := range b.cells[1:] {
 		if !cell.Status.Serving || reserved[cell.Status.Leader] != nil {
 			continue
 		}
-		l.loadAverages[cell.ID] = l.loadAverages[cell.ID].addSample(getReportedLoad(cell).add(incoming[cell.Status.Id]), time.Now())
-		leadership := describeLeadership(cell, l.loadAverages[cell.ID].cellLoad)
-		if time.Since(l.leaderChangedAt[cell.ID]) >= transferCooldown && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
-			leadership.HealthyVoters = l.listLeaderCandidates(cell, reserved, minLeaderUptime)
+		b.loadAverages[cell.ID] = b.loadAverages[cell.ID].addSample(getReportedLoad(cell).add(incoming[cell.Status.Id]), time.Now())
+		leadership := describeLeadership(cell, b.loadAverages[cell.ID].cellLoad)
+		if time.Since(b.leaderChangedAt[cell.ID]) >= transferCooldown && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
+			leadership.HealthyVoters = b.listLeaderCandidates(cell, reserved, minLeaderUptime)
 		}
 		leaderships = append(leaderships, leadership)
 	}
 	var orders []order
 	transfers := placement.PlanLeaderTransfers(leaderships)
-	for _, transfer := range transfers[:min(len(transfers), max(minTransferLimit, len(l.reports)/nodesPerTransfer))] {
-		l.Logger.Info("transferring leadership", "cell", transfer.Cell, "source", transfer.From, "destination", transfer.To)
-		l.leaderChangedAt[transfer.Cell] = time.Now()
-		orders = append(orders, newTransferOrder(l.findCell(transfer.Cell), transfer.To))
+	for _, transfer := range transfers[:min(len(transfers), max(minTransferLimit, len(b.reports)/nodesPerTransfer))] {
+		b.Logger.Info("transferring leadership", "cell", transfer.Cell, "source", transfer.From, "destination", transfer.To)
+		b.leaderChangedAt[transfer.Cell] = time.Now()
+		orders = append(orders, newTransferOrder(b.findCell(transfer.Cell), transfer.To))
 	}
-	return l.sendOrders(ctx, orders)
+	return b.sendOrders(ctx, orders)
 }
 
 func describeLeadership(cell *status.Cell, load cellLoad) placement.CellLeadership {
@@ -75,18 +87,13 @@ func describeLeadership(cell *status.Cell, load cellLoad) placement.CellLeadersh
 	return leadership
 }
 
-func (l *leader) listLeaderCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) (nodes []string) {
+func (b *leaderBalancer) listLeaderCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) (nodes []string) {
 	for _, member := range cell.Status.Replicas {
-		uptime := time.Duration(l.reports[member.Node].GetProcess().GetUptimeSeconds()) * time.Second
-		uptime = min(uptime, time.Since(l.failures.lastUnreachableAt[member.Node]))
+		uptime := time.Duration(b.reports[member.Node].GetProcess().GetUptimeSeconds()) * time.Second
+		uptime = min(uptime, time.Since(b.failures.lastUnreachableAt[member.Node]))
 		if member.Voter && reserved.explainUnavailable(member) == "" && uptime >= minUptime {
 			nodes = append(nodes, member.Node)
 		}
 	}
-	return subtract(nodes, l.state.ExcludedNodes)
-}
-
-func hasMoves(cell *status.Cell) bool {
-	report := cell.Leader.GetCell()
-	return len(report.GetIncomingMoves())+len(report.GetOutgoingMoves()) > 0
+	return subtract(nodes, b.state.ExcludedNodes)
 }

@@ -1,0 +1,67 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+// observation is one collection of the nodes' reports.
+type observation struct {
+	reports status.Reports
+	// cells is sorted by ID, so the control cell is first.
+	cells          []*status.Cell
+	disputingCells map[routing.CellID]bool
+}
+
+func newObservation(routingMap *routing.Map, reports status.Reports) observation {
+	cells := status.ObserveCells(routingMap, reports)
+	return observation{reports: reports, cells: cells, disputingCells: findDisputingCells(cells)}
+}
+
+func (o *observation) listDataCells() []*status.Cell { return o.cells[1:] }
+
+// findCell returns nil for a cell that was not in the map at the last observation.
+func (o *observation) findCell(id routing.CellID) *status.Cell {
+	index, found := slices.BinarySearchFunc(o.cells, id, func(cell *status.Cell, id routing.CellID) int { return cmp.Compare(cell.ID, id) })
+	if !found {
+		return nil
+	}
+	return o.cells[index]
+}
+
+// findDataCell returns the cell that a request names.
+func (o *observation) findDataCell(name string) (*status.Cell, error) {
+	if id, err := routing.ParseCellID(name); err == nil && id != routing.ControlCell && o.findCell(id) != nil {
+		return o.findCell(id), nil
+	}
+	return nil, grpcstatus.Errorf(codes.NotFound, "the region has no data cell %q", name)
+}
+
+func (o *observation) hasRecoveringVoter(cell *status.Cell) bool {
+	return slices.ContainsFunc(cell.Status.Replicas, func(replica *cellindexv1.CellReplicaStatus) bool {
+		return replica.Voter && !replica.Healthy && o.reports[replica.Node] != nil
+	})
+}
+
+// findDisputingCells returns the cells of each dispute. Removing one would leave it unresolved.
+func findDisputingCells(cells []*status.Cell) map[routing.CellID]bool {
+	disputing := map[routing.CellID]bool{}
+	for _, cell := range cells {
+		for _, dispute := range cell.Leader.GetCell().GetDisputes() {
+			disputing[cell.ID], disputing[routing.CellID(dispute.Peer)], disputing[routing.CellID(dispute.NextPeer)] = true, true, true
+		}
+	}
+	return disputing
+}
+
+func hasMoves(cell *status.Cell) bool {
+	report := cell.Leader.GetCell()
+	return len(report.GetIncomingMoves())+len(report.GetOutgoingMoves()) > 0
+}

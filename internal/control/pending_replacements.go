@@ -1,0 +1,60 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+// pendingReplacement is the next replacement that a cell requires.
+type pendingReplacement struct {
+	cell *status.Cell
+	// old is nil if the cell has too few members.
+	old *cellindexv1.CellReplicaStatus
+}
+
+func (n pendingReplacement) isRepair() bool { return !n.old.GetHealthy() }
+
+// listPendingReplacements returns at most one replacement per cell, the cells at most risk first.
+func (r *replacer) listPendingReplacements(reserved reservations) (pending []pendingReplacement) {
+	for _, cell := range r.cells {
+		if next, found := r.findPendingReplacement(cell, reserved); found {
+			pending = append(pending, next)
+		}
+	}
+	slices.SortStableFunc(pending, func(a, b pendingReplacement) int {
+		return cmp.Compare(a.cell.CountSpareVoters(), b.cell.CountSpareVoters())
+	})
+	return pending
+}
+
+func (r *replacer) findPendingReplacement(cell *status.Cell, reserved reservations) (next pendingReplacement, found bool) {
+	expectedCount := int(r.state.ReplicaCount)
+	if cell.ID == routing.ControlCell {
+		expectedCount = ReplicaCount
+	}
+	// Learners count, or every round of their copy would add another one.
+	if len(listFinalNodes(cell)) < expectedCount {
+		return pendingReplacement{cell: cell}, true
+	}
+	for _, member := range cell.Status.Replicas {
+		// cancelIfObsolete is responsible for the learner of a replacement.
+		if member.Id == cell.Descriptor.GetReplacement().GetNewReplicaId() {
+			continue
+		}
+		if !containsSorted(r.state.ExcludedNodes, member.Node) && !r.failures.hasFailed(cell, member, r.state.Automation.RepairDelay.AsDuration()) {
+			continue
+		}
+		if reserved.explainUnavailable(member) != "" {
+			return pendingReplacement{cell, member}, true
+		}
+		// The leader goes last, so that leadership moves only once.
+		if !found || next.old.Node == cell.Status.Leader {
+			next, found = pendingReplacement{cell, member}, true
+		}
+	}
+	return next, found
+}

@@ -1,0 +1,64 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+)
+
+// region is what the parts of a leader share: the replicated intent, the latest
+// observation, and the connections to the cells.
+type region struct {
+	Config
+	store
+	observation
+	failures failureDetector
+	caller   *peer.Caller
+}
+
+func newRegion(config Config, log replicatedLog) *region {
+	return &region{Config: config, store: store{log: log}, caller: peer.NewCaller(config.Pool)}
+}
+
+// observe collects the reports, and only then confirms leadership. Whatever they
+// show therefore predates every later leader, whose permits and moves this one
+// would otherwise undo as unknown.
+func (r *region) observe(ctx context.Context) error {
+	if newest := r.Maps.Current(); newest != nil && newest.Version().ControlEpoch > r.controlEpoch() {
+		return fmt.Errorf("%w: its epoch is %d, and the newest is %d", errSuperseded, r.controlEpoch(), newest.Version().ControlEpoch)
+	}
+	r.observation = newObservation(r.routingMap, status.CollectReports(ctx, r.Pool, r.routingMap))
+	r.failures.update(r.cells, r.reports, r.listReservations())
+	return r.confirm(ctx)
+}
+
+// countReplicas counts the voters and learners on the sorted nodes. The last
+// known members of a cell that does not serve count too.
+func (r *region) countReplicas(nodes []string) (replicaCount uint32) {
+	for _, cell := range r.cells {
+		members := listMemberNodes(r.routingMap, cell)
+		if recorded, _ := r.routingMap.Cell(cell.ID); !slices.Equal(recorded.Nodes, members) {
+			members = union(members, recorded.Nodes)
+		}
+		for _, node := range members {
+			if containsSorted(nodes, node) {
+				replicaCount++
+			}
+		}
+	}
+	return replicaCount
+}
+
+// canMoveSpans reports whether automation may start a move into or out of cell.
+func (r *region) canMoveSpans(cell *status.Cell) bool {
+	if cell == nil || !cell.Status.Serving || hasMoves(cell) || r.disputingCells[cell.ID] {
+		return false
+	}
+	return !slices.ContainsFunc(r.state.Moves, func(move *cellindexv1.Move) bool {
+		return isMoveRunning(move) && (move.Source == cell.Status.Id || move.Destination == cell.Status.Id)
+	})
+}
