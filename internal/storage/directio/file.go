@@ -11,6 +11,8 @@ import (
 	"io"
 	"os"
 	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -20,24 +22,45 @@ const (
 	maxIdleBufferSize = 256 << 10
 )
 
+// WriteFunc writes aligned blocks of a file that is open for direct I/O.
+type WriteFunc func(file *os.File, data []byte, offset int64) error
+
+// Interceptor is a wrapper of vfs.Default that injects its faults into direct writes too.
+type Interceptor interface {
+	InterceptDirectWrites(write WriteFunc) WriteFunc
+}
+
 // File appends from a given offset, over the existing content. One goroutine at a
 // time may call Append, and only Close after an error. ReadAt is safe for concurrent use.
 type File struct {
 	Reader
+	write WriteFunc
 	// tail holds the content from tailOffset, which is aligned, to the end of the last append.
 	tail       []byte
 	tailOffset int64
 }
 
 // Open opens an existing file that has no unsynced writes. It fails if the system
-// or the file system does not support direct, asynchronous I/O.
-func Open(path string, appendOffset int64) (*File, error) {
+// or the file system does not support direct, asynchronous I/O, and if fs is a
+// wrapper whose faults direct I/O would bypass.
+func Open(fs vfs.FS, path string, appendOffset int64) (*File, error) {
+	write := writeDurably
+	if interceptor, ok := fs.(Interceptor); ok {
+		write = interceptor.InterceptDirectWrites(write)
+	} else if fs != vfs.Default {
+		return nil, errors.ErrUnsupported
+	}
 	file, err := openDirect(path)
 	if err != nil {
 		return nil, err
 	}
 	tailSize := int(appendOffset % blockSize)
-	f := &File{Reader: Reader{file}, tail: allocateAligned(blockSize)[:tailSize], tailOffset: appendOffset - int64(tailSize)}
+	f := &File{
+		Reader:     Reader{file},
+		write:      write,
+		tail:       allocateAligned(blockSize)[:tailSize],
+		tailOffset: appendOffset - int64(tailSize),
+	}
 	// Reading a whole block, even for an empty tail, also tests the alignment.
 	if count, err := file.ReadAt(f.tail[:blockSize], f.tailOffset); count < tailSize || count == 0 && !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, file.Close())
@@ -53,7 +76,7 @@ func (f *File) Append(data []byte) error {
 	}
 	buffer = append(buffer, data...)[:alignUp(size)]
 	clear(buffer[size:])
-	if err := writeDurably(f.file, buffer, f.tailOffset); err != nil {
+	if err := f.write(f.file, buffer, f.tailOffset); err != nil {
 		return &os.PathError{Op: "write", Path: f.file.Name(), Err: err}
 	}
 	if cap(buffer) <= maxIdleBufferSize {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,7 +15,7 @@ func TestFile_AppendsAndReadsAtUnalignedOffsets(t *testing.T) {
 	for _, startOffset := range []int{0, 76, blockSize, blockSize + 1} {
 		path, expected := filepath.Join(t.TempDir(), "file"), bytes.Repeat([]byte{0xff}, startOffset)
 		require.NoError(t, os.WriteFile(path, expected, 0o600))
-		file, err := Open(path, int64(startOffset))
+		file, err := Open(vfs.Default, path, int64(startOffset))
 		if err != nil && startOffset == 0 {
 			t.Skipf("direct I/O is unavailable: %v", err)
 		}

@@ -75,10 +75,7 @@ func (s *segment) closeDirect() error {
 // log's file system is a wrapper, whose faults must not be bypassed.
 func (l *Log) enableDirectIO(active *segment) {
 	active.directOnce.Do(func() {
-		if l.fs != vfs.Default {
-			return
-		}
-		if direct, err := directio.Open(l.getSegmentPath(active.sequence), active.size); err == nil {
+		if direct, err := directio.Open(l.fs, l.getSegmentPath(active.sequence), active.size); err == nil {
 			active.direct.Store(direct)
 		}
 	})
