@@ -3,28 +3,32 @@ export PATH := $(TOOLS):$(PATH)
 
 MODULES := . examples/s3gateway benchmarks/etcd
 
+CORE_COUNT := $(shell nproc 2>/dev/null || echo 1)
+
 # Many packages start whole regions, so fewer run at once than there are cores.
 # The test cache is off because it does not see changes to the binary that they build.
-TEST_FLAGS := -count 1 -p $(shell expr 2 + `nproc 2>/dev/null || echo 1` / 8)
+TEST_FLAGS := -count 1 -p $(shell expr 2 + $(CORE_COUNT) / 8)
+
+SIMULATION_PACKAGE := github.com/vokara/cellindex/internal/testing/simulation
+# The race detector slows a simulation down twentyfold, so only .ci/run sets '-race -cpu 1'.
+SIMULATION_FLAGS :=
 
 # Go 1.26 runs all timers of a synctest bubble on one race detector context, and
 # crashes if two threads fire timers at once. These packages therefore get one thread.
-SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
+SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
+	awk '/testing\/synctest/ {print $$1}')
 PROCESS_PACKAGES = $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./test/...))
-UNIT_PACKAGES = $(filter-out $(SYNCTEST_PACKAGES) $(PROCESS_PACKAGES),$(shell go list ./...))
+UNIT_PACKAGES = $(filter-out $(SIMULATION_PACKAGE) $(SYNCTEST_PACKAGES) $(PROCESS_PACKAGES),$(shell go list ./...))
 TEST_BINARY := $(CURDIR)/bin/test/cellindex
 
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build build-race build-test-binary test test-long test-s3gateway test-simulation test-synctest test-unit lint tidy generate
+.PHONY: bench-etcd build build-test-binary check-alerts dist dist-files generate lint tidy
+.PHONY: test test-long test-s3gateway test-simulation test-synctest test-unit
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
-
-# This only fills the build cache for the test target, on the cores that other jobs leave idle.
-build-race:
-	nice -n 19 go build -race ./...
 
 # The tests on real processes share one binary, which each would otherwise link again.
 build-test-binary:
@@ -40,8 +44,11 @@ test-unit:
 test-synctest:
 	go test -race -timeout 30m -cpu 1 $(SYNCTEST_PACKAGES)
 
+# Each test gets a process, because a simulation keeps few cores busy.
 test-simulation:
-	GOGC=400 go test ./internal/testing/simulation
+	go test $(SIMULATION_FLAGS) -run '^$$' $(SIMULATION_PACKAGE)
+	go test $(SIMULATION_FLAGS) -list '^Test' $(SIMULATION_PACKAGE) | grep '^Test' | GOGC=400 \
+		xargs -P $(CORE_COUNT) -I NAME go test $(SIMULATION_FLAGS) -timeout 30m -run '^NAME$$' $(SIMULATION_PACKAGE)
 
 test-long:
 	go test $(TEST_FLAGS) -tags long -timeout 3h ./...
@@ -67,22 +74,27 @@ generate:
 	@$(call install-tool,protoc-gen-go-vtproto,github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0)
 	buf lint && buf generate
 
-.PHONY: check-alerts dist
-
 check-alerts:
 	promtool check rules deploy/alerts.yaml
 	promtool test rules deploy/alerts_test.yaml
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = cellindex-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+DIST := dist
+# The API's definition, the manual, and every file to which the manual links.
+RELEASE_FILES = README.md CHANGELOG.md $(wildcard api/cellindex/v1/*.proto) client/example_test.go deploy docs \
+	examples internal/testing/bench/workload/standard.yaml journal scenarios
 
-dist:
-	rm -rf dist/$(RELEASE)
+dist-files:
+	rm -rf $(DIST)/$(RELEASE)
+	mkdir -p $(DIST)/$(RELEASE)
+	cp -r --parents $(RELEASE_FILES) $(DIST)/$(RELEASE)
+
+dist: dist-files
 	go build -trimpath -ldflags '-X github.com/vokara/cellindex/internal/cli.releaseVersion=$(VERSION)' \
-		-o dist/$(RELEASE)/cellindex ./cmd/cellindex
-	cp -r README.md CHANGELOG.md deploy docs dist/$(RELEASE)
-	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
-	cd dist && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
+		-o $(DIST)/$(RELEASE)/cellindex ./cmd/cellindex
+	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
+	cd $(DIST) && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 
 # ARGS takes the flags that "bin/bench-etcd -help" lists.
 bench-etcd: build

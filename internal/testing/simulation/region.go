@@ -5,9 +5,6 @@
 // A seed determines the faults, the workload and the distribution of latencies.
 // It does not determine the order in which the Go runtime schedules goroutines,
 // so a failing seed may need several runs to fail again.
-//
-// The race detector slows a simulation down twentyfold, so most of this package's
-// tests are built with it only under the tag "long".
 package simulation
 
 import (
