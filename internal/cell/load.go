@@ -4,9 +4,13 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
 )
 
 const (
@@ -15,10 +19,22 @@ const (
 	// trackedBucketCount guarantees that every bucket with more than 1/64 of the
 	// sampled calls is tracked.
 	trackedBucketCount = 64
+	// responseTimePerByte is the CPU time to encode, encrypt and send a response.
+	responseTimePerByte = 3 * time.Nanosecond
+	// maxSampledReadTime limits the effect of a read that was preempted or waited for the disk.
+	maxSampledReadTime = 2 * time.Millisecond
+	// readTimePerCall is the read time that counts as much as one more call in the ranking of buckets.
+	readTimePerCall = 50 * time.Microsecond
 )
 
 type callCounts struct {
 	reads, writes uint64
+	// readTime was spent on evaluating and encoding the reads.
+	readTime time.Duration
+}
+
+func (c callCounts) getWeight() float64 {
+	return float64(c.reads+c.writes) + float64(c.readTime)/float64(readTimePerCall)
 }
 
 // loadTracker finds the busiest buckets in constant memory, by the Space-Saving
@@ -29,6 +45,8 @@ type loadTracker struct {
 	resultCount atomic.Int64
 	// followerReadCount is the sum of Call.FollowerReadCount in the current interval.
 	followerReadCount atomic.Uint64
+	// readTime is the sum of callCounts.readTime over all buckets in the current interval.
+	readTime atomic.Int64
 
 	mutex   sync.Mutex
 	buckets []trackedBucket
@@ -38,13 +56,13 @@ type trackedBucket struct {
 	key routing.Key
 	// callCounts estimates the calls since key was last admitted, a lower bound.
 	callCounts
-	// upperBound also includes the calls of the keys that key displaced.
-	upperBound uint64
+	// upperBound also includes the weight of the keys that key displaced.
+	upperBound float64
 }
 
 func (t *loadTracker) sample(key routing.Key, call callCounts) {
 	if rand.Uint32()%samplingPeriod == 0 {
-		t.record(key, callCounts{call.reads * samplingPeriod, call.writes * samplingPeriod})
+		t.record(key, callCounts{reads: call.reads * samplingPeriod, writes: call.writes * samplingPeriod})
 	}
 }
 
@@ -57,13 +75,28 @@ func (t *loadTracker) sampleRead(read *Call) {
 	}
 }
 
+// answerAndSampleRead times one read in samplingPeriod, because a listing can cost a
+// hundred times as much as a GET.
+func (l *Leader) answerAndSampleRead(view kv.Reader, scope index.Scope, read *Call) (*cellindexv1.Response, error) {
+	if rand.Uint32()%samplingPeriod != 0 {
+		return l.answerRead(view, scope, read.Request)
+	}
+	startTime := time.Now()
+	response, err := l.answerRead(view, scope, read.Request)
+	readTime := min(time.Since(startTime), maxSampledReadTime) + time.Duration(response.SizeVT())*responseTimePerByte
+	l.load.readTime.Add(int64(readTime * samplingPeriod))
+	l.load.record(read.Key, callCounts{readTime: readTime * samplingPeriod})
+	return response, err
+}
+
 func (t *loadTracker) record(key routing.Key, call callCounts) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	bucket := t.admitLocked(key)
 	bucket.reads += call.reads
 	bucket.writes += call.writes
-	bucket.upperBound += call.reads + call.writes
+	bucket.readTime += call.readTime
+	bucket.upperBound += call.getWeight()
 }
 
 func (t *loadTracker) admitLocked(key routing.Key) *trackedBucket {

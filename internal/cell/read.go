@@ -64,7 +64,7 @@ func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call) (succeede
 			// Its answer must be final, and the next leader restarts from the logged time.
 			scope.Time = loggedTime + record.TimeOffset
 		}
-		if err := call.result.setOutcome(l.answerRead(view, scope, call.Request)); err != nil {
+		if err := call.result.setOutcome(l.answerAndSampleRead(view, scope, call)); err != nil {
 			running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
 			return false
 		}

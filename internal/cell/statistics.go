@@ -28,7 +28,8 @@ func (l *Leader) runStatistics() {
 	previousTime, previous := time.Now(), l.countCalls()
 	for concurrent.Sleep(l.term, statisticsInterval) {
 		now, current := time.Now(), l.countCalls()
-		err := l.measureLoad(callCounts{current.reads - previous.reads, current.writes - previous.writes}, now.Sub(previousTime))
+		calls := callCounts{reads: current.reads - previous.reads, writes: current.writes - previous.writes}
+		err := l.measureLoad(calls, now.Sub(previousTime))
 		previousTime, previous = now, current
 		if scanTime := time.Now(); err == nil && !scanTime.Before(nextScanTime) {
 			err = l.scanContents()
@@ -42,7 +43,7 @@ func (l *Leader) runStatistics() {
 }
 
 func (l *Leader) countCalls() callCounts {
-	return callCounts{l.cell.counters.reads.Load(), l.cell.counters.writes.Load()}
+	return callCounts{reads: l.cell.counters.reads.Load(), writes: l.cell.counters.writes.Load()}
 }
 
 func (l *Leader) measureLoad(calls callCounts, interval time.Duration) error {
@@ -52,11 +53,12 @@ func (l *Leader) measureLoad(calls callCounts, interval time.Duration) error {
 		ReadsPerSecond:         toRate(calls.reads + followerReadCount),
 		FollowerReadsPerSecond: toRate(followerReadCount),
 		WritesPerSecond:        toRate(calls.writes),
+		ReadCores:              float64(l.load.readTime.Swap(0)) / float64(interval),
 		RetainedResultCount:    uint64(l.load.resultCount.Load()),
 	}
 	state := l.applied.Load()
 	buckets := slices.DeleteFunc(l.load.takeBuckets(), func(bucket trackedBucket) bool { return state.FindOwned(bucket.key) == nil })
-	slices.SortFunc(buckets, func(a, b trackedBucket) int { return cmp.Compare(b.reads+b.writes, a.reads+a.writes) })
+	slices.SortFunc(buckets, func(a, b trackedBucket) int { return cmp.Compare(b.getWeight(), a.getWeight()) })
 
 	view := l.cell.config.Store.NewView()
 	defer view.Close()
@@ -66,6 +68,7 @@ func (l *Leader) measureLoad(calls callCounts, interval time.Duration) error {
 				Bucket:          describeBucket(summary),
 				ReadsPerSecond:  toRate(bucket.reads),
 				WritesPerSecond: toRate(bucket.writes),
+				ReadCores:       float64(bucket.readTime) / float64(interval),
 			})
 		})
 		if err != nil {

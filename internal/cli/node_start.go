@@ -75,6 +75,7 @@ func runNode(ctx context.Context, env *environment, config node.Config) error {
 		return withExitCode(exitUsage, err)
 	}
 	go resources.TuneGarbageCollector(ctx)
+	config.Load = resources.StartLoadMonitor(ctx)
 	running, err := startNodeAfterPredecessor(ctx, config)
 	if err != nil {
 		return err

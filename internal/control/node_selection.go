@@ -31,8 +31,7 @@ func selectNodes(routingMap *routing.Map, selector *cellindexv1.NodeSelector) ([
 
 func listNodesInRacks(routingMap *routing.Map, racks ...string) (names []string) {
 	for _, node := range routingMap.Nodes() {
-		isRackOfNode := func(rack string) bool { return routing.NormalizeRack(rack) == routing.NormalizeRack(node.Rack) }
-		if slices.ContainsFunc(racks, isRackOfNode) {
+		if slices.ContainsFunc(racks, func(rack string) bool { return routing.IsSameRack(rack, node.Rack) }) {
 			names = append(names, node.Name)
 		}
 	}

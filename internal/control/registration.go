@@ -77,7 +77,7 @@ func appendWaiting(batch []registration, queue <-chan registration) []registrati
 func (l *leader) checkRegistration(call registration) error {
 	node := call.node
 	listed, found := l.routingMap.Node(node.Name)
-	changesRack := found && routing.NormalizeRack(listed.Rack) != routing.NormalizeRack(node.Rack)
+	changesRack := found && !routing.IsSameRack(listed.Rack, node.Rack)
 	switch {
 	case !call.isNew && containsSorted(l.state.RemovedNodes, node.Name):
 		return grpcstatus.Errorf(codes.FailedPrecondition, "%s was removed from the region: empty its data directory to join again", node.Name)

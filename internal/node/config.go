@@ -56,6 +56,9 @@ type Config struct {
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 
+	// Load is nil for a node that has no machine of its own, as in a simulation.
+	Load *resources.LoadMonitor
+
 	// FS, Network and WallClock default to those of the operating system.
 	FS        vfs.FS
 	Network   transport.Network

@@ -54,8 +54,12 @@ func newCheckHandler(check func() error) http.HandlerFunc {
 }
 
 func (n *Node) checkReadiness() error {
-	if n.maps.Current() == nil {
+	routingMap := n.maps.Current()
+	if routingMap == nil {
 		return errors.New("the node is not part of a region")
+	}
+	if _, isListed := routingMap.Node(n.self.Name); !isListed {
+		return errors.New("the routing map does not list the node: it was removed, or has not been accepted")
 	}
 	return n.host.CheckReadiness()
 }

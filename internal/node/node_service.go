@@ -29,6 +29,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 		Disk:              n.host.DiskReport(),
 		Replicas:          n.host.ReportReplicas(),
 		ProtocolVersion:   peerpb.CurrentProtocol,
+		Machine:           n.config.Load.Report(),
 		Process: &peerpb.ProcessReport{
 			BuildVersion:    n.config.BuildVersion,
 			UptimeSeconds:   uint64(time.Since(n.startTime).Seconds()),

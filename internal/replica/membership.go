@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // abandonedLearnerTicks is the silence after which a learner no longer blocks
@@ -121,11 +122,11 @@ func checkPlacement(descriptor *peerpb.CellDescriptor, learner *peerpb.Member) e
 			return fmt.Errorf("%w: %s already has replica %d", ErrRefused, member.Node, member.ReplicaId)
 		}
 		memberCount++
-		if member.Rack == learner.Rack {
+		if routing.IsSameRack(member.Rack, learner.Rack) {
 			rackCount++
 		}
 	}
-	if outgoing != nil && outgoing.Rack != learner.Rack && rackCount > max(memberCount/2, 1) {
+	if outgoing != nil && !routing.IsSameRack(outgoing.Rack, learner.Rack) && rackCount > max(memberCount/2, 1) {
 		return fmt.Errorf("%w: rack %s would hold %d of %d voters", ErrRefused, learner.Rack, rackCount, memberCount)
 	}
 	return nil

@@ -32,7 +32,8 @@ const (
 	// Permits stopping nodes at once, replaces their replicas, and then removes
 	// them from the routing map.
 	Operation_REMOVE Operation_Kind = 2
-	// Permits stopping nodes until ReleaseNodes. It never expires.
+	// Permits stopping nodes until ReleaseNodes. It never expires, and a node
+	// has at most one.
 	Operation_MAINTENANCE Operation_Kind = 3
 	// Creates cells and moves their share of the routing keys to them.
 	Operation_ADD_CELLS Operation_Kind = 4
@@ -210,7 +211,13 @@ type Operation struct {
 	Obstacles []string               `protobuf:"bytes,8,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
 	StartTime *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// A dry run lists the replica moves that the operation would make now.
-	PlannedMoves  []*ReplicaMove `protobuf:"bytes,10,rep,name=planned_moves,json=plannedMoves,proto3" json:"planned_moves,omitempty"`
+	PlannedMoves []*ReplicaMove `protobuf:"bytes,10,rep,name=planned_moves,json=plannedMoves,proto3" json:"planned_moves,omitempty"`
+	// Set for an operation that takes nodes or cells out of the region.
+	ExposureBefore *Exposure `protobuf:"bytes,11,opt,name=exposure_before,json=exposureBefore,proto3" json:"exposure_before,omitempty"`
+	ExposureAfter  *Exposure `protobuf:"bytes,12,opt,name=exposure_after,json=exposureAfter,proto3" json:"exposure_after,omitempty"`
+	// Set for an ADD_CELLS with which the balancer gives this bucket its own cell.
+	Account       string `protobuf:"bytes,13,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket        string `protobuf:"bytes,14,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +322,105 @@ func (x *Operation) GetPlannedMoves() []*ReplicaMove {
 	return nil
 }
 
+func (x *Operation) GetExposureBefore() *Exposure {
+	if x != nil {
+		return x.ExposureBefore
+	}
+	return nil
+}
+
+func (x *Operation) GetExposureAfter() *Exposure {
+	if x != nil {
+		return x.ExposureAfter
+	}
+	return nil
+}
+
+func (x *Operation) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Operation) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+// Exposure describes how concentrated the data of a region is.
+type Exposure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that host a data cell.
+	NodeCount uint32 `protobuf:"varint,1,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	CellCount uint32 `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// The majority of one cell whose loss would stop the largest share of the buckets.
+	CriticalNodes  []string `protobuf:"bytes,3,rep,name=critical_nodes,json=criticalNodes,proto3" json:"critical_nodes,omitempty"`
+	BucketFraction float64  `protobuf:"fixed64,4,opt,name=bucket_fraction,json=bucketFraction,proto3" json:"bucket_fraction,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Exposure) Reset() {
+	*x = Exposure{}
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exposure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exposure) ProtoMessage() {}
+
+func (x *Exposure) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
+func (*Exposure) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Exposure) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *Exposure) GetCellCount() uint32 {
+	if x != nil {
+		return x.CellCount
+	}
+	return 0
+}
+
+func (x *Exposure) GetCriticalNodes() []string {
+	if x != nil {
+		return x.CriticalNodes
+	}
+	return nil
+}
+
+func (x *Exposure) GetBucketFraction() float64 {
+	if x != nil {
+		return x.BucketFraction
+	}
+	return 0
+}
+
 type ReplicaMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -326,7 +432,7 @@ type ReplicaMove struct {
 
 func (x *ReplicaMove) Reset() {
 	*x = ReplicaMove{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +444,7 @@ func (x *ReplicaMove) String() string {
 func (*ReplicaMove) ProtoMessage() {}
 
 func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +457,7 @@ func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMove.ProtoReflect.Descriptor instead.
 func (*ReplicaMove) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaMove) GetCell() string {
@@ -385,14 +491,16 @@ type StartOperationRequest struct {
 	// The number of new cells for ADD_CELLS.
 	CellCount uint32 `protobuf:"varint,5,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	// The cells for REMOVE_CELLS.
-	Cells         []string `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cells []string `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
+	// Must equal Refusal.required_confirmed_count of a request that was refused with one.
+	ConfirmedCount uint32 `protobuf:"varint,7,opt,name=confirmed_count,json=confirmedCount,proto3" json:"confirmed_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartOperationRequest) Reset() {
 	*x = StartOperationRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +512,7 @@ func (x *StartOperationRequest) String() string {
 func (*StartOperationRequest) ProtoMessage() {}
 
 func (x *StartOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +525,7 @@ func (x *StartOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOperationRequest.ProtoReflect.Descriptor instead.
 func (*StartOperationRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StartOperationRequest) GetId() string {
@@ -462,18 +570,27 @@ func (x *StartOperationRequest) GetCells() []string {
 	return nil
 }
 
+func (x *StartOperationRequest) GetConfirmedCount() uint32 {
+	if x != nil {
+		return x.ConfirmedCount
+	}
+	return 0
+}
+
 type ReleaseNodesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Operation_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=cellindex.v1.Operation_Kind" json:"kind,omitempty"`
-	Selector      *NodeSelector          `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
-	DryRun        bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     Operation_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=cellindex.v1.Operation_Kind" json:"kind,omitempty"`
+	Selector *NodeSelector          `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
+	DryRun   bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// If set, the request is refused if another operation of the kind holds one of the nodes.
+	OperationId   string `protobuf:"bytes,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseNodesRequest) Reset() {
 	*x = ReleaseNodesRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +602,7 @@ func (x *ReleaseNodesRequest) String() string {
 func (*ReleaseNodesRequest) ProtoMessage() {}
 
 func (x *ReleaseNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +615,7 @@ func (x *ReleaseNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseNodesRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReleaseNodesRequest) GetKind() Operation_Kind {
@@ -522,19 +639,73 @@ func (x *ReleaseNodesRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *ReleaseNodesRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+type CancelOperationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelOperationRequest) Reset() {
+	*x = CancelOperationRequest{}
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelOperationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelOperationRequest) ProtoMessage() {}
+
+func (x *CancelOperationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelOperationRequest.ProtoReflect.Descriptor instead.
+func (*CancelOperationRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CancelOperationRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cells that would be left without a majority of healthy voters.
 	Cells []*Refusal_Cell `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
 	// The largest subset of the request that was found to keep every majority.
-	SafeNodes     []string `protobuf:"bytes,2,rep,name=safe_nodes,json=safeNodes,proto3" json:"safe_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SafeNodes []string `protobuf:"bytes,2,rep,name=safe_nodes,json=safeNodes,proto3" json:"safe_nodes,omitempty"`
+	// The number of nodes or cells that the request and those of the last hour take
+	// out of the region, if that is over 40% of them.
+	RequiredConfirmedCount uint32 `protobuf:"varint,3,opt,name=required_confirmed_count,json=requiredConfirmedCount,proto3" json:"required_confirmed_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +717,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +730,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetCells() []*Refusal_Cell {
@@ -576,6 +747,13 @@ func (x *Refusal) GetSafeNodes() []string {
 	return nil
 }
 
+func (x *Refusal) GetRequiredConfirmedCount() uint32 {
+	if x != nil {
+		return x.RequiredConfirmedCount
+	}
+	return 0
+}
+
 type ListOperationsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -584,7 +762,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +774,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +787,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type ListOperationsResponse struct {
@@ -625,7 +803,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +815,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +828,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListOperationsResponse) GetOperations() []*Operation {
@@ -682,7 +860,7 @@ type PlanMaintenanceRequest struct {
 
 func (x *PlanMaintenanceRequest) Reset() {
 	*x = PlanMaintenanceRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +872,7 @@ func (x *PlanMaintenanceRequest) String() string {
 func (*PlanMaintenanceRequest) ProtoMessage() {}
 
 func (x *PlanMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +885,7 @@ func (x *PlanMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*PlanMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type MaintenancePlan struct {
@@ -720,7 +898,7 @@ type MaintenancePlan struct {
 
 func (x *MaintenancePlan) Reset() {
 	*x = MaintenancePlan{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +910,7 @@ func (x *MaintenancePlan) String() string {
 func (*MaintenancePlan) ProtoMessage() {}
 
 func (x *MaintenancePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +923,7 @@ func (x *MaintenancePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenancePlan.ProtoReflect.Descriptor instead.
 func (*MaintenancePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MaintenancePlan) GetWaves() []*NodeSelector {
@@ -757,20 +935,22 @@ func (x *MaintenancePlan) GetWaves() []*NodeSelector {
 
 type Automation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No drain, repair, move or leadership transfer starts another step.
+	// No operation, repair, move or leadership transfer starts another step.
 	Paused *bool `protobuf:"varint,1,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
 	// How long a node must be unreachable before its replicas are replaced.
 	RepairDelay *durationpb.Duration `protobuf:"bytes,2,opt,name=repair_delay,json=repairDelay,proto3" json:"repair_delay,omitempty"`
 	// The balancer moves buckets out of a cell that stays above either limit.
 	MaxCellCallsPerSecond uint64 `protobuf:"varint,3,opt,name=max_cell_calls_per_second,json=maxCellCallsPerSecond,proto3" json:"max_cell_calls_per_second,omitempty"`
 	MaxCellRecordCount    uint64 `protobuf:"varint,4,opt,name=max_cell_record_count,json=maxCellRecordCount,proto3" json:"max_cell_record_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// In a request: makes the present exposure the expected one, which ends the problem isolation_lost.
+	AcceptExposure bool `protobuf:"varint,5,opt,name=accept_exposure,json=acceptExposure,proto3" json:"accept_exposure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Automation) Reset() {
 	*x = Automation{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +962,7 @@ func (x *Automation) String() string {
 func (*Automation) ProtoMessage() {}
 
 func (x *Automation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +975,7 @@ func (x *Automation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Automation.ProtoReflect.Descriptor instead.
 func (*Automation) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Automation) GetPaused() bool {
@@ -826,6 +1006,13 @@ func (x *Automation) GetMaxCellRecordCount() uint64 {
 	return 0
 }
 
+func (x *Automation) GetAcceptExposure() bool {
+	if x != nil {
+		return x.AcceptExposure
+	}
+	return false
+}
+
 type RecreateCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -839,7 +1026,7 @@ type RecreateCellRequest struct {
 
 func (x *RecreateCellRequest) Reset() {
 	*x = RecreateCellRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1038,7 @@ func (x *RecreateCellRequest) String() string {
 func (*RecreateCellRequest) ProtoMessage() {}
 
 func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1051,7 @@ func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecreateCellRequest.ProtoReflect.Descriptor instead.
 func (*RecreateCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecreateCellRequest) GetCell() string {
@@ -900,7 +1087,7 @@ type RepairSpansRequest struct {
 
 func (x *RepairSpansRequest) Reset() {
 	*x = RepairSpansRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1099,7 @@ func (x *RepairSpansRequest) String() string {
 func (*RepairSpansRequest) ProtoMessage() {}
 
 func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1112,7 @@ func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairSpansRequest.ProtoReflect.Descriptor instead.
 func (*RepairSpansRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RepairSpansRequest) GetDryRun() bool {
@@ -951,7 +1138,7 @@ type RecoverControlRequest struct {
 
 func (x *RecoverControlRequest) Reset() {
 	*x = RecoverControlRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1150,7 @@ func (x *RecoverControlRequest) String() string {
 func (*RecoverControlRequest) ProtoMessage() {}
 
 func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1163,7 @@ func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverControlRequest.ProtoReflect.Descriptor instead.
 func (*RecoverControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoverControlRequest) GetDryRun() bool {
@@ -1004,7 +1191,7 @@ type ControlRecovery struct {
 
 func (x *ControlRecovery) Reset() {
 	*x = ControlRecovery{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1203,7 @@ func (x *ControlRecovery) String() string {
 func (*ControlRecovery) ProtoMessage() {}
 
 func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1216,7 @@ func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRecovery.ProtoReflect.Descriptor instead.
 func (*ControlRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControlRecovery) GetControlEpoch() uint64 {
@@ -1097,7 +1284,7 @@ type Refusal_Cell struct {
 
 func (x *Refusal_Cell) Reset() {
 	*x = Refusal_Cell{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1296,7 @@ func (x *Refusal_Cell) String() string {
 func (*Refusal_Cell) ProtoMessage() {}
 
 func (x *Refusal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1309,7 @@ func (x *Refusal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal_Cell.ProtoReflect.Descriptor instead.
 func (*Refusal_Cell) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Refusal_Cell) GetCell() string {
@@ -1174,7 +1361,7 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x1capi/cellindex/v1/admin.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\":\n" +
 	"\fNodeSelector\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
-	"\x05racks\x18\x02 \x03(\tR\x05racks\"\xc5\x04\n" +
+	"\x05racks\x18\x02 \x03(\tR\x05racks\"\xf7\x05\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x123\n" +
@@ -1189,7 +1376,11 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12>\n" +
 	"\rplanned_moves\x18\n" +
-	" \x03(\v2\x19.cellindex.v1.ReplicaMoveR\fplannedMoves\"e\n" +
+	" \x03(\v2\x19.cellindex.v1.ReplicaMoveR\fplannedMoves\x12?\n" +
+	"\x0fexposure_before\x18\v \x01(\v2\x16.cellindex.v1.ExposureR\x0eexposureBefore\x12=\n" +
+	"\x0eexposure_after\x18\f \x01(\v2\x16.cellindex.v1.ExposureR\rexposureAfter\x12\x18\n" +
+	"\aaccount\x18\r \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x0e \x01(\tR\x06bucket\"e\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\n" +
@@ -1203,11 +1394,18 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\aPLANNED\x10\x01\x12\v\n" +
 	"\aRUNNING\x10\x02\x12\r\n" +
 	"\tSUCCEEDED\x10\x03\x12\f\n" +
-	"\bCANCELED\x10\x04\"[\n" +
+	"\bCANCELED\x10\x04\"\x98\x01\n" +
+	"\bExposure\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x01 \x01(\rR\tnodeCount\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\x12%\n" +
+	"\x0ecritical_nodes\x18\x03 \x03(\tR\rcriticalNodes\x12'\n" +
+	"\x0fbucket_fraction\x18\x04 \x01(\x01R\x0ebucketFraction\"[\n" +
 	"\vReplicaMove\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
-	"\vdestination\x18\x03 \x01(\tR\vdestination\"\xdf\x01\n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\"\x88\x02\n" +
 	"\x15StartOperationRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x12\x17\n" +
@@ -1215,15 +1413,20 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\bselector\x18\x04 \x01(\v2\x1a.cellindex.v1.NodeSelectorR\bselector\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x05 \x01(\rR\tcellCount\x12\x14\n" +
-	"\x05cells\x18\x06 \x03(\tR\x05cells\"\x98\x01\n" +
+	"\x05cells\x18\x06 \x03(\tR\x05cells\x12'\n" +
+	"\x0fconfirmed_count\x18\a \x01(\rR\x0econfirmedCount\"\xbb\x01\n" +
 	"\x13ReleaseNodesRequest\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x126\n" +
 	"\bselector\x18\x02 \x01(\v2\x1a.cellindex.v1.NodeSelectorR\bselector\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xbe\x02\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12!\n" +
+	"\foperation_id\x18\x04 \x01(\tR\voperationId\"(\n" +
+	"\x16CancelOperationRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xf8\x02\n" +
 	"\aRefusal\x120\n" +
 	"\x05cells\x18\x01 \x03(\v2\x1a.cellindex.v1.Refusal.CellR\x05cells\x12\x1d\n" +
 	"\n" +
-	"safe_nodes\x18\x02 \x03(\tR\tsafeNodes\x1a\xe1\x01\n" +
+	"safe_nodes\x18\x02 \x03(\tR\tsafeNodes\x128\n" +
+	"\x18required_confirmed_count\x18\x03 \x01(\rR\x16requiredConfirmedCount\x1a\xe1\x01\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vvoter_count\x18\x02 \x01(\rR\n" +
@@ -1243,13 +1446,14 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x14pending_repair_count\x18\x03 \x01(\rR\x12pendingRepairCount\"\x18\n" +
 	"\x16PlanMaintenanceRequest\"C\n" +
 	"\x0fMaintenancePlan\x120\n" +
-	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\"\xdf\x01\n" +
+	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\"\x88\x02\n" +
 	"\n" +
 	"Automation\x12\x1b\n" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x12<\n" +
 	"\frepair_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\vrepairDelay\x128\n" +
 	"\x19max_cell_calls_per_second\x18\x03 \x01(\x04R\x15maxCellCallsPerSecond\x121\n" +
-	"\x15max_cell_record_count\x18\x04 \x01(\x04R\x12maxCellRecordCountB\t\n" +
+	"\x15max_cell_record_count\x18\x04 \x01(\x04R\x12maxCellRecordCount\x12'\n" +
+	"\x0faccept_exposure\x18\x05 \x01(\bR\x0eacceptExposureB\t\n" +
 	"\a_paused\"k\n" +
 	"\x13RecreateCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
@@ -1272,10 +1476,11 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x06 \x03(\v2\x17.cellindex.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost2\xa2\x05\n" +
+	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost2\xf4\x05\n" +
 	"\fAdminService\x12N\n" +
 	"\x0eStartOperation\x12#.cellindex.v1.StartOperationRequest\x1a\x17.cellindex.v1.Operation\x12M\n" +
-	"\fReleaseNodes\x12!.cellindex.v1.ReleaseNodesRequest\x1a\x1a.cellindex.v1.NodeSelector\x12[\n" +
+	"\fReleaseNodes\x12!.cellindex.v1.ReleaseNodesRequest\x1a\x1a.cellindex.v1.NodeSelector\x12P\n" +
+	"\x0fCancelOperation\x12$.cellindex.v1.CancelOperationRequest\x1a\x17.cellindex.v1.Operation\x12[\n" +
 	"\x0eListOperations\x12#.cellindex.v1.ListOperationsRequest\x1a$.cellindex.v1.ListOperationsResponse\x12V\n" +
 	"\x0fPlanMaintenance\x12$.cellindex.v1.PlanMaintenanceRequest\x1a\x1d.cellindex.v1.MaintenancePlan\x12F\n" +
 	"\x10UpdateAutomation\x12\x18.cellindex.v1.Automation\x1a\x18.cellindex.v1.Automation\x12Q\n" +
@@ -1296,68 +1501,74 @@ func file_api_cellindex_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(Operation_Kind)(0),            // 0: cellindex.v1.Operation.Kind
 	(Operation_State)(0),           // 1: cellindex.v1.Operation.State
 	(*NodeSelector)(nil),           // 2: cellindex.v1.NodeSelector
 	(*Operation)(nil),              // 3: cellindex.v1.Operation
-	(*ReplicaMove)(nil),            // 4: cellindex.v1.ReplicaMove
-	(*StartOperationRequest)(nil),  // 5: cellindex.v1.StartOperationRequest
-	(*ReleaseNodesRequest)(nil),    // 6: cellindex.v1.ReleaseNodesRequest
-	(*Refusal)(nil),                // 7: cellindex.v1.Refusal
-	(*ListOperationsRequest)(nil),  // 8: cellindex.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil), // 9: cellindex.v1.ListOperationsResponse
-	(*PlanMaintenanceRequest)(nil), // 10: cellindex.v1.PlanMaintenanceRequest
-	(*MaintenancePlan)(nil),        // 11: cellindex.v1.MaintenancePlan
-	(*Automation)(nil),             // 12: cellindex.v1.Automation
-	(*RecreateCellRequest)(nil),    // 13: cellindex.v1.RecreateCellRequest
-	(*RepairSpansRequest)(nil),     // 14: cellindex.v1.RepairSpansRequest
-	(*RecoverControlRequest)(nil),  // 15: cellindex.v1.RecoverControlRequest
-	(*ControlRecovery)(nil),        // 16: cellindex.v1.ControlRecovery
-	(*Refusal_Cell)(nil),           // 17: cellindex.v1.Refusal.Cell
-	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
-	(*CellRecoveryPlan)(nil),       // 20: cellindex.v1.CellRecoveryPlan
-	(*SpanRepairPlan)(nil),         // 21: cellindex.v1.SpanRepairPlan
+	(*Exposure)(nil),               // 4: cellindex.v1.Exposure
+	(*ReplicaMove)(nil),            // 5: cellindex.v1.ReplicaMove
+	(*StartOperationRequest)(nil),  // 6: cellindex.v1.StartOperationRequest
+	(*ReleaseNodesRequest)(nil),    // 7: cellindex.v1.ReleaseNodesRequest
+	(*CancelOperationRequest)(nil), // 8: cellindex.v1.CancelOperationRequest
+	(*Refusal)(nil),                // 9: cellindex.v1.Refusal
+	(*ListOperationsRequest)(nil),  // 10: cellindex.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil), // 11: cellindex.v1.ListOperationsResponse
+	(*PlanMaintenanceRequest)(nil), // 12: cellindex.v1.PlanMaintenanceRequest
+	(*MaintenancePlan)(nil),        // 13: cellindex.v1.MaintenancePlan
+	(*Automation)(nil),             // 14: cellindex.v1.Automation
+	(*RecreateCellRequest)(nil),    // 15: cellindex.v1.RecreateCellRequest
+	(*RepairSpansRequest)(nil),     // 16: cellindex.v1.RepairSpansRequest
+	(*RecoverControlRequest)(nil),  // 17: cellindex.v1.RecoverControlRequest
+	(*ControlRecovery)(nil),        // 18: cellindex.v1.ControlRecovery
+	(*Refusal_Cell)(nil),           // 19: cellindex.v1.Refusal.Cell
+	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 21: google.protobuf.Duration
+	(*CellRecoveryPlan)(nil),       // 22: cellindex.v1.CellRecoveryPlan
+	(*SpanRepairPlan)(nil),         // 23: cellindex.v1.SpanRepairPlan
 }
 var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Operation.kind:type_name -> cellindex.v1.Operation.Kind
 	1,  // 1: cellindex.v1.Operation.state:type_name -> cellindex.v1.Operation.State
-	18, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
-	4,  // 3: cellindex.v1.Operation.planned_moves:type_name -> cellindex.v1.ReplicaMove
-	0,  // 4: cellindex.v1.StartOperationRequest.kind:type_name -> cellindex.v1.Operation.Kind
-	2,  // 5: cellindex.v1.StartOperationRequest.selector:type_name -> cellindex.v1.NodeSelector
-	0,  // 6: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
-	2,  // 7: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
-	17, // 8: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
-	3,  // 9: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
-	12, // 10: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
-	2,  // 11: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
-	19, // 12: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
-	12, // 13: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
-	3,  // 14: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
-	5,  // 15: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
-	6,  // 16: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
-	8,  // 17: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
-	10, // 18: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
-	12, // 19: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
-	13, // 20: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
-	14, // 21: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
-	15, // 22: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
-	3,  // 23: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
-	2,  // 24: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
-	9,  // 25: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
-	11, // 26: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
-	12, // 27: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
-	20, // 28: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
-	21, // 29: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
-	16, // 30: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
+	5,  // 3: cellindex.v1.Operation.planned_moves:type_name -> cellindex.v1.ReplicaMove
+	4,  // 4: cellindex.v1.Operation.exposure_before:type_name -> cellindex.v1.Exposure
+	4,  // 5: cellindex.v1.Operation.exposure_after:type_name -> cellindex.v1.Exposure
+	0,  // 6: cellindex.v1.StartOperationRequest.kind:type_name -> cellindex.v1.Operation.Kind
+	2,  // 7: cellindex.v1.StartOperationRequest.selector:type_name -> cellindex.v1.NodeSelector
+	0,  // 8: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
+	2,  // 9: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
+	19, // 10: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
+	3,  // 11: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
+	14, // 12: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
+	2,  // 13: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
+	21, // 14: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
+	14, // 15: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
+	3,  // 16: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
+	6,  // 17: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
+	7,  // 18: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
+	8,  // 19: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
+	10, // 20: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
+	12, // 21: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
+	14, // 22: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
+	15, // 23: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
+	16, // 24: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
+	17, // 25: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
+	3,  // 26: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
+	2,  // 27: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
+	3,  // 28: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
+	11, // 29: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
+	13, // 30: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
+	14, // 31: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
+	22, // 32: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
+	23, // 33: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
+	18, // 34: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_admin_proto_init() }
@@ -1366,14 +1577,14 @@ func file_api_cellindex_v1_admin_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_cellindex_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_admin_proto_rawDesc), len(file_api_cellindex_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	AdminService_StartOperation_FullMethodName   = "/cellindex.v1.AdminService/StartOperation"
 	AdminService_ReleaseNodes_FullMethodName     = "/cellindex.v1.AdminService/ReleaseNodes"
+	AdminService_CancelOperation_FullMethodName  = "/cellindex.v1.AdminService/CancelOperation"
 	AdminService_ListOperations_FullMethodName   = "/cellindex.v1.AdminService/ListOperations"
 	AdminService_PlanMaintenance_FullMethodName  = "/cellindex.v1.AdminService/PlanMaintenance"
 	AdminService_UpdateAutomation_FullMethodName = "/cellindex.v1.AdminService/UpdateAutomation"
@@ -42,6 +43,8 @@ type AdminServiceClient interface {
 	// Takes nodes out of their operations of one kind: ends maintenance, or
 	// cancels a drain or removal and lets the nodes receive replicas again.
 	ReleaseNodes(ctx context.Context, in *ReleaseNodesRequest, opts ...grpc.CallOption) (*NodeSelector, error)
+	// Ends an operation of any kind, and cancels its moves. Repeating it changes nothing.
+	CancelOperation(ctx context.Context, in *CancelOperationRequest, opts ...grpc.CallOption) (*Operation, error)
 	ListOperations(ctx context.Context, in *ListOperationsRequest, opts ...grpc.CallOption) (*ListOperationsResponse, error)
 	PlanMaintenance(ctx context.Context, in *PlanMaintenanceRequest, opts ...grpc.CallOption) (*MaintenancePlan, error)
 	// Changes the fields that are set, and returns all of them.
@@ -77,6 +80,16 @@ func (c *adminServiceClient) ReleaseNodes(ctx context.Context, in *ReleaseNodesR
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeSelector)
 	err := c.cc.Invoke(ctx, AdminService_ReleaseNodes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) CancelOperation(ctx context.Context, in *CancelOperationRequest, opts ...grpc.CallOption) (*Operation, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Operation)
+	err := c.cc.Invoke(ctx, AdminService_CancelOperation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +169,8 @@ type AdminServiceServer interface {
 	// Takes nodes out of their operations of one kind: ends maintenance, or
 	// cancels a drain or removal and lets the nodes receive replicas again.
 	ReleaseNodes(context.Context, *ReleaseNodesRequest) (*NodeSelector, error)
+	// Ends an operation of any kind, and cancels its moves. Repeating it changes nothing.
+	CancelOperation(context.Context, *CancelOperationRequest) (*Operation, error)
 	ListOperations(context.Context, *ListOperationsRequest) (*ListOperationsResponse, error)
 	PlanMaintenance(context.Context, *PlanMaintenanceRequest) (*MaintenancePlan, error)
 	// Changes the fields that are set, and returns all of them.
@@ -182,6 +197,9 @@ func (UnimplementedAdminServiceServer) StartOperation(context.Context, *StartOpe
 }
 func (UnimplementedAdminServiceServer) ReleaseNodes(context.Context, *ReleaseNodesRequest) (*NodeSelector, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseNodes not implemented")
+}
+func (UnimplementedAdminServiceServer) CancelOperation(context.Context, *CancelOperationRequest) (*Operation, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelOperation not implemented")
 }
 func (UnimplementedAdminServiceServer) ListOperations(context.Context, *ListOperationsRequest) (*ListOperationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListOperations not implemented")
@@ -254,6 +272,24 @@ func _AdminService_ReleaseNodes_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).ReleaseNodes(ctx, req.(*ReleaseNodesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_CancelOperation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelOperationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).CancelOperation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_CancelOperation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).CancelOperation(ctx, req.(*CancelOperationRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -380,6 +416,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReleaseNodes",
 			Handler:    _AdminService_ReleaseNodes_Handler,
+		},
+		{
+			MethodName: "CancelOperation",
+			Handler:    _AdminService_CancelOperation_Handler,
 		},
 		{
 			MethodName: "ListOperations",

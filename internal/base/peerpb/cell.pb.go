@@ -1049,8 +1049,10 @@ type CellLoad struct {
 	RetainedResultCount uint64 `protobuf:"varint,4,opt,name=retained_result_count,json=retainedResultCount,proto3" json:"retained_result_count,omitempty"`
 	// The part of reads_per_second that followers answer.
 	FollowerReadsPerSecond float64 `protobuf:"fixed64,5,opt,name=follower_reads_per_second,json=followerReadsPerSecond,proto3" json:"follower_reads_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The cores with which the leader evaluates and encodes its reads, from a sample.
+	ReadCores     float64 `protobuf:"fixed64,20,opt,name=read_cores,json=readCores,proto3" json:"read_cores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellLoad) Reset() {
@@ -1118,11 +1120,19 @@ func (x *CellLoad) GetFollowerReadsPerSecond() float64 {
 	return 0
 }
 
+func (x *CellLoad) GetReadCores() float64 {
+	if x != nil {
+		return x.ReadCores
+	}
+	return 0
+}
+
 type BucketLoad struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Bucket          *BucketSize            `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	ReadsPerSecond  float64                `protobuf:"fixed64,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64                `protobuf:"fixed64,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	ReadCores       float64                `protobuf:"fixed64,4,opt,name=read_cores,json=readCores,proto3" json:"read_cores,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1174,6 +1184,13 @@ func (x *BucketLoad) GetReadsPerSecond() float64 {
 func (x *BucketLoad) GetWritesPerSecond() float64 {
 	if x != nil {
 		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *BucketLoad) GetReadCores() float64 {
+	if x != nil {
+		return x.ReadCores
 	}
 	return 0
 }
@@ -1440,18 +1457,22 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"duplicates\x18\x03 \x01(\x04R\n" +
 	"duplicates\x12\x1c\n" +
 	"\tredirects\x18\x04 \x01(\x04R\tredirects\x12,\n" +
-	"\x12disk_full_refusals\x18\x05 \x01(\x04R\x10diskFullRefusals\"\x97\x02\n" +
+	"\x12disk_full_refusals\x18\x05 \x01(\x04R\x10diskFullRefusals\"\xb6\x02\n" +
 	"\bCellLoad\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12F\n" +
 	"\x0fbusiest_buckets\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.BucketLoadR\x0ebusiestBuckets\x122\n" +
 	"\x15retained_result_count\x18\x04 \x01(\x04R\x13retainedResultCount\x129\n" +
-	"\x19follower_reads_per_second\x18\x05 \x01(\x01R\x16followerReadsPerSecond\"\x99\x01\n" +
+	"\x19follower_reads_per_second\x18\x05 \x01(\x01R\x16followerReadsPerSecond\x12\x1d\n" +
+	"\n" +
+	"read_cores\x18\x14 \x01(\x01R\treadCores\"\xb8\x01\n" +
 	"\n" +
 	"BucketLoad\x125\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.BucketSizeR\x06bucket\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
-	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\"\xc4\x02\n" +
+	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
+	"\n" +
+	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xc4\x02\n" +
 	"\fCellContents\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12!\n" +

@@ -403,6 +403,7 @@ func (m *CellLoad) CloneVT() *CellLoad {
 	r.WritesPerSecond = m.WritesPerSecond
 	r.RetainedResultCount = m.RetainedResultCount
 	r.FollowerReadsPerSecond = m.FollowerReadsPerSecond
+	r.ReadCores = m.ReadCores
 	if rhs := m.BusiestBuckets; rhs != nil {
 		tmpContainer := make([]*BucketLoad, len(rhs))
 		for k, v := range rhs {
@@ -429,6 +430,7 @@ func (m *BucketLoad) CloneVT() *BucketLoad {
 	r.Bucket = m.Bucket.CloneVT()
 	r.ReadsPerSecond = m.ReadsPerSecond
 	r.WritesPerSecond = m.WritesPerSecond
+	r.ReadCores = m.ReadCores
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1101,6 +1103,9 @@ func (this *CellLoad) EqualVT(that *CellLoad) bool {
 	if this.FollowerReadsPerSecond != that.FollowerReadsPerSecond {
 		return false
 	}
+	if this.ReadCores != that.ReadCores {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1124,6 +1129,9 @@ func (this *BucketLoad) EqualVT(that *BucketLoad) bool {
 		return false
 	}
 	if this.WritesPerSecond != that.WritesPerSecond {
+		return false
+	}
+	if this.ReadCores != that.ReadCores {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2181,6 +2189,14 @@ func (m *CellLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadCores != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ReadCores))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.FollowerReadsPerSecond != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.FollowerReadsPerSecond))))
@@ -2248,6 +2264,12 @@ func (m *BucketLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadCores != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ReadCores))))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.WritesPerSecond != 0 {
 		i -= 8
@@ -2822,6 +2844,9 @@ func (m *CellLoad) SizeVT() (n int) {
 	if m.FollowerReadsPerSecond != 0 {
 		n += 9
 	}
+	if m.ReadCores != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2840,6 +2865,9 @@ func (m *BucketLoad) SizeVT() (n int) {
 		n += 9
 	}
 	if m.WritesPerSecond != 0 {
+		n += 9
+	}
+	if m.ReadCores != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5282,6 +5310,17 @@ func (m *CellLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.FollowerReadsPerSecond = float64(math.Float64frombits(v))
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadCores", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReadCores = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5391,6 +5430,17 @@ func (m *BucketLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.WritesPerSecond = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadCores", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReadCores = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

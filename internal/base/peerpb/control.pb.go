@@ -130,8 +130,14 @@ type ControlState struct {
 	PendingCells []*v1.RoutingCell `protobuf:"bytes,9,rep,name=pending_cells,json=pendingCells,proto3" json:"pending_cells,omitempty"`
 	// That of the data cells, in nanoseconds. Absent until one of them has served.
 	GarbageGracePeriod *int64 `protobuf:"varint,10,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3,oneof" json:"garbage_grace_period,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// When a drain or removal of the last hour took each data node or cell, in Unix seconds.
+	Withdrawals []*Withdrawal `protobuf:"bytes,11,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// Exposure.bucket_fraction before the first withdrawal that needed a confirmation, or 0.
+	ExpectedExposure float64 `protobuf:"fixed64,12,opt,name=expected_exposure,json=expectedExposure,proto3" json:"expected_exposure,omitempty"`
+	// An operator has set automation.max_cell_calls_per_second.
+	HasCallRateLimit bool `protobuf:"varint,13,opt,name=has_call_rate_limit,json=hasCallRateLimit,proto3" json:"has_call_rate_limit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -234,6 +240,87 @@ func (x *ControlState) GetGarbageGracePeriod() int64 {
 	return 0
 }
 
+func (x *ControlState) GetWithdrawals() []*Withdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *ControlState) GetExpectedExposure() float64 {
+	if x != nil {
+		return x.ExpectedExposure
+	}
+	return 0
+}
+
+func (x *ControlState) GetHasCallRateLimit() bool {
+	if x != nil {
+		return x.HasCallRateLimit
+	}
+	return false
+}
+
+type Withdrawal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Cells         []string               `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawal) Reset() {
+	*x = Withdrawal{}
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawal) ProtoMessage() {}
+
+func (x *Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
+func (*Withdrawal) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Withdrawal) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetCells() []string {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 var File_internal_base_peerpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_control_proto_rawDesc = "" +
@@ -242,7 +329,7 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
-	"\x14RegisterNodeResponse\"\xea\x03\n" +
+	"\x14RegisterNodeResponse\"\x87\x05\n" +
 	"\fControlState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x128\n" +
@@ -259,8 +346,16 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"nextCellId\x12>\n" +
 	"\rpending_cells\x18\t \x03(\v2\x19.cellindex.v1.RoutingCellR\fpendingCells\x125\n" +
 	"\x14garbage_grace_period\x18\n" +
-	" \x01(\x03H\x00R\x12garbageGracePeriod\x88\x01\x01B\x17\n" +
-	"\x15_garbage_grace_period2q\n" +
+	" \x01(\x03H\x00R\x12garbageGracePeriod\x88\x01\x01\x12?\n" +
+	"\vwithdrawals\x18\v \x03(\v2\x1d.cellindex.peer.v1.WithdrawalR\vwithdrawals\x12+\n" +
+	"\x11expected_exposure\x18\f \x01(\x01R\x10expectedExposure\x12-\n" +
+	"\x13has_call_rate_limit\x18\r \x01(\bR\x10hasCallRateLimitB\x17\n" +
+	"\x15_garbage_grace_period\"L\n" +
+	"\n" +
+	"Withdrawal\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x14\n" +
+	"\x05cells\x18\x03 \x03(\tR\x05cells2q\n" +
 	"\x0eControlService\x12_\n" +
 	"\fRegisterNode\x12&.cellindex.peer.v1.RegisterNodeRequest\x1a'.cellindex.peer.v1.RegisterNodeResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
@@ -276,30 +371,32 @@ func file_internal_base_peerpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_control_proto_rawDescData
 }
 
-var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_base_peerpb_control_proto_goTypes = []any{
 	(*RegisterNodeRequest)(nil),  // 0: cellindex.peer.v1.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil), // 1: cellindex.peer.v1.RegisterNodeResponse
 	(*ControlState)(nil),         // 2: cellindex.peer.v1.ControlState
-	(*v1.RoutingNode)(nil),       // 3: cellindex.v1.RoutingNode
-	(*v1.Automation)(nil),        // 4: cellindex.v1.Automation
-	(*v1.Operation)(nil),         // 5: cellindex.v1.Operation
-	(*v1.Move)(nil),              // 6: cellindex.v1.Move
-	(*v1.RoutingCell)(nil),       // 7: cellindex.v1.RoutingCell
+	(*Withdrawal)(nil),           // 3: cellindex.peer.v1.Withdrawal
+	(*v1.RoutingNode)(nil),       // 4: cellindex.v1.RoutingNode
+	(*v1.Automation)(nil),        // 5: cellindex.v1.Automation
+	(*v1.Operation)(nil),         // 6: cellindex.v1.Operation
+	(*v1.Move)(nil),              // 7: cellindex.v1.Move
+	(*v1.RoutingCell)(nil),       // 8: cellindex.v1.RoutingCell
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
-	3, // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
-	4, // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
-	5, // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
-	6, // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
-	7, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
-	0, // 5: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
-	1, // 6: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
+	5, // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
+	6, // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
+	7, // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
+	8, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
+	3, // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
+	0, // 6: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
+	1, // 7: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_control_proto_init() }
@@ -314,7 +411,7 @@ func file_internal_base_peerpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_control_proto_rawDesc), len(file_internal_base_peerpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

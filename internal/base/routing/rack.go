@@ -20,3 +20,6 @@ func NormalizeRack(name string) string {
 	}
 	return strings.TrimSuffix(strings.Join(tokens, ""), "-")
 }
+
+// IsSameRack reports whether two rack names denote one failure domain.
+func IsSameRack(first, second string) bool { return NormalizeRack(first) == NormalizeRack(second) }
