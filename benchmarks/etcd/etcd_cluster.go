@@ -8,11 +8,15 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
+	grpccredentials "google.golang.org/grpc/credentials"
 
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
@@ -20,9 +24,10 @@ import (
 
 const (
 	// memberSubcommand makes this program an etcd member. A memberConfig in JSON follows it.
-	memberSubcommand = "etcd-member"
-	loopbackHost     = "127.0.0.1"
-	backendQuota     = 16 << 30
+	memberSubcommand     = "etcd-member"
+	loopbackHost         = "127.0.0.1"
+	connectionsPerMember = 2
+	backendQuota         = 16 << 30
 )
 
 type memberConfig struct {
@@ -39,7 +44,10 @@ func formatMemberName(index int) string { return fmt.Sprintf("etcd-%d", index+1)
 
 func (c memberConfig) certsDirectory() string { return filepath.Join(c.Directory, "etcd-certs") }
 
-func (e *experiment) startEtcd(context.Context) (*system, error) {
+// etcdCluster is one cluster, with two ways to call it.
+type etcdCluster struct{ batched, unbatched *system }
+
+func (e *experiment) startEtcd(ctx context.Context) (*etcdCluster, error) {
 	config := memberConfig{Directory: e.directory}
 	if err := config.chooseAddresses(); err != nil {
 		return nil, err
@@ -48,21 +56,31 @@ func (e *experiment) startEtcd(context.Context) (*system, error) {
 	if err != nil {
 		return nil, err
 	}
-	target, err := dialEtcd(config.Addresses[:], credentials.ClientConfig())
-	if err != nil {
-		return nil, err
+	unbatched, transportCredentials := &unbatchedStore{}, grpccredentials.NewTLS(credentials.ClientConfig())
+	for _, member := range slices.Repeat(config.Addresses[:], connectionsPerMember) {
+		connection, err := grpc.NewClient(member.GRPC, grpc.WithTransportCredentials(transportCredentials))
+		if err != nil {
+			return nil, err
+		}
+		e.addCleanup(func() { connection.Close() })
+		unbatched.clients = append(unbatched.clients, etcdserverpb.NewKVClient(connection))
 	}
-	e.addCleanup(target.close)
-	started := &system{name: "etcd", target: target, waitUntilServing: target.waitUntilServing}
+	var members []*devcluster.Process
 	for config.Index = range memberCount {
 		member, err := config.startProcess()
 		if err != nil {
 			return nil, err
 		}
 		e.addCleanup(member.Kill)
-		started.members = append(started.members, member)
+		members = append(members, member)
 	}
-	return started, nil
+	unbatchedTarget := newEtcdTarget(unbatched)
+	batchedTarget := unbatchedTarget
+	batchedTarget.store = startBatchedStore(ctx, unbatched.clients)
+	newSystem := func(name string, target etcdTarget) *system {
+		return &system{name: name, members: members, target: target, waitUntilServing: unbatched.waitUntilServing}
+	}
+	return &etcdCluster{newSystem("batched etcd", batchedTarget), newSystem("unbatched etcd", unbatchedTarget)}, nil
 }
 
 func (c *memberConfig) chooseAddresses() error {

@@ -25,18 +25,23 @@ type system struct {
 type experiment struct {
 	options
 	dataset   *workload.Dataset
-	cores     coreAssignment
+	cores     devcluster.CoreAssignment
 	directory string
 	cleanups  []func()
 }
 
 // comparison holds ratios of medians, each above 1 when cellindex is better.
 type comparison struct {
-	Workload             string  `json:"workload"`
-	Cellindex            series  `json:"cellindex"`
+	Workload  string `json:"workload"`
+	Cellindex series `json:"cellindex"`
+	// The main comparison is with batched calls, because the cellindex client batches too.
 	Etcd                 series  `json:"etcd,omitzero"`
 	ThroughputRatio      float64 `json:"throughput_ratio,omitzero"`
 	CPUPerOperationRatio float64 `json:"cpu_per_operation_ratio,omitzero"`
+
+	UnbatchedEtcd                 series  `json:"unbatched_etcd,omitzero"`
+	UnbatchedThroughputRatio      float64 `json:"unbatched_throughput_ratio,omitzero"`
+	UnbatchedCPUPerOperationRatio float64 `json:"unbatched_cpu_per_operation_ratio,omitzero"`
 }
 
 // series has one element per round.
@@ -45,8 +50,16 @@ type series struct {
 	CPUMicroseconds []float64 `json:"cpu_microseconds_per_call"`
 }
 
+// computeRatios returns values above 1 if s is better than other.
+func (s series) computeRatios(other series) (throughput, cpuPerOperation float64) {
+	return divideMedians(s.Rates, other.Rates), divideMedians(other.CPUMicroseconds, s.CPUMicroseconds)
+}
+
 func (e *experiment) run(ctx context.Context) (*comparison, error) {
-	cell, err := e.prepareSystem(ctx, e.startCell)
+	cell, err := e.startCell(ctx)
+	if err == nil {
+		err = e.prepareSystem(ctx, cell)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("prepare cellindex: %w", err)
 	}
@@ -54,24 +67,30 @@ func (e *experiment) run(ctx context.Context) (*comparison, error) {
 		err := e.measureAlternately(ctx, cell)
 		return &comparison{Workload: e.workload, Cellindex: cell.results}, err
 	}
-	etcd, err := e.prepareSystem(ctx, e.startEtcd)
+	etcd, err := e.startEtcd(ctx)
+	if err == nil {
+		err = e.prepareSystem(ctx, etcd.unbatched)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("prepare etcd: %w", err)
 	}
-	if err := e.measureAlternately(ctx, cell, etcd); err != nil {
+	if err := e.measureAlternately(ctx, cell, etcd.batched, etcd.unbatched); err != nil {
 		return nil, err
 	}
-	return &comparison{
-		Workload:             e.workload,
-		Cellindex:            cell.results,
-		Etcd:                 etcd.results,
-		ThroughputRatio:      divideMedians(cell.results.Rates, etcd.results.Rates),
-		CPUPerOperationRatio: divideMedians(etcd.results.CPUMicroseconds, cell.results.CPUMicroseconds),
-	}, nil
+	result := &comparison{
+		Workload:      e.workload,
+		Cellindex:     cell.results,
+		Etcd:          etcd.batched.results,
+		UnbatchedEtcd: etcd.unbatched.results,
+	}
+	result.ThroughputRatio, result.CPUPerOperationRatio = cell.results.computeRatios(result.Etcd)
+	result.UnbatchedThroughputRatio, result.UnbatchedCPUPerOperationRatio =
+		cell.results.computeRatios(result.UnbatchedEtcd)
+	return result, nil
 }
 
 func (e *experiment) measureAlternately(ctx context.Context, systems ...*system) error {
-	if err := e.cores.pinGenerator(); err != nil {
+	if err := e.cores.PinGenerators(); err != nil {
 		return err
 	}
 	for _, measured := range slices.Repeat(systems, e.roundCount) {
@@ -82,25 +101,20 @@ func (e *experiment) measureAlternately(ctx context.Context, systems ...*system)
 	return nil
 }
 
-// prepareSystem starts, preloads and restarts a system. etcd is much slower
-// without the restart.
-func (e *experiment) prepareSystem(ctx context.Context, start func(context.Context) (*system, error)) (*system, error) {
-	started, err := start(ctx)
-	if err != nil {
-		return nil, err
-	}
+// prepareSystem preloads a system and restarts it on its cores. etcd is much slower without the restart.
+func (e *experiment) prepareSystem(ctx context.Context, started *system) error {
 	if err := started.waitForStart(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	startTime := time.Now()
 	if err := bench.Preload(ctx, started.target, e.dataset, bench.Share{}, func(_, _ uint64) {}); err != nil {
-		return nil, err
+		return err
 	}
-	fmt.Printf("%-9s preloaded %d objects in %v\n", started.name, e.objectCount, time.Since(startTime).Round(100*time.Millisecond))
-	if err := e.cores.restartPinned(started.members); err != nil {
-		return nil, err
+	fmt.Printf("%-14s preloaded %d objects in %.1f s\n", started.name, e.objectCount, time.Since(startTime).Seconds())
+	if err := e.cores.RestartPinned(started.members); err != nil {
+		return err
 	}
-	return started, started.waitForStart(ctx)
+	return started.waitForStart(ctx)
 }
 
 func (s *system) waitForStart(ctx context.Context) error {

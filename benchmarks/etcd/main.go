@@ -1,5 +1,6 @@
 // Command etcd compares one cell with a three-member etcd cluster. Both get the
-// same generator, data, cores, sync and mutual TLS, and run alternately. The
+// same generator, data, cores, sync and mutual TLS, and run alternately. etcd is
+// measured with calls coalesced into transactions, and with one RPC per call. The
 // last line of the output is the comparison as JSON. It requires Linux and taskset.
 //
 // It is a separate module, so that cellindex does not depend on etcd's server.
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 const (
@@ -46,9 +48,11 @@ func parseOptions() (o options) {
 	flag.DurationVar(&o.warmup, "warmup", 2*time.Second, "Unmeasured load before each run")
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "Measured time of each run")
 	flag.Float64Var(&o.rate, "rate", 0, "Offer this many calls per second, instead of the maximum rate")
-	flag.DurationVar(&o.p99Limit, "p99-limit", 0, "Find the highest open-loop rate with this p99, instead of the maximum rate")
+	flag.DurationVar(&o.p99Limit, "p99-limit", 0,
+		"Find the highest open-loop rate with this p99, instead of the maximum rate")
 	flag.BoolVar(&o.skipEtcd, "skip-etcd", false, "Measure only cellindex, to compare two of its versions")
-	flag.BoolVar(&o.followerReads, "follower-reads", false, "Spread reads over the cell's replicas, as they always are for etcd")
+	flag.BoolVar(&o.followerReads, "follower-reads", false,
+		"Spread reads over the cell's replicas, as they always are for etcd")
 	flag.Parse()
 	return o
 }
@@ -78,13 +82,16 @@ func compareSystems(ctx context.Context, o options) error {
 		return err
 	}
 	e := &experiment{options: o}
-	if e.dataset, err = workload.NewDataset(spec, o.objectCount); err != nil {
+	e.dataset, err = workload.NewDataset(spec, o.objectCount)
+	if err != nil {
 		return err
 	}
-	if e.cores, err = assignCores(o.coresPerMember); err != nil {
+	e.cores, err = devcluster.AssignCores(memberCount, o.coresPerMember)
+	if err != nil {
 		return err
 	}
-	if e.directory, err = os.MkdirTemp(o.dataDirectory, "bench-etcd-"); err != nil {
+	e.directory, err = os.MkdirTemp(o.dataDirectory, "bench-etcd-")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(e.directory)

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	callTimeout = 5 * time.Second
-
 	// The search for the highest rate bisects the interval from 0 to the maximum
 	// rate, to 3% of the latter. It never overloads a system, since the backlog of
 	// compactions would spoil the following steps.
@@ -54,7 +52,8 @@ func (e *experiment) findHighestRate(ctx context.Context, measured *system) (ben
 	low, high := 0.0, maximum.AchievedRate
 	for range searchStepCount {
 		rate := (low + high) / 2
-		switch passed, err := e.checkRate(ctx, measured, rate); {
+		passed, err := e.checkRate(ctx, measured, rate)
+		switch {
 		case err != nil:
 			return bench.Summary{}, err
 		case passed != nil:
@@ -79,7 +78,10 @@ func (e *experiment) checkRate(ctx context.Context, measured *system, rate float
 		}
 		if summary.ErrorCount > 0 || summary.Total.Region.P99 > limit {
 			failureCount++
-		} else if passCount++; passCount == agreeingRunCount {
+			continue
+		}
+		passCount++
+		if passCount == agreeingRunCount {
 			return &summary, nil
 		}
 	}
@@ -90,16 +92,16 @@ func (e *experiment) checkRate(ctx context.Context, measured *system, rate float
 // A wrong answer is an error.
 func (e *experiment) runLoad(ctx context.Context, measured *system, config bench.RunConfig) (bench.Summary, error) {
 	config.Dataset, config.Seed = e.dataset, rand.Uint64()
-	config.Warmup, config.Duration, config.Timeout = e.warmup, e.duration, callTimeout
+	config.Warmup, config.Duration, config.Timeout = e.warmup, e.duration, bench.DefaultCallTimeout
 	config.MeasureUsage = measured.measureUsage
 	result, err := bench.Run(ctx, measured.target, config)
 	if err != nil {
 		return bench.Summary{}, err
 	}
 	summary := result.Summarize(0)
-	fmt.Printf("%-9s %8.0f calls/s %8.1f µs CPU per call   p50 %v   p99 %v   send lag p99 %v   %d errors\n", measured.name,
-		summary.AchievedRate, summary.CPUMicrosecondsPerCall, summary.Total.Region.P50, summary.Total.Region.P99,
-		summary.SendLag.P99, summary.ErrorCount)
+	fmt.Printf("%-14s %8.0f calls/s %8.1f µs CPU per call   p50 %v   p99 %v   send lag p99 %v   %d errors\n",
+		measured.name, summary.AchievedRate, summary.CPUMicrosecondsPerCall,
+		summary.Total.Region.P50, summary.Total.Region.P99, summary.SendLag.P99, summary.ErrorCount)
 	switch {
 	case summary.WrongAnswerCount > 0:
 		return summary, fmt.Errorf("%d wrong answers: %q", summary.WrongAnswerCount, summary.ErrorSamples)

@@ -50,22 +50,17 @@ func printBriefBenchSummary(output io.Writer, summary bench.Summary) error {
 }
 
 func buildBenchOverview(summary bench.Summary) (overview table) {
-	overview.addRow("Workload", fmt.Sprintf("%s for %d s, seed %d", summary.Workload, summary.DurationSeconds, summary.Seeds[0]))
+	overview.addRow("Workload", fmt.Sprintf("%s for %d s, seed %d",
+		summary.Workload, summary.DurationSeconds, summary.Seeds[0]))
 	overview.addRow("Generators", fmt.Sprintf("%d of %d, with %d clients and %.1f µs of CPU per call",
 		len(summary.Seeds), summary.GeneratorCount, summary.ClientCount, summary.GeneratorCPUMicrosecondsPerCall))
 	overview.addRow("Rate", fmt.Sprintf("%.0f calls/s offered, %.0f achieved",
 		summary.OfferedRate, summary.AchievedRate))
-	overview.addRow("Errors", fmt.Sprintf("%d failed calls in %d cells, %d wrong answers, %d failed calls in the warm-up",
+	overview.addRow("Errors", fmt.Sprintf(
+		"%d failed calls in %d cells, %d wrong answers, %d failed calls in the warm-up",
 		summary.ErrorCount, len(summary.FailedCells), summary.WrongAnswerCount, summary.WarmupErrorCount))
 	if summary.ProbeIntervalSeconds > 0 {
-		impairment, outage := summary.Impairment, summary.LongestOutage
-		overview.addRow("Impaired", fmt.Sprintf(
-			"%d account-seconds, at most %.2f%% of accounts at once and %d s per account",
-			impairment.AccountSeconds, 100*impairment.PeakAccountFraction, impairment.MaxSecondsPerAccount))
-		if outage.Seconds > 0 {
-			overview.addRow("Write probes", fmt.Sprintf("longest wait %.3f s in %s, until %s; one per cell every %.1f s",
-				outage.Seconds, outage.Cell, outage.EndTime.Format("15:04:05.000"), summary.ProbeIntervalSeconds))
-		}
+		overview = append(overview, buildProbeRows(summary)...)
 	}
 	if garbage := summary.Garbage; garbage.ScanCount > 0 {
 		overview.addRow("Garbage", fmt.Sprintf("%d records acknowledged in %d scans, of which %d failed",
@@ -83,6 +78,22 @@ func buildBenchOverview(summary bench.Summary) (overview table) {
 		overview.addRow("Error", sample)
 	}
 	return overview
+}
+
+func buildProbeRows(summary bench.Summary) (rows table) {
+	impairment := summary.Impairment
+	rows.addRow("Impaired", fmt.Sprintf("%d account-seconds, at most %.2f%% of accounts at once and %d s per account",
+		impairment.AccountSeconds, 100*impairment.PeakAccountFraction, impairment.MaxSecondsPerAccount))
+	rows.addRow("Probes", fmt.Sprintf("one per cell every %.1f s", summary.ProbeIntervalSeconds))
+	addOutage := func(label string, outage bench.Outage) {
+		if outage.Seconds > 0 {
+			rows.addRow(label, fmt.Sprintf("%.3f s in %s, until %s",
+				outage.Seconds, outage.Cell, outage.EndTime.Format("15:04:05.000")))
+		}
+	}
+	addOutage("Longest outage", summary.LongestOutage)
+	addOutage("Last outage", summary.LastOutage)
+	return rows
 }
 
 func buildLatencyTable(summary bench.Summary) table {

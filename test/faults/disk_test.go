@@ -20,19 +20,19 @@ func TestOldDiskCopyDoesNotFormAMajorityWithALaggingReplica(t *testing.T) {
 	a, b, c := region.Nodes[0], region.Nodes[1], region.Nodes[2]
 
 	oldCopy := t.TempDir()
-	killAll(b, c)
+	devcluster.KillAll(b, c)
 	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(b.DataDirectory)))
-	startAll(t, b)
+	require.NoError(t, b.Start())
 	require.NoError(t, bucket.putObject(t.Context(), "acknowledged"))
 
-	killAll(a, b)
+	devcluster.KillAll(a, b)
 	require.NoError(t, os.RemoveAll(b.DataDirectory))
 	require.NoError(t, os.CopyFS(b.DataDirectory, os.DirFS(oldCopy)))
-	startAll(t, b, c)
+	require.NoError(t, devcluster.StartAll(b, c))
 	bucket.requireUnavailable(t, "acknowledged")
 
-	killAll(region.Nodes[3:]...)
-	startAll(t, a)
+	devcluster.KillAll(region.Nodes[3:]...)
+	require.NoError(t, a.Start())
 	require.NoError(t, bucket.getObject(t.Context(), "acknowledged"))
 	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Cells[0].HealthyVoterCount == 3 })
 }
@@ -43,12 +43,12 @@ func TestFullDisksRefuseOnlyNewDataUntilSpaceReturns(t *testing.T) {
 	bucket := createBucket(t, region.NewClient(), faultedCell, "photos")
 	require.NoError(t, bucket.putObject(t.Context(), "existing"))
 	restartWithReserve := func(reserve string) {
-		nodes := findDataNodes(region)
-		killAll(nodes...)
+		nodes := region.ListDataNodes()
+		devcluster.KillAll(nodes...)
 		for _, node := range nodes {
 			node.Command = append(node.Command, "--disk-reserve", reserve)
 		}
-		startAll(t, nodes...)
+		require.NoError(t, devcluster.StartAll(nodes...))
 	}
 
 	restartWithReserve("1PiB")

@@ -27,7 +27,7 @@ func TestLostCellFailsOnlyItsOwnBuckets(t *testing.T) {
 			others := []testBucket{createBucket(t, connected, 2, "other"), createBucket(t, connected, 3, "other")}
 			require.NoError(t, lost.putObject(t.Context(), "key"))
 
-			signalAll(t, mode.signal, findVoters(region, faultedCell)...)
+			require.NoError(t, devcluster.SignalAll(mode.signal, findVoters(region, faultedCell)...))
 			for range client.DefaultMaxCallsPerCell {
 				connected.Start(lost.newPutRequest("queued").Envelope(), client.MaxCommitTimeout, func(*cellindexv1.Response, error) {})
 			}

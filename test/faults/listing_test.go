@@ -39,7 +39,7 @@ func TestContinuationTokenSurvivesFailoverAndDeletion(t *testing.T) {
 		leader := findVoters(region, faultedCell)[0]
 		leader.Kill()
 		region.WaitForCell(faultedCell)
-		startAll(t, leader)
+		require.NoError(t, leader.Start())
 		region.WaitUntil(devcluster.IsFullyReplicated)
 	}
 	require.Equal(t, []string{"a", "b/", "c"}, actual)

@@ -2,13 +2,8 @@
 package faults
 
 import (
-	"os"
-	"slices"
-	"sync"
 	"syscall"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
@@ -36,28 +31,4 @@ func findVoters(region *devtest.Region, id routing.CellID) []*devcluster.Process
 		}
 	}
 	return voters
-}
-
-func findDataNodes(region *devtest.Region) []*devcluster.Process {
-	return slices.DeleteFunc(slices.Clone(region.Nodes), func(node *devcluster.Process) bool { return node.ControlOnly })
-}
-
-func killAll(processes ...*devcluster.Process) {
-	var exits sync.WaitGroup
-	for _, process := range processes {
-		exits.Go(process.Kill)
-	}
-	exits.Wait()
-}
-
-func startAll(t testing.TB, processes ...*devcluster.Process) {
-	for _, process := range processes {
-		require.NoError(t, process.Start())
-	}
-}
-
-func signalAll(t testing.TB, signal os.Signal, processes ...*devcluster.Process) {
-	for _, process := range processes {
-		require.NoError(t, process.Signal(signal))
-	}
 }

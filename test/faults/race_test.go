@@ -35,7 +35,7 @@ func TestCheckThenActRacesHaveOneWinnerAcrossFailovers(t *testing.T) {
 		leader := findVoters(region, faultedCell)[0]
 		leader.Kill()
 		region.WaitForCell(faultedCell)
-		startAll(t, leader)
+		require.NoError(t, leader.Start())
 		region.WaitUntil(devcluster.IsFullyReplicated)
 	}
 	stopRacing()

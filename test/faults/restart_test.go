@@ -15,8 +15,8 @@ func TestRegionRestartsAfterSIGKILLWithoutTheControlCell(t *testing.T) {
 	region := devtest.Start(t, devcluster.Config{TLS: true})
 	load := verifytest.StartLoad(t, region)
 
-	killAll(region.Processes()...)
-	startAll(t, findDataNodes(region)...)
+	devcluster.KillAll(region.Processes()...)
+	require.NoError(t, devcluster.StartAll(region.ListDataNodes()...))
 	load.RequireProgress()
 	withEmptyCache := region.NewClient()
 	for _, cell := range withEmptyCache.Map().DataCells() {

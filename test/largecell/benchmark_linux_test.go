@@ -2,25 +2,24 @@
 package largecell_test
 
 import (
-	"encoding/json"
 	"flag"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/benchtest"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 var (
 	objectCount   = flag.Int("objects", 100_000_000, "Objects in the cell")
-	dataDirectory = flag.String("data-dir", "", "Directory that keeps the loaded region for later runs (default: a temporary one)")
-	parentCgroup  = flag.String("cgroup", "", "Directory of a memory cgroup in which the benchmark may create one for each node")
+	dataDirectory = flag.String("data-dir", "", "Directory that keeps the loaded region for later runs")
+	parentCgroup  = flag.String("cgroup", "", "Directory of a memory cgroup, in which each node gets its own")
 )
 
 const (
@@ -38,7 +37,8 @@ func BenchmarkCappedMemory(b *testing.B) {
 		b.Skip("-cgroup is not set")
 	}
 	region, dataSize := startLoadedRegion(b)
-	b.Logf("%.1f bytes of disk per object, %d MiB of memory per node", float64(dataSize)/float64(*objectCount), dataSize/dataToMemoryRatio>>20)
+	b.Logf("%.1f bytes of disk per object, %d MiB of memory per node",
+		float64(dataSize)/float64(*objectCount), dataSize/dataToMemoryRatio>>20)
 	for _, node := range region.Nodes[:2] {
 		node.Stop()
 		evictFromPageCache(b, node.DataDirectory)
@@ -58,35 +58,35 @@ func BenchmarkCappedMemory(b *testing.B) {
 	}
 }
 
-func startLoadedRegion(b *testing.B) (region *devtest.Region, dataSize uint64) {
+func startLoadedRegion(b *testing.B) (region *benchtest.Region, dataSize uint64) {
 	_, isLoaded, err := devcluster.LoadLayout(*dataDirectory)
 	require.NoError(b, err)
-	region = devtest.Start(b, devcluster.Config{Layout: devcluster.Layout{CellCount: 1}, DataDirectory: *dataDirectory})
+	layout := devcluster.Layout{CellCount: 1}
+	region = benchtest.Start(b, devcluster.Config{Layout: layout, DataDirectory: *dataDirectory})
 	region.Nodes[2].Stop()
 	if !isLoaded {
-		runGenerator(b, region, "preload")
+		region.Preload(benchtest.Dataset{ObjectCount: *objectCount})
 	}
-	status := region.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Cells[0].DiskBytes > uint64(*objectCount) })
+	status := region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
+		return status.Cells[0].DiskBytes > uint64(*objectCount)
+	})
 	return region, status.Cells[0].DiskBytes
 }
 
-func runGenerator(b *testing.B, region *devtest.Region, arguments ...string) []byte {
-	command := region.NewCommand(b.Context(), append([]string{"bench", fmt.Sprint("--objects=", *objectCount)}, arguments...)...)
-	command.Stderr = os.Stderr
-	output, err := command.Output()
-	require.NoError(b, err)
-	return output
-}
-
-func measureWorkload(b *testing.B, region *devtest.Region, workload string) {
+func measureWorkload(b *testing.B, region *benchtest.Region, workload string) {
 	path := filepath.Join(b.TempDir(), "workload.yaml")
 	require.NoError(b, os.WriteFile(path, []byte(workload), 0o600))
-	arguments := []string{"--skip-preload", "--workload", path, "--concurrency=64", "--warmup=0s", "--duration=15s", "--output=json"}
-	runGenerator(b, region, arguments...) // Fills the caches.
-
+	const phaseDuration = 15 * time.Second
+	run := region.StartLoad(benchtest.Load{
+		Dataset:     benchtest.Dataset{WorkloadFile: path, ObjectCount: *objectCount},
+		Concurrency: 64,
+		Warmup:      phaseDuration, // Fills the caches.
+		Duration:    phaseDuration,
+	})
+	run.SleepUntilOffset(0)
 	before := readDiskCounters(b, region.Nodes[0].DataDirectory)
-	var summary bench.Summary
-	require.NoError(b, json.Unmarshal(runGenerator(b, region, arguments...), &summary))
+	summary := run.WaitForResult().Summarize(0)
+	require.NoError(b, summary.CheckCalls())
 	after := readDiskCounters(b, region.Nodes[0].DataDirectory)
 
 	callCount := float64(summary.Total.Region.CallCount)

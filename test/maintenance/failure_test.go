@@ -25,7 +25,7 @@ func TestLostRackBlocksMaintenanceAndIsRepaired(t *testing.T) {
 	voters := s.initial.Cells[0].Voters
 	lostNodes := s.listRack(s.FindNode(voters[0]).Rack)
 	// Like a machine without power, a stopped process does not close its connections.
-	s.forEachNode(lostNodes, func(node *devcluster.Process) { assert.NoError(t, node.Signal(syscall.SIGSTOP)) })
+	assert.NoError(t, devcluster.SignalAll(syscall.SIGSTOP, s.findNodes(lostNodes)...))
 
 	require.Contains(t, s.requireRefusal("maintenance", "begin", voters[1]), voters[0])
 	s.load.RequireProgress()
@@ -86,7 +86,7 @@ func TestRollingRestartByPlanFailsNoCall(t *testing.T) {
 	restartCount := 0
 	for _, wave := range plan.Waves {
 		s.RequireCLI(append([]string{"maintenance", "begin"}, wave.Nodes...)...)
-		s.forEachNode(wave.Nodes, (*devcluster.Process).Stop)
+		devcluster.TerminateAll(syscall.SIGTERM, s.findNodes(wave.Nodes)...)
 		s.start(wave.Nodes...)
 		s.RequireCLI(append([]string{"maintenance", "end"}, wave.Nodes...)...)
 		restartCount += len(wave.Nodes)

@@ -5,7 +5,6 @@ package maintenance
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -72,18 +71,17 @@ func (s *scenario) chooseThirtyPercent() []string {
 	return chosen
 }
 
-func (s *scenario) forEachNode(names []string, action func(*devcluster.Process)) {
-	var actions sync.WaitGroup
+func (s *scenario) findNodes(names []string) (nodes []*devcluster.Process) {
 	for _, name := range names {
-		actions.Go(func() { action(s.FindNode(name)) })
+		nodes = append(nodes, s.FindNode(name))
 	}
-	actions.Wait()
+	return nodes
 }
 
-func (s *scenario) kill(names ...string) { s.forEachNode(names, (*devcluster.Process).Kill) }
+func (s *scenario) kill(names ...string) { devcluster.KillAll(s.findNodes(names)...) }
 
 func (s *scenario) start(names ...string) {
-	s.forEachNode(names, func(node *devcluster.Process) { assert.NoError(s.t, node.Start()) })
+	assert.NoError(s.t, devcluster.StartAll(s.findNodes(names)...))
 }
 
 func (s *scenario) readJSON(result proto.Message, arguments ...string) {

@@ -13,14 +13,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/benchtest"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
-	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 var (
-	coresPerNode   = flag.Int("cores-per-node", 0, "pin each data node to this many cores of its own, counting from core 0")
+	coresPerNode   = flag.Int("cores-per-node", 0, "pin each data node to this many cores of its own")
 	generatorCount = flag.Int("generator-count", 1, "client processes that share the load of the moved bucket")
-	callRate       = flag.Int("call-rate", 20_000, "calls per second on the moved bucket")
+	callRate       = flag.Float64("call-rate", 20_000, "calls per second on the moved bucket")
 	objectCount    = flag.Int("object-count", 5_000_000, "objects in the moved bucket")
 	rateLimit      = flag.String("rate-limit", "0", "bytes to copy per second")
 	loadDuration   = flag.Duration("load-duration", time.Minute, "duration of the load, which must outlast the move")
@@ -30,7 +32,6 @@ var (
 )
 
 const (
-	movedBucket           = "single-0/bucket-0"
 	dataNodeCount         = 6
 	defaultProcessorCount = 4
 	neighborRate          = 2000
@@ -43,39 +44,66 @@ const (
 // BenchmarkMoveUnderLoad moves a bucket that serves the standard mix, as do the
 // other buckets of both cells. With -v, it logs the latencies of each second.
 func BenchmarkMoveUnderLoad(b *testing.B) {
-	r := startBenchmarkRegion(b)
-	moved := []string{"--workload", "../../examples/workloads/single-bucket.yaml", "--objects", fmt.Sprint(*objectCount)}
-	neighbors := []string{"--objects", "100000"}
-	if !*skipPreload {
-		r.runWithoutTimeout(append([]string{"bench", "preload"}, moved...)...)
+	benchRegion := startBenchmarkRegion(b)
+	r := region{benchRegion.Region, b}
+	neighbors := benchtest.Load{
+		Dataset:      benchtest.Dataset{ObjectCount: 100_000},
+		Rate:         neighborRate,
+		Duration:     *loadDuration,
+		WatchedCells: []routing.CellID{sourceCell},
 	}
-	r.runWithoutTimeout(append([]string{"bench", "preload"}, neighbors...)...)
+	moved := neighbors
+	moved.Dataset, moved.Rate = benchtest.NewSingleBucketDataset(*objectCount), *callRate
+	moved.GeneratorCount = *generatorCount
+	if !*skipPreload {
+		benchRegion.Preload(moved.Dataset)
+		benchRegion.Preload(neighbors.Dataset)
+	}
 
-	loadStartTime := time.Now().Add(generatorStartDuration).Truncate(time.Second)
-	waitForMovedLoad := r.startGenerators(moved, *generatorCount, *callRate, loadStartTime)
-	waitForNeighborLoad := r.startGenerators(neighbors, 1, neighborRate, loadStartTime)
-	time.Sleep(time.Until(loadStartTime.Add(baselineDuration)))
-	stopProbe := r.startWriteProbe(movedBucket)
-	r.runWithoutTimeout("bucket", "move", movedBucket, "--rate-limit", *rateLimit)
-	moveEnd := time.Since(loadStartTime)
+	movedRun := benchRegion.StartLoad(moved)
+	neighbors.StartTime = movedRun.StartTime
+	neighborRun := benchRegion.StartLoad(neighbors)
+	movedRun.SleepUntilOffset(baselineDuration)
+	stopProbe := r.startWriteProbe(benchtest.SingleBucket)
+	benchRegion.RequireCLIWithoutTimeout("bucket", "move", benchtest.SingleBucket, "--rate-limit", *rateLimit)
+	moveEnd := time.Since(movedRun.StartTime)
 	b.ReportMetric((moveEnd - baselineDuration).Seconds(), "move-s")
 	b.ReportMetric(stopProbe().Seconds()*1000, "longest-write-ms")
 	require.Less(b, moveEnd+cutoverMargin, *loadDuration, "the load ended before the cutover; raise -load-duration")
 
-	movedLoad, neighborLoad := waitForMovedLoad(), waitForNeighborLoad()
-	for start := time.Duration(0); testing.Verbose() && start < *loadDuration; start += time.Second {
-		b.Logf("%v: moved %+v, neighbors %+v", start, summarizeInterval(movedLoad, start, start+time.Second), summarizeInterval(neighborLoad, start, start+time.Second))
-	}
-	b.ReportMetric(float64(summarizeInterval(neighborLoad, 0, baselineDuration).P99), "neighbor-p99-before-ms")
-	b.ReportMetric(float64(summarizeInterval(neighborLoad, baselineDuration, moveEnd).P99), "neighbor-p99-during-ms")
-	b.ReportMetric(float64(summarizeInterval(movedLoad, baselineDuration, moveEnd).P99), "moved-p99-ms")
-	b.ReportMetric(float64(summarizeInterval(movedLoad, baselineDuration, moveEnd+cutoverMargin).Max), "slowest-call-ms")
-	fenceStart := r.findFenceTime().Sub(loadStartTime)
-	b.ReportMetric(float64(summarizeInterval(movedLoad, fenceStart, fenceStart+cutoverMargin).Max), "slowest-cutover-call-ms")
-	b.ReportMetric(0, "ns/op")
+	fenceStart := r.findFenceTime().Sub(movedRun.StartTime)
+	reportLatencies(b, movedRun.WaitForResult(), neighborRun.WaitForResult(), fenceStart, moveEnd)
 	if !*skipAudit {
-		r.runWithoutTimeout(append([]string{"bench", "audit"}, moved...)...)
+		benchRegion.Audit(moved.Dataset)
 	}
+}
+
+func reportLatencies(b *testing.B, moved, neighbors *bench.Result, fenceStart, moveEnd time.Duration) {
+	for _, result := range []*bench.Result{moved, neighbors} {
+		require.Zero(b, result.Summarize(0).ErrorCount, result.ErrorSamples)
+	}
+	for start := time.Duration(0); testing.Verbose() && start < *loadDuration; start += time.Second {
+		b.Logf("%v: moved %+v, neighbors %+v", start,
+			summarizeSlowerCell(moved, start, start+time.Second), summarizeSlowerCell(neighbors, start, start+time.Second))
+	}
+	for unit, latency := range map[string]bench.Milliseconds{
+		"neighbor-p99-before-ms":  summarizeSlowerCell(neighbors, 0, baselineDuration).P99,
+		"neighbor-p99-during-ms":  summarizeSlowerCell(neighbors, baselineDuration, moveEnd).P99,
+		"moved-p99-ms":            summarizeSlowerCell(moved, baselineDuration, moveEnd).P99,
+		"slowest-call-ms":         summarizeSlowerCell(moved, baselineDuration, moveEnd+cutoverMargin).Max,
+		"slowest-cutover-call-ms": summarizeSlowerCell(moved, fenceStart, fenceStart+cutoverMargin).Max,
+	} {
+		b.ReportMetric(float64(latency), unit)
+	}
+}
+
+// summarizeSlowerCell returns the percentiles of the cell with the higher p99 in [start, end).
+func summarizeSlowerCell(result *bench.Result, start, end time.Duration) bench.Percentiles {
+	window := result.SummarizeInterval(start, end)
+	if window.Watched.P99 > window.Other.P99 {
+		return window.Watched
+	}
+	return window.Other
 }
 
 var fenceLogLine = regexp.MustCompile(`time=(\S+) .*"move is fenced"`)
@@ -94,27 +122,16 @@ func (r region) findFenceTime() time.Time {
 	return slices.MaxFunc(fenceTimes, time.Time.Compare)
 }
 
-func startBenchmarkRegion(b *testing.B) region {
+func startBenchmarkRegion(b *testing.B) *benchtest.Region {
 	b.Setenv("GOMAXPROCS", fmt.Sprint(cmp.Or(*coresPerNode, defaultProcessorCount)))
-	r := region{devtest.Start(b, devcluster.Config{
-		Layout:        devcluster.Layout{NodeCount: dataNodeCount, RackCount: 3, CellCount: 2, GarbageGracePeriod: time.Hour},
+	r := benchtest.Start(b, devcluster.Config{
+		Layout:        devcluster.Layout{NodeCount: dataNodeCount, RackCount: 3, CellCount: 2},
 		DataDirectory: *dataDirectory,
-		TLS:           true,
 		NodeArguments: []string{"--cache-size", "2GiB"},
-	}), b}
-	if coreCount := *coresPerNode; coreCount > 0 {
-		for i, node := range r.Nodes[:dataNodeCount] {
-			node.Kill()
-			node.PinToCores(fmt.Sprintf("%d-%d", i*coreCount, (i+1)*coreCount-1))
-			require.NoError(b, node.Start())
-		}
-		r.WaitUntil(devcluster.IsFullyReplicated)
+	})
+	if *coresPerNode > 0 {
+		r.PinDataNodes(*coresPerNode)
 	}
 	r.RequireCLI("automation", "pause")
 	return r
-}
-
-func (r region) runWithoutTimeout(arguments ...string) {
-	output, err := r.NewCommand(r.t.Context(), arguments...).CombinedOutput()
-	require.NoError(r.t, err, "%s", output[max(0, len(output)-1000):])
 }

@@ -9,11 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/testing/bench/benchtest"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
-	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
-
-// Each benchmark runs its scenario once. Use -benchtime 1x, and -count to repeat it.
 
 // BenchmarkIdleRegion reports the CPU cost of all background traffic, in percent of a core.
 func BenchmarkIdleRegion(b *testing.B) {
@@ -21,7 +19,8 @@ func BenchmarkIdleRegion(b *testing.B) {
 	for _, nodeCount := range []int{48, 400, 1000} {
 		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
 			startTime := time.Now()
-			region := devtest.Start(b, devcluster.Config{Layout: devcluster.Layout{NodeCount: nodeCount, RackCount: 12, CellCount: 128}, TLS: true})
+			layout := devcluster.Layout{NodeCount: nodeCount, RackCount: 12, CellCount: 128}
+			region := benchtest.Start(b, devcluster.Config{Layout: layout})
 			b.ReportMetric(time.Since(startTime).Seconds(), "start-s")
 			time.Sleep(idleDuration / 3)
 			before := region.WaitUntil(devcluster.IsFullyReplicated)
@@ -43,15 +42,14 @@ func BenchmarkIdleRegion(b *testing.B) {
 			b.ReportMetric(dataPercents[len(dataPercents)/2], "median-data-node-cpu-%")
 			b.ReportMetric(slices.Min(controlPercents), "min-control-node-cpu-%")
 			b.ReportMetric(slices.Max(controlPercents), "max-control-node-cpu-%")
-			b.ReportMetric(0, "ns/op")
 		})
 	}
 }
 
 // BenchmarkWipedNode times the rebuild of 8 replicas with 4 million objects.
 func BenchmarkWipedNode(b *testing.B) {
-	region := devtest.Start(b, devcluster.Config{Layout: devcluster.Layout{CellCount: 8}, TLS: true})
-	region.RequireCLI("bench", "preload", "--objects", "4000000")
+	region := benchtest.Start(b, devcluster.Config{Layout: devcluster.Layout{CellCount: 8}})
+	region.Preload(benchtest.Dataset{ObjectCount: 4_000_000})
 	node := region.Nodes[1]
 	node.Kill()
 	require.NoError(b, os.RemoveAll(node.DataDirectory))
@@ -60,5 +58,4 @@ func BenchmarkWipedNode(b *testing.B) {
 	require.NoError(b, node.Start())
 	region.WaitUntil(devcluster.IsFullyReplicated)
 	b.ReportMetric(time.Since(startTime).Seconds(), "rebuild-s")
-	b.ReportMetric(0, "ns/op")
 }

@@ -18,6 +18,7 @@ const (
 	// minCallsPerProbe limits the probes, each a read and a write, to 1% of the
 	// workload's calls and 2% of the standard workload's writes.
 	minCallsPerProbe = 200
+	minOutageSeconds = 1
 	probeName        = "probe"
 )
 
@@ -28,12 +29,25 @@ type ProbeResult struct {
 	// CellAccounts holds the indexes of the accounts with a bucket in each probed cell.
 	CellAccounts  map[routing.CellID][]int
 	LongestOutage Outage
+	// LastOutage ended last among those of at least minOutageSeconds. With a long Interval, an
+	// outage is noticed late, so the longest one need not be the last to end.
+	LastOutage Outage
 }
 
 func (r *ProbeResult) merge(other ProbeResult) {
 	r.Interval = max(r.Interval, other.Interval)
 	r.CellAccounts = mergeMaps(r.CellAccounts, other.CellAccounts)
-	r.LongestOutage.keepLonger(other.LongestOutage)
+	r.addOutage(other.LongestOutage)
+	r.addOutage(other.LastOutage)
+}
+
+func (r *ProbeResult) addOutage(outage Outage) {
+	if outage.Seconds > r.LongestOutage.Seconds {
+		r.LongestOutage = outage
+	}
+	if outage.Seconds >= minOutageSeconds && outage.EndTime.After(r.LastOutage.EndTime) {
+		r.LastOutage = outage
+	}
 }
 
 // Outage is the time from the sending of a cell's oldest unanswered write probe
@@ -44,12 +58,6 @@ type Outage struct {
 	EndTime time.Time      `json:"end_time"`
 }
 
-func (o *Outage) keepLonger(other Outage) {
-	if other.Seconds > o.Seconds {
-		*o = other
-	}
-}
-
 // prober sends a read and a write to each cell of a generator's share in turn. It
 // reveals that a cell is impaired even for accounts that make no call at that time.
 type prober struct {
@@ -58,7 +66,7 @@ type prober struct {
 	timeout  time.Duration
 	cells    []*probedCell
 
-	// mutex guards result.LongestOutage and each cell's outageStart.
+	// mutex guards the outages in result and each cell's outageStart.
 	mutex  sync.Mutex
 	result ProbeResult
 }
@@ -156,7 +164,7 @@ func (p *prober) endOutage(cell *probedCell) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !cell.outageStart.IsZero() {
-		p.result.LongestOutage.keepLonger(Outage{cell.id, time.Since(cell.outageStart).Seconds(), time.Now()})
+		p.result.addOutage(Outage{cell.id, time.Since(cell.outageStart).Seconds(), time.Now()})
 		cell.outageStart = time.Time{}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
@@ -39,6 +40,7 @@ type Summary struct {
 
 	Impairment           Impairment    `json:"impairment"`
 	LongestOutage        Outage        `json:"longest_outage"`
+	LastOutage           Outage        `json:"last_outage,omitzero"`
 	ProbeIntervalSeconds float64       `json:"probe_interval_seconds"`
 	Garbage              GarbageResult `json:"garbage,omitzero"`
 
@@ -103,6 +105,7 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 		SendLag:              r.SendLag.summarize(),
 		Impairment:           r.summarizeImpairment(),
 		LongestOutage:        r.Probes.LongestOutage,
+		LastOutage:           r.Probes.LastOutage,
 		ProbeIntervalSeconds: r.Probes.Interval.Seconds(),
 		Garbage:              r.Garbage,
 		ServerUsage:          r.ServerUsage,
@@ -167,15 +170,22 @@ func (r *Result) summarizeCells(name string, selectLatencies func(*OperationLate
 }
 
 func (r *Result) summarizeWindows(windowSeconds int) (windows []WindowSummary) {
-	for seconds := range slices.Chunk(r.Timeline, windowSeconds) {
-		var watched, other Latencies
-		for _, second := range seconds {
-			watched.merge(second.Watched)
-			other.merge(second.Other)
-		}
-		windows = append(windows, WindowSummary{len(windows) * windowSeconds, watched.summarize(), other.summarize()})
+	length := time.Duration(min(windowSeconds, len(r.Timeline))) * time.Second
+	for start := time.Duration(0); int(start.Seconds()) < len(r.Timeline); start += length {
+		windows = append(windows, r.SummarizeInterval(start, start+length))
 	}
 	return windows
+}
+
+// SummarizeInterval reports the seconds of r that overlap [start, end), which are offsets from StartTime.
+func (r *Result) SummarizeInterval(start, end time.Duration) WindowSummary {
+	var watched, other Latencies
+	startSecond := int(start.Seconds())
+	for i := startSecond; i < len(r.Timeline) && float64(i) < end.Seconds(); i++ {
+		watched.merge(r.Timeline[i].Watched)
+		other.merge(r.Timeline[i].Other)
+	}
+	return WindowSummary{startSecond, watched.summarize(), other.summarize()}
 }
 
 // CheckCalls returns an error if a call failed or had a wrong answer, also during the warm-up.

@@ -2,12 +2,6 @@ package devcluster
 
 import "github.com/prometheus/procfs"
 
-// PinToCores makes each later Start confine the process to cores, a CPU list in
-// the syntax of taskset, which must be installed.
-func (p *Process) PinToCores(cores string) {
-	p.Command = append([]string{"taskset", "--cpu-list", cores}, p.Command...)
-}
-
 // SumCPUSeconds returns the user and system time of processes since they started. It requires Linux.
 func SumCPUSeconds(processes []*Process) (seconds float64, err error) {
 	for _, p := range processes {

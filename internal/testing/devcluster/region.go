@@ -16,7 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -246,11 +246,7 @@ func (r *Region) Processes() []*Process {
 
 // Stop ends every process and keeps the data. Call it once.
 func (r *Region) Stop() {
-	var stopping sync.WaitGroup
-	for _, process := range r.Processes() {
-		stopping.Go(process.Stop)
-	}
-	stopping.Wait()
+	TerminateAll(syscall.SIGTERM, r.Processes()...)
 	if r.pool != nil {
 		r.pool.Close()
 	}

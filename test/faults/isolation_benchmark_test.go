@@ -2,12 +2,10 @@ package faults
 
 import (
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
@@ -29,39 +27,36 @@ func measureIsolation(b *testing.B, clientCount int, ratePerCell float64) {
 		windowsPerLoss = 3
 		windowDuration = windowSeconds * time.Second
 	)
-	region := startLoadedRegion(b, devcluster.Layout{NodeCount: 3 * cellCount, RackCount: 3, CellCount: cellCount}, 1_000_000)
-	region.clientCount, region.callRate, region.windowSeconds = clientCount, cellCount*ratePerCell, windowSeconds
-	nodes := findDataNodes(region.Region)
-	killAll(nodes...)
-	for i, node := range nodes {
-		node.PinToCores(strconv.Itoa(i))
-	}
-	startAll(b, nodes...)
-	region.WaitUntil(devcluster.IsFullyReplicated)
+	layout := devcluster.Layout{NodeCount: 3 * cellCount, RackCount: 3, CellCount: cellCount}
+	region, load := startLoadedRegion(b, layout, 1_000_000)
+	load.ClientCount, load.Rate = clientCount, cellCount*ratePerCell
+	load.Duration = lossCount * windowsPerLoss * windowDuration
+	region.PinDataNodes(1)
 	lostNodes := findVoters(region.Region, faultedCell)
-	otherNodes := slices.DeleteFunc(nodes, func(node *devcluster.Process) bool { return slices.Contains(lostNodes, node) })
+	isLost := func(node *devcluster.Process) bool { return slices.Contains(lostNodes, node) }
+	otherNodes := slices.DeleteFunc(region.ListDataNodes(), isLost)
 
-	waitForSummary := region.startLoad(lossCount * windowsPerLoss * windowDuration)
-	ticker := time.NewTicker(windowDuration)
-	defer ticker.Stop()
-	samples := []cpuSample{sampleCPU(b, otherNodes)}
-	finishWindow := func() {
-		<-ticker.C
-		samples = append(samples, sampleCPU(b, otherNodes))
+	run := region.StartLoad(load)
+	// samples holds the CPU times at the start of each window.
+	var samples []cpuSample
+	waitForNextWindow := func() {
+		run.SleepUntilOffset(time.Duration(len(samples)) * windowDuration)
+		samples = append(samples, cpuSample{sumCPUSeconds(b, otherNodes), sumCPUSeconds(b, run.Generators)})
 	}
 	for range lossCount {
-		finishWindow()
-		killAll(lostNodes...)
-		finishWindow()
-		startAll(b, lostNodes...)
-		finishWindow()
+		waitForNextWindow()
+		waitForNextWindow()
+		devcluster.KillAll(lostNodes...)
+		waitForNextWindow()
+		require.NoError(b, devcluster.StartAll(lostNodes...))
 	}
 
-	windows := waitForSummary().Windows
+	windows := run.WaitForResult().Summarize(windowSeconds).Windows
 	var p99Ratio, nodeRatio, clientRatio float64
 	for i := 0; i < len(windows); i += windowsPerLoss {
 		before, during := samples[i+1].subtract(samples[i]), samples[i+2].subtract(samples[i+1])
-		b.Logf("p99 %v, %v ms; other nodes %.2f, %.2f CPU s; clients %.2f, %.2f CPU s", windows[i].Other.P99, windows[i+1].Other.P99,
+		b.Logf("p99 %v, %v ms; other nodes %.2f, %.2f CPU s; clients %.2f, %.2f CPU s",
+			windows[i].Other.P99, windows[i+1].Other.P99,
 			before.nodeSeconds, during.nodeSeconds, before.clientSeconds, during.clientSeconds)
 		require.Zero(b, windows[i+1].Other.ErrorCount)
 		p99Ratio += float64(windows[i+1].Other.P99/windows[i].Other.P99) / lossCount
@@ -73,15 +68,13 @@ func measureIsolation(b *testing.B, clientCount int, ratePerCell float64) {
 	b.ReportMetric(clientRatio, "client-cpu-ratio")
 }
 
-// cpuSample holds the CPU time of some nodes, and of this process, which runs the clients.
+// cpuSample holds the CPU time of some nodes, and of the generator.
 type cpuSample struct{ nodeSeconds, clientSeconds float64 }
 
-func sampleCPU(b *testing.B, nodes []*devcluster.Process) cpuSample {
-	nodeSeconds, err := devcluster.SumCPUSeconds(nodes)
+func sumCPUSeconds(b *testing.B, processes []*devcluster.Process) float64 {
+	seconds, err := devcluster.SumCPUSeconds(processes)
 	require.NoError(b, err)
-	var clientTime unix.Timespec
-	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &clientTime))
-	return cpuSample{nodeSeconds, time.Duration(clientTime.Nano()).Seconds()}
+	return seconds
 }
 
 func (s cpuSample) subtract(earlier cpuSample) cpuSample {
