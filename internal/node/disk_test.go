@@ -19,6 +19,8 @@ type testDisk struct {
 	fault     atomic.Pointer[writeFault]
 	// The next ReadAt of a path that starts with unreadablePrefix fails with EIO.
 	unreadablePrefix atomic.Pointer[string]
+	// The first block of each table whose path starts with badTablePrefix is never readable.
+	badTablePrefix atomic.Pointer[string]
 }
 
 // writeFault runs before each write to a path that contains pathPart.
@@ -36,6 +38,10 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 		}
 		if prefix := disk.unreadablePrefix.Load(); prefix != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, *prefix) {
 			disk.unreadablePrefix.Store(nil)
+			return syscall.EIO
+		}
+		isFirstBlock := operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 && strings.HasSuffix(operation.Path, ".sst")
+		if prefix := disk.badTablePrefix.Load(); prefix != nil && isFirstBlock && strings.HasPrefix(operation.Path, *prefix) {
 			return syscall.EIO
 		}
 		return nil

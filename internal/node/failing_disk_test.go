@@ -1,6 +1,8 @@
 package node
 
 import (
+	"crypto/rand"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -53,17 +55,20 @@ func TestReplicaThatKeepsFailingIsRebuiltUnlessItsDiskIsFull(t *testing.T) {
 	})
 }
 
-func TestDiskReserveOfAFollowerRefusesOnlyNewData(t *testing.T) {
+func TestFullMinorityFailsNoCallAndFullMajorityRefusesOnlyNewData(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		require.NoError(t, r.putObject(testCell, "kept"))
 		require.NoError(t, r.putObject(testCell, "deleted"))
-		r.b.powerOff()
-		r.b.disk.usedBytes.Store(testDiskBytes - 1<<30)
-		r.b.start()
-		r.waitUntilHealthy()
-		time.Sleep(2 * time.Second)
-
+		require.True(t, r.a.findReplica(testCell).Status.Serving)
+		r.a.disk.usedBytes.Store(testDiskBytes - 1<<30)
+		for round := range 200 {
+			time.Sleep(100 * time.Millisecond)
+			require.NoError(t, r.putObject(testCell, "kept"))
+			require.False(t, round > 20 && r.a.findReplica(testCell).Status.Serving, "the full node must not lead")
+		}
 		require.Contains(t, r.listProblemCodes(), "disk_full")
+
+		r.b.disk.usedBytes.Store(testDiskBytes - 1<<30)
+		time.Sleep(2 * time.Second)
 		require.ErrorIs(t, r.putObject(testCell, "refused"), cellindexv1.Error_DISK_FULL)
 		_, err := r.client.DeleteObject(t.Context(), &cellindexv1.DeleteObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "deleted"})
 		require.NoError(t, err)
@@ -86,5 +91,16 @@ func TestRebuildSparesAFailingReplicaThatRecoversAndIsNeeded(t *testing.T) {
 		r.c.start()
 		r.waitUntilHealthy()
 		r.requireKeys(testCell, "key")
+	})
+}
+
+func TestFollowerWithABadSectorIsRebuilt(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.b.disk.badTablePrefix.Store(new(testReplicaPath + "/store/"))
+		// A follower reads tables only in the background, after flushes.
+		for range 2000 {
+			require.NoError(t, r.putObject(testCell, rand.Text()+strings.Repeat("k", 900)))
+		}
+		r.waitForRebuild(r.b, testCell)
 	})
 }

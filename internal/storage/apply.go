@@ -2,10 +2,13 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
@@ -14,6 +17,8 @@ import (
 // It limits a memtable to a few hundred, because the first read after each one
 // fragments them all again.
 const rangeDeletionCost = 64 << 10
+
+const compactionPollInterval = 10 * time.Millisecond
 
 // appliedKey holds the position of the last applied entry.
 var appliedKey = []byte{0x00}
@@ -64,7 +69,7 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 // Pebble does not expose the memtable, but the value just written points into it.
 func (s *Store) adviseMemtableHugePages() {
 	if value, closer, err := s.db.Get(appliedKey); err == nil {
-		rowcache.AdviseHugePages(&value[0], int(float64(max(s.sizeUntilFlush, 0))*memtableSize/maxStoreUnflushedSize))
+		rowcache.AdviseHugePages(&value[0], int(float64(max(s.sizeUntilFlush, 0))*memtableBytesPerEffectByte))
 		_ = closer.Close()
 	}
 }
@@ -80,15 +85,28 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 			return err
 		}
 	}
-	if err := s.rotateStagedFiles(); err != nil {
+	if err := errors.Join(s.waitForCompactions(), s.rotateStagedFiles()); err != nil {
 		return err
 	}
-	threshold, state := s.engine.drawFlushThreshold(), *s.state.Load()
+	threshold, state := s.drawFlushThreshold(), *s.state.Load()
 	s.sizeUntilFlush, state.filter = threshold-addedSize, state.filter.rotate(threshold)
 	s.state.Store(&state)
 	s.ingestions.recordFlush()
 	s.lastFlush, err = s.startFlush()
 	return err
+}
+
+// waitForCompactions bounds the depth of L0. It fails if it would wait for a failing compaction.
+func (s *Store) waitForCompactions() error {
+	for s.db.Metrics().Levels[0].Sublevels >= maxSublevelCount {
+		if err := s.health.compactionErr.Load(); err != nil {
+			return fmt.Errorf("compact tables: %w", *err)
+		}
+		if !concurrent.Sleep(s.health.failed, compactionPollInterval) {
+			return s.health.getFailure()
+		}
+	}
+	return nil
 }
 
 func (s *Store) commitEffects(applied position, effects []kv.Batch) error {

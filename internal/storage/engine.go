@@ -14,7 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
-	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,28 +26,30 @@ import (
 
 const (
 	defaultCacheSize = 256 << 20
-	// The divisors give two caches their shares of EngineConfig.CacheSize. Blocks get the rest.
-	rowCacheDivisor   = 4
-	rangeCacheDivisor = 8
+	// The divisors give shares of EngineConfig.CacheSize. Pebble charges memtables to
+	// the block cache, so blocks get the rest and whatever the memtables leave unused.
+	rowCacheDivisor   = 5
+	rangeCacheDivisor = 10
+	memtableDivisor   = 3
 	maxOpenFileCount  = 8192
 
-	// The effects applied since the last flush began are what a restart replays.
-	// A node's stores divide maxNodeUnflushedSize, within the two other limits.
-	maxNodeUnflushedSize  = 128 << 20
-	maxStoreUnflushedSize = 28 << 20
-	minStoreUnflushedSize = 1 << 20
+	// The memtables' share holds an active and a recycled memtable for each of
+	// typicalStoreCount stores. A memtable starts at 256 KiB and doubles as needed.
+	typicalStoreCount = 25
+	minMemtableSize   = 512 << 10
+	maxMemtableSize   = 48 << 20
+	// memtableBytesPerEffectByte is the overhead of a skip list for typical effects.
+	memtableBytesPerEffectByte = 1.7
 
-	// Pebble charges a store's current and recycled memtable to the block cache.
-	// The cache has that allowance for maxStoreCount stores, and the engine
-	// reserves the part that belongs to no open store.
-	memtableAllowance = 2 * memtableSize
-	maxStoreCount     = 1024
+	// The effects applied since the last flush began are what a restart replays.
+	// A node's stores divide maxNodeUnflushedSize.
+	maxNodeUnflushedSize = 128 << 20
 )
 
 // EngineConfig configures an Engine. Each zero field selects a default.
 type EngineConfig struct {
 	FS vfs.FS
-	// CacheSize is the size in bytes of the block, row and range caches, without memtables.
+	// CacheSize is the size in bytes of all caches and memtables.
 	CacheSize int64
 	Logger    *slog.Logger
 }
@@ -62,10 +64,7 @@ type Engine struct {
 	compactions *compactionPool
 	idle        scheduling.IdleWaiter
 	warmup      *warmup
-
-	mutex            sync.Mutex
-	storeCount       int
-	releaseAllowance func()
+	storeCount  atomic.Int64
 }
 
 // NewEngine returns an Engine without stores.
@@ -73,18 +72,15 @@ func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
 	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
-	e := &Engine{
-		config:           config,
-		rows:             rowcache.New(rowCacheSize),
-		ranges:           rangecache.New(rangeCacheSize),
-		blocks:           pebble.NewCache(config.CacheSize - rowCacheSize - rangeCacheSize + maxStoreCount*memtableAllowance),
-		files:            pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
-		compactions:      &compactionPool{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/2)},
-		warmup:           &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
-		releaseAllowance: func() {},
+	return &Engine{
+		config:      config,
+		rows:        rowcache.New(rowCacheSize),
+		ranges:      rangecache.New(rangeCacheSize),
+		blocks:      pebble.NewCache(config.CacheSize - rowCacheSize - rangeCacheSize),
+		files:       pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
+		compactions: &compactionPool{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/2)},
+		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
 	}
-	e.addToStoreCount(0)
-	return e
 }
 
 // WithholdCompactions starts no compaction until release is called, except in a store with a backlog.
@@ -103,20 +99,18 @@ func (e *Engine) Close() {
 	e.rows.Close()
 }
 
-func (e *Engine) addToStoreCount(delta int) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.storeCount += delta
-	e.releaseAllowance()
-	e.releaseAllowance = e.blocks.Reserve(max(0, maxStoreCount-e.storeCount) * memtableAllowance)
+// chooseMemtableSize returns the limit for the memtables of a store that is about
+// to be opened. Pebble cannot change it afterwards.
+func (e *Engine) chooseMemtableSize(storeCount int64) int {
+	size := e.config.CacheSize / memtableDivisor / (2 * max(storeCount, typicalStoreCount))
+	return int(min(max(size, minMemtableSize), maxMemtableSize))
 }
 
 // drawFlushThreshold returns the size of effects after which a store flushes
 // next. It is random so that a cell's replicas, which apply the same effects,
 // do not all flush and compact at the same moment.
-func (e *Engine) drawFlushThreshold() int {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	limit := min(max(maxNodeUnflushedSize/e.storeCount, minStoreUnflushedSize), maxStoreUnflushedSize)
+func (s *Store) drawFlushThreshold() int {
+	nodeShare := maxNodeUnflushedSize / int(s.engine.storeCount.Load())
+	limit := min(nodeShare, int(float64(s.memtableSize)/memtableBytesPerEffectByte))
 	return limit - rand.IntN(limit/4)
 }

@@ -228,3 +228,52 @@ func TestSeekAfterAReadErrorNeitherHidesNorCachesIt(t *testing.T) {
 		require.ErrorIs(t, err, syscall.EIO)
 	})
 }
+
+// applyUntilError flushes after each entry, so that compactions are soon due.
+func applyUntilError(store *Store) error {
+	for index := range uint64(4 * maxSublevelCount) {
+		store.sizeUntilFlush = 0
+		if err := store.Apply(index+1, 1, makeEntryEffects(index+1)); err != nil {
+			return err
+		}
+		synctest.Wait()
+	}
+	return nil
+}
+
+func TestFaultOnPebbleGoroutineFailsOnlyItsStore(t *testing.T) {
+	for expected, inject := range map[string]func() error{
+		"input/output error": func() error { return syscall.EIO },
+		"injected panic":     func() error { panic("injected panic") },
+	} {
+		kinds := []errorfs.OpKind{errorfs.OpFileReadAt, errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData}
+		for _, kind := range kinds {
+			synctest.Test(t, func(t *testing.T) {
+				engine := newEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == kind && isTablePath(operation.Path) && strings.HasPrefix(operation.Path, "/bad") {
+						return inject()
+					}
+					return nil
+				})))
+				require.ErrorContains(t, applyUntilError(openStoreIn(t, engine, "/bad")), expected, "operation %v", kind)
+				require.NoError(t, applyUntilError(openStoreIn(t, engine, storeDirectory)))
+			})
+		}
+	}
+}
+
+// noCompactionSpaceFS has space for the small tables of flushes only.
+type noCompactionSpaceFS struct{ vfs.FS }
+
+func (fs noCompactionSpaceFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isTablePath(path) && category != flushCategory {
+		return nil, syscall.ENOSPC
+	}
+	return fs.FS.Create(path, category)
+}
+
+func TestApplyDoesNotWaitForFailingCompactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.ErrorIs(t, applyUntilError(openStore(t, noCompactionSpaceFS{vfs.NewMem()})), syscall.ENOSPC)
+	})
+}

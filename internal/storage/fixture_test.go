@@ -11,7 +11,11 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-const storeDirectory = "/store"
+const (
+	storeDirectory = "/store"
+	// largeCacheSize allows memtables of maxMemtableSize.
+	largeCacheSize = 8 << 30
+)
 
 // testKeys holds every result of makeKey.
 var testKeys = kv.PrefixRange([]byte("k"))
@@ -23,8 +27,10 @@ type testingT interface {
 	Cleanup(func())
 }
 
-func newEngine(t testingT, fs vfs.FS) *Engine {
-	engine := NewEngine(EngineConfig{FS: fs, CacheSize: 4 << 20, Logger: slog.New(slog.DiscardHandler)})
+func newEngine(t testingT, fs vfs.FS) *Engine { return newEngineWithCache(t, fs, 4<<20) }
+
+func newEngineWithCache(t testingT, fs vfs.FS, cacheSize int64) *Engine {
+	engine := NewEngine(EngineConfig{FS: fs, CacheSize: cacheSize, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(engine.Close)
 	return engine
 }

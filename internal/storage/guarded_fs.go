@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,7 @@ type guardedFS struct {
 
 // guardChange runs change unless the store has failed, and never returns an error.
 func (fs guardedFS) guardChange(change func() error) error {
+	defer fs.store.health.containPanic(new(error))
 	if fs.store.health.getFailure() == nil {
 		if err := change(); err != nil {
 			fs.store.health.fail(err)
@@ -37,40 +39,51 @@ func (fs guardedFS) isCheckpointPath(path string) bool {
 }
 
 func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if fs.isCheckpointPath(path) {
+	switch {
+	case fs.isCheckpointPath(path):
 		return fs.FS.Create(path, category)
+	case isTablePath(path):
+		return fs.createTable(path, category)
+	default:
+		return fs.createMetadataFile(path, category)
 	}
-	isTable := isTablePath(path)
-	if isTable {
-		fs.store.health.waitForRetry()
-		if err := fs.store.syncStagedFiles(); err != nil {
-			return nil, err
-		}
+}
+
+func (fs guardedFS) createTable(path string, category vfs.DiskWriteCategory) (_ vfs.File, err error) {
+	defer fs.store.health.containPanic(&err)
+	fs.store.health.waitForRetry()
+	if err := errors.Join(fs.store.syncStagedFiles(), fs.store.health.getFailure()); err != nil {
+		return nil, err
 	}
+	file, err := fs.FS.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	return fs.store.newPacedFile(file, category), nil
+}
+
+func (fs guardedFS) createMetadataFile(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(path), "marker.manifest") {
 		// Pebble syncs the directory only after it has created both a manifest
 		// and its marker, so a crash could keep the marker alone.
 		_ = fs.guardChange(func() error { return atomicfile.SyncDirectory(fs.FS, fs.PathDir(path)) })
 	}
 	var file vfs.File
-	err := fs.store.health.getFailure()
-	if err == nil {
-		file, err = fs.FS.Create(path, category)
-	}
-	switch {
-	case isTable && err != nil:
-		return nil, err
-	case isTable:
-		return fs.store.newPacedFile(file, category), nil
-	case err != nil:
-		fs.store.health.fail(err)
+	_ = fs.guardChange(func() error {
+		created, err := fs.FS.Create(path, category)
+		if err == nil {
+			file = created
+		}
+		return err
+	})
+	if file == nil {
 		return vfs.NewMem().Create("discarded", category)
-	default:
-		return &metadataFile{File: file, fs: fs, path: path}, nil
 	}
+	return &metadataFile{File: file, fs: fs, path: path}, nil
 }
 
-func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, err error) {
+	defer fs.store.health.containPanic(&err)
 	if fs.store.health.getFailure() != nil {
 		fs.store.health.waitForRetry() // Pebble reopens a damaged table without a pause, until the store is closed.
 	}
@@ -78,7 +91,7 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	if err != nil {
 		return nil, err
 	}
-	return readFile{file, fs.store.engine.warmup.findTable(path)}, nil
+	return readFile{file, fs.store.health, fs.store.engine.warmup.findTable(path)}, nil
 }
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {
@@ -102,7 +115,8 @@ func (fs guardedFS) Rename(oldPath, newPath string) error {
 }
 
 // Remove returns its error, which Pebble tolerates.
-func (fs guardedFS) Remove(path string) error {
+func (fs guardedFS) Remove(path string) (err error) {
+	defer fs.store.health.containPanic(&err)
 	if fs.store.health.getFailure() != nil {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,10 +33,10 @@ func classifyError(err error) error {
 
 // health carries faults from Pebble's background goroutines to a store's callers.
 //
-// Corruption and failed writes of metadata fail the store until it is opened
-// again: it opens no view, applies nothing and changes no file. A failed write
-// of a table, as on a full disk, is retried, and reaches only a caller that
-// waits for a flush.
+// Corruption, failed reads, panics and failed writes of metadata fail the store until
+// it is opened again: it opens no view, applies nothing and changes no file. A failed
+// write of a table, as on a full disk, is retried, and reaches only a caller that
+// waits for a flush or a compaction.
 type health struct {
 	// failed ends with the first permanent fault as its cause.
 	failed context.Context
@@ -45,7 +46,9 @@ type health struct {
 	beginClose context.CancelFunc
 
 	// flushErrors holds the error of the last flush, if that failed.
-	flushErrors    chan error
+	flushErrors chan error
+	// compactionErr is nil unless the last compaction failed with an I/O error.
+	compactionErr  atomic.Pointer[error]
 	isRetryDelayed atomic.Bool
 }
 
@@ -63,6 +66,15 @@ func (h *health) getFailure() error {
 	return context.Cause(h.failed)
 }
 
+// containPanic must be deferred by each method that Pebble calls to access a file. Pebble's
+// goroutines do not recover, so a panic would end the process and all its other stores.
+func (h *health) containPanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic in a file operation: %v\n%s", value, debug.Stack())
+		h.fail(*err)
+	}
+}
+
 func (h *health) delayRetry() { h.isRetryDelayed.Store(true) }
 
 func (h *health) waitForRetry() {
@@ -75,9 +87,22 @@ func (h *health) waitForRetry() {
 // for a flush that succeeds without output, so only I/O errors count.
 func (h *health) recordFlush(err error) {
 	h.clearFlushError()
-	if _, isIOError := errors.AsType[syscall.Errno](err); isIOError {
+	if isIOError(err) {
 		h.flushErrors <- err
 	}
+}
+
+func (h *health) recordCompaction(err error) {
+	if isIOError(err) {
+		h.compactionErr.Store(&err)
+	} else {
+		h.compactionErr.Store(nil)
+	}
+}
+
+func isIOError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno
 }
 
 func (h *health) clearFlushError() {

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"log/slog"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -14,15 +15,14 @@ import (
 const (
 	// formatVersion is fixed so that a newer Pebble does not upgrade the files by itself.
 	formatVersion = pebble.FormatTableFormatV6
-	// memtableSize holds maxStoreUnflushedSize of typical effects. A store's
-	// first memtable has 256 KiB, and each full one doubles that.
-	memtableSize = 48 << 20
 	// A compaction starts when L0 is compactedSublevelCount deep. The store has a backlog
 	// at twice that depth, or when the bytes that remain to be compacted are twice the ordinary.
 	compactedSublevelCount = 4
 	backlogSublevelCount   = 2 * compactedSublevelCount
 	ordinaryDebtSize       = 512 << 20
 	backlogDebtSize        = 2 * ordinaryDebtSize
+	// maxSublevelCount is the depth of L0 at which Apply waits for compactions.
+	maxSublevelCount = 64
 	// firstBulkKeyspace follows the keyspaces of a cell's own, short-lived state.
 	firstBulkKeyspace = 0x10
 )
@@ -37,12 +37,12 @@ func (s *Store) newOptions() *pebble.Options {
 		Logger:             pebbleLogger{s.logger, s.health},
 		DisableWAL:         true,
 		FormatMajorVersion: formatVersion,
-		MemTableSize:       memtableSize,
-		// Store.limitUnflushedSize waits first, because Pebble's wait cannot fail.
-		MemTableStopWritesThreshold: 64,
+		MemTableSize:       uint64(s.memtableSize),
+		// Store.limitUnflushedSize waits first, because Pebble's waits cannot fail.
+		MemTableStopWritesThreshold: math.MaxInt32,
+		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble counts each sublevel twice.
 		CompactionConcurrencyRange:  func() (usual, withBacklog int) { return 1, 2 },
-		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               128 << 20,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
@@ -50,7 +50,10 @@ func (s *Store) newOptions() *pebble.Options {
 				s.health.recordFlush(info.Err)
 				s.scheduler.signalChange()
 			},
-			CompactionEnd: func(pebble.CompactionInfo) { s.scheduler.signalChange() },
+			CompactionEnd: func(info pebble.CompactionInfo) {
+				s.health.recordCompaction(info.Err)
+				s.scheduler.signalChange()
+			},
 			BackgroundError: func(err error) {
 				if pebble.IsCorruptionError(err) {
 					// Pebble reports damage only here if it finds it while loading a table's statistics.

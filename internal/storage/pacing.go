@@ -58,13 +58,14 @@ func (i *pacedIterator) Next() bool {
 // block only after the previous one is written, so pacing the writes paces the work.
 type pacedFile struct {
 	vfs.File
+	health *health
 	buffer *bufio.Writer
 	pacer  *scheduling.Pacer
 }
 
 func (s *Store) newPacedFile(file vfs.File, category vfs.DiskWriteCategory) *pacedFile {
 	pacer := scheduling.NewPacer(&s.engine.idle, func() float64 { return s.getTableUrgency(category) })
-	return &pacedFile{file, bufio.NewWriterSize(file, tableBufferSize), pacer}
+	return &pacedFile{file, s.health, bufio.NewWriterSize(file, tableBufferSize), pacer}
 }
 
 func (s *Store) getTableUrgency(category vfs.DiskWriteCategory) float64 {
@@ -74,18 +75,25 @@ func (s *Store) getTableUrgency(category vfs.DiskWriteCategory) float64 {
 	return s.scheduler.getInheritedUrgency()
 }
 
-func (f *pacedFile) Write(data []byte) (int, error) {
+func (f *pacedFile) Write(data []byte) (_ int, err error) {
+	defer f.health.containPanic(&err)
 	f.pacer.YieldIfDue()
 	return f.buffer.Write(data)
 }
 
-func (f *pacedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-func (f *pacedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-func (f *pacedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+func (f *pacedFile) Sync() error     { return f.runAfterFlush(f.File.Sync) }
+func (f *pacedFile) SyncData() error { return f.runAfterFlush(f.File.SyncData) }
+func (f *pacedFile) Close() error    { return f.runAfterFlush(f.File.Close) }
 
 func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
+	err = f.runAfterFlush(func() (err error) {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, err
+}
+
+func (f *pacedFile) runAfterFlush(operation func() error) (err error) {
+	defer f.health.containPanic(&err)
+	return errors.Join(f.buffer.Flush(), operation())
 }

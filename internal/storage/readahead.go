@@ -8,15 +8,23 @@ const minScanReadaheadSize = 256 << 10
 // readFile decides what a read of a table brings into the page cache.
 type readFile struct {
 	vfs.File
+	health *health
 	// cold is nil unless the whole table is to be fetched.
 	cold *coldTable
 }
 
-func (f readFile) ReadAt(buffer []byte, offset int64) (int, error) {
+// ReadAt fails the store on an I/O error. Pebble would retry a compaction forever, and
+// a leader would keep failing the calls that another replica can answer.
+func (f readFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	defer f.health.containPanic(&err)
 	if f.cold != nil {
 		f.cold.prepareRead(f.File, offset)
 	}
-	return f.File.ReadAt(buffer, offset)
+	count, err = f.File.ReadAt(buffer, offset)
+	if isIOError(err) {
+		f.health.fail(err)
+	}
+	return count, err
 }
 
 // Prefetch reads ahead only for long scans. Pebble asks for readahead after

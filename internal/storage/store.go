@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,8 +29,9 @@ type Store struct {
 	metadata       metadataChecksums
 	tableChecksums tableChecksums
 
-	state     atomic.Pointer[storeState]
-	unflushed unflushedCounter
+	memtableSize int
+	state        atomic.Pointer[storeState]
+	unflushed    unflushedCounter
 
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	sizeUntilFlush int
@@ -55,9 +57,9 @@ type storeState struct {
 // number of keys.
 func (e *Engine) Open(directory string) (*Store, error) {
 	s := &Store{engine: e, directory: directory, logger: e.config.Logger.With("store", directory), health: newHealth()}
-	e.addToStoreCount(1)
+	s.memtableSize = e.chooseMemtableSize(e.storeCount.Add(1))
 	if err := s.open(); err != nil {
-		e.addToStoreCount(-1)
+		e.storeCount.Add(-1)
 		return nil, fmt.Errorf("open store %s: %w", directory, classifyError(err))
 	}
 	return s, nil
@@ -93,7 +95,7 @@ func (s *Store) open() (err error) {
 func (s *Store) loadState() error {
 	applied, err := s.readApplied(&pebble.IterOptions{})
 	if err == nil {
-		s.sizeUntilFlush = s.engine.drawFlushThreshold()
+		s.sizeUntilFlush = s.drawFlushThreshold()
 		s.state.Store(&storeState{applied: applied, caches: s.engine.newReadCaches(), filter: memtableFilter{}.rotate(s.sizeUntilFlush)})
 	}
 	return err
@@ -107,13 +109,19 @@ func (s *Store) readApplied(options *pebble.IterOptions) (position, error) {
 
 // Close discards unflushed writes. Close every View first.
 func (s *Store) Close() error {
-	defer s.engine.addToStoreCount(-1)
+	defer s.engine.storeCount.Add(-1)
 	s.health.beginClose()
 	s.sweeper.wait()
 	s.reclaimer.wait()
 	s.staging.writebacks.Wait()
 	s.tables.removals.Wait()
 	return s.db.Close()
+}
+
+// AfterFailure calls report on its own goroutine once the store has failed, unless stop
+// is called first. Only opening the store again ends a failure.
+func (s *Store) AfterFailure(report func(error)) (stop func() bool) {
+	return context.AfterFunc(s.health.failed, func() { report(s.health.getFailure()) })
 }
 
 // Applied returns the position of the last applied entry, or zeros.

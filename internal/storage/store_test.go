@@ -81,8 +81,8 @@ func TestRepeatedReadsDoNotReachPebble(t *testing.T) {
 
 func TestUnflushedEffectsAreBoundedPerStoreAndNode(t *testing.T) {
 	const entrySize = 256 << 10
-	for storeCount, threshold := range map[int]int{1: maxStoreUnflushedSize, 64: maxNodeUnflushedSize / 64} {
-		engine := newEngine(t, vfs.NewMem())
+	for storeCount, threshold := range map[int]int{1: 29 << 20, 64: maxNodeUnflushedSize / 64} {
+		engine := newEngineWithCache(t, vfs.NewMem(), largeCacheSize)
 		for number := range storeCount - 1 {
 			openStoreIn(t, engine, fmt.Sprint("/idle-", number))
 		}
@@ -97,7 +97,7 @@ func TestUnflushedEffectsAreBoundedPerStoreAndNode(t *testing.T) {
 func TestScanAcrossTombstonesHasThemCompacted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const deletedCount = 2 * minTombstoneRunLength
-		store := openStore(t, vfs.NewMem())
+		store := openStoreIn(t, newEngineWithCache(t, vfs.NewMem(), largeCacheSize), storeDirectory)
 		applyNext(t, store, func(effects *kv.Batch) {
 			for number := range deletedCount + 1 {
 				effects.Set(makeKey(number), nil)
@@ -175,4 +175,24 @@ func TestSnapshotOfSeveralTables(t *testing.T) {
 	exported := exportSnapshot(t, source)
 	require.NoError(t, ingestSnapshot(destination, exported))
 	require.True(t, bytes.Equal(exported, exportSnapshot(t, destination)))
+}
+
+func TestCacheSizeBoundsTheBlocksAndMemtablesOfAllStores(t *testing.T) {
+	t.Parallel()
+	const cacheSize, keyCount = 64 << 20, 3000
+	engine := newEngineWithCache(t, vfs.NewMem(), cacheSize)
+	value, memtableSize := make([]byte, 1000), uint64(0)
+	for storeIndex := range typicalStoreCount {
+		store := openStoreIn(t, engine, fmt.Sprint("/", storeIndex))
+		for number := range keyCount {
+			applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(number), value) })
+		}
+		require.NoError(t, store.Flush())
+		readAll(t, openView(t, store), testKeys)
+		memtables := store.db.Metrics().MemTable
+		memtableSize += memtables.Size + memtables.ZombieSize
+	}
+	const expectedSize = cacheSize - cacheSize/rowCacheDivisor
+	require.Less(t, uint64(engine.blocks.Size())+memtableSize, uint64(expectedSize))
+	require.Greater(t, engine.blocks.Size(), int64(cacheSize/8), "memtables must leave room for blocks")
 }

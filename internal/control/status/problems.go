@@ -104,8 +104,8 @@ func findNodeProblems(nodes []*cellindexv1.NodeStatus) (problems []*cellindexv1.
 				problems = append(problems, newProblem(degraded, "node_unreachable", node.Name, message))
 			}
 			if node.DiskFull {
-				message := fmt.Sprintf("%s are free, so its cells refuse writes that add data", humanize.IBytes(node.DiskAvailableBytes))
-				problems = append(problems, newProblem(unavailable, "disk_full", node.Name, message))
+				message := fmt.Sprintf("%s are free, less than its reserve", humanize.IBytes(node.DiskAvailableBytes))
+				problems = append(problems, newProblem(degraded, "disk_full", node.Name, message))
 			}
 		}
 	}

@@ -14,6 +14,8 @@ import (
 
 const (
 	diskPollInterval = 500 * time.Millisecond
+	// stoppedVoterTimeout is longer than a restart, which should fail no write.
+	stoppedVoterTimeout = 10 * time.Second
 	// The default reserve is 1/reserveDivisor of the disk, within these bounds. It
 	// holds compaction outputs, the log entries of deletes, and the writes that
 	// arrive before the cells' leaders learn that the disk is full.
@@ -64,7 +66,7 @@ func (m *diskMonitor) poll() {
 	m.report.Store(next)
 	switch {
 	case next.Full && !wasFull:
-		m.logger.Error("disk is full; writes that add data are refused", "available_bytes", next.AvailableBytes, "reserve_bytes", next.ReserveBytes)
+		m.logger.Error("disk is full", "available_bytes", next.AvailableBytes, "reserve_bytes", next.ReserveBytes)
 	case wasFull && !next.Full:
 		m.logger.Info("disk has space again", "available_bytes", next.AvailableBytes)
 	}
@@ -77,13 +79,51 @@ func (m *diskMonitor) getReserveBytes(totalBytes uint64) uint64 {
 	return min(max(totalBytes/reserveDivisor, minReserveBytes), maxReserveBytes, totalBytes/4)
 }
 
-// isAnyVoterDiskFull takes a leader's status. It ignores voters that have stopped,
-// because refusing writes no longer protects them.
-func (h *Host) isAnyVoterDiskFull(status *peerpb.ReplicaStatus) bool {
-	return slices.ContainsFunc(status.Members, func(progress *peerpb.MemberProgress) bool {
+func (h *Host) isFullVoter(member *peerpb.Member) bool {
+	if member.Node == h.config.Self.Name {
+		return member.IsVoter() && h.IsDiskFull()
+	}
+	return member.IsVoter() && h.config.Peers.IsDiskFull(member.Node)
+}
+
+// inspectDisks moves the leadership off a full disk before a failed write forces an election.
+func (i *instance) inspectDisks(status *peerpb.ReplicaStatus) {
+	if !slices.ContainsFunc(status.Cell.Members, i.host.isFullVoter) {
+		i.fullDiskStatus.Store(nil)
+		return
+	}
+	i.fullDiskStatus.Store(status)
+	if !status.Serving || !i.host.IsDiskFull() || i.isCellFull() {
+		return
+	}
+	for _, progress := range status.Members {
 		member := status.Cell.FindMember(progress.ReplicaId)
-		return progress.Active && member.IsVoter() && h.config.Peers.IsDiskFull(member.Node)
-	})
+		if progress.Healthy && member.IsVoter() && !i.host.isFullVoter(member) {
+			err := i.replica.TransferLeadership(i.ctx, member.ReplicaId)
+			i.logger.Warn("transferred leadership because the disk is full", "successor", member.Node, "error", err)
+			return
+		}
+	}
+}
+
+// isCellFull reports whether the cell's majority depends on a voter with a full disk. The cell
+// then refuses new data, because it would stop once that voter has used up its reserve.
+func (r *hostedReplica) isCellFull() bool {
+	status := r.fullDiskStatus.Load()
+	if status == nil {
+		return false
+	}
+	voters := status.Cell.ListVoters()
+	usableCount := 0
+	for _, voter := range voters {
+		isStopped := slices.ContainsFunc(status.Members, func(progress *peerpb.MemberProgress) bool {
+			return progress.ReplicaId == voter.ReplicaId && time.Duration(progress.SilentNanoseconds) > stoppedVoterTimeout
+		})
+		if !isStopped && !r.host.isFullVoter(voter) {
+			usableCount++
+		}
+	}
+	return usableCount <= len(voters)/2
 }
 
 // DiskReport returns the latest usage of the disk. The caller must not modify it.

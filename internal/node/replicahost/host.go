@@ -50,8 +50,7 @@ type Application interface {
 type Environment struct {
 	Cell  routing.CellID
 	Store *storage.Store
-	// IsDiskFull reports whether any voter of the cell is within its disk
-	// reserve. It does not block.
+	// IsDiskFull reports whether the cell's majority depends on a voter that is within its disk reserve.
 	IsDiskFull func() bool
 	Logger     *slog.Logger
 }

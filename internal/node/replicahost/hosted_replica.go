@@ -50,8 +50,9 @@ type hostedReplica struct {
 	// inspectionDue makes the monitor inspect the cell before its next tick.
 	inspectionDue chan struct{}
 
-	voteFloor      voteFloor
-	isPeerDiskFull atomic.Bool
+	voteFloor voteFloor
+	// fullDiskStatus is the latest status if a voter had a full disk then, and otherwise nil.
+	fullDiskStatus atomic.Pointer[peerpb.ReplicaStatus]
 	diskBytes      atomic.Uint64
 	// manifestSlot serializes writes of the manifest. It is also held while the
 	// host forgets the replica, after which another may have the same directory name.
@@ -140,7 +141,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	defer files.closeOrLog(r.logger)
 
 	manifest := r.getManifest()
-	application := r.host.config.NewApplication(Environment{Cell: r.name.Cell, Store: files.store, IsDiskFull: r.isAnyDiskFull, Logger: r.logger})
+	application := r.host.config.NewApplication(Environment{Cell: r.name.Cell, Store: files.store, IsDiskFull: r.isCellFull, Logger: r.logger})
 	started, err := replica.Start(replica.Config{
 		ReplicaID:    manifest.ReplicaId,
 		Descriptor:   manifest.Cell,
@@ -156,6 +157,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		return err
 	}
 	defer started.Stop()
+	defer files.store.AfterFailure(started.Fail)()
 	started.ReportAddress(manifest.ReplicaId, r.host.config.Self.Address)
 	finishReplay()
 
@@ -254,8 +256,4 @@ func (r *hostedReplica) handleFailure(err error) {
 		r.logger.Error("replica is quarantined", "error", err, "restart_in", quarantine)
 		concurrent.Sleep(r.runContext, quarantine)
 	}
-}
-
-func (r *hostedReplica) isAnyDiskFull() bool {
-	return r.host.IsDiskFull() || r.isPeerDiskFull.Load()
 }

@@ -89,7 +89,7 @@ func (r *hostedReplica) inspectCell() disposition {
 func (i *instance) inspectCell() disposition {
 	status := i.replica.Status()
 	i.recordMembers(status.Cell)
-	i.isPeerDiskFull.Store(i.host.isAnyVoterDiskFull(status))
+	i.inspectDisks(status)
 	i.voteFloor.liftIfCurrent(status, time.Since(i.startTime))
 	switch {
 	case status.Serving:

@@ -36,17 +36,21 @@ func readMemoryBytes(root fs.FS) int64 {
 // listLimitFiles returns the paths, below the mount point of cgroup v1 or v2, of
 // the memory limits of this process.
 func listLimitFiles(root fs.FS) (paths []string) {
-	limitFileByController := map[string]string{"memory": "memory.limit_in_bytes", "": "memory.max"}
-	for controller, name := range limitFileByController {
-		paths = append(paths, path.Join(controller, name))
+	limitFilesByController := map[string][]string{"memory": {"memory.limit_in_bytes"}, "": {"memory.max", "memory.high"}}
+	addCgroup := func(controller, cgroup string) {
+		for _, name := range limitFilesByController[controller] {
+			paths = append(paths, path.Join(controller, cgroup, name))
+		}
+	}
+	for controller := range limitFilesByController {
+		addCgroup(controller, "/")
 	}
 	content, _ := fs.ReadFile(root, "proc/self/cgroup")
 	for line := range strings.Lines(string(content)) {
 		_, membership, _ := strings.Cut(strings.TrimSpace(line), ":")
 		controller, cgroup, _ := strings.Cut(membership, ":")
-		name, hasLimit := limitFileByController[controller]
-		for cgroup = path.Join("/", cgroup); hasLimit && cgroup != "/"; cgroup = path.Dir(cgroup) {
-			paths = append(paths, path.Join(controller, cgroup, name))
+		for cgroup = path.Join("/", cgroup); cgroup != "/"; cgroup = path.Dir(cgroup) {
+			addCgroup(controller, cgroup)
 		}
 	}
 	return paths

@@ -17,6 +17,7 @@ func TestReadMemoryBytesTakesTheLowestLimit(t *testing.T) {
 		{"proc/meminfo", "MemTotal:       16777216 kB\nMemFree: 1 kB\n", 16 << 30},
 		{"sys/fs/cgroup/system.slice/cellindex.service/memory.max", "max\n", 16 << 30},
 		{"sys/fs/cgroup/system.slice/memory.max", "8589934592\n", 8 << 30},
+		{"sys/fs/cgroup/system.slice/cellindex.service/memory.high", "4294967296\n", 4 << 30},
 		{"sys/fs/cgroup/memory/memory.limit_in_bytes", "1073741824\n", 1 << 30},
 		{"sys/fs/cgroup/memory/node/memory.limit_in_bytes", "536870912\n", 512 << 20},
 	} {
