@@ -49,7 +49,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} refuses writes that add data."
+          summary: "{{ $labels.instance }} has less free space than its disk reserve."
       - alert: CellindexSlowDisk
         expr: sum by (instance) (rate(cellindex_replica_log_sync_seconds_total[5m])) / sum by (instance) (rate(cellindex_replica_log_syncs_total[5m])) > 0.02
         for: 10m

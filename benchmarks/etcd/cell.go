@@ -23,7 +23,7 @@ func (e *experiment) startCell(ctx context.Context) (*system, error) {
 		DataDirectory: filepath.Join(e.directory, "cellindex"),
 		TLS:           true,
 		// This is the default of a node with 8 GiB. etcd keeps all of its data in memory.
-		NodeArguments: []string{"--cache-size", "2GiB"},
+		NodeArguments: []string{"--cache-size", "4GiB"},
 		Logger:        slog.New(slog.DiscardHandler),
 	})
 	if err != nil {

@@ -25,6 +25,7 @@ const (
 func newNodeStartCommand(env *environment) *cobra.Command {
 	config := node.Config{SnapshotBytesPerSecond: replicahost.DefaultSnapshotBytesPerSecond, ScrubBytesPerSecond: replicahost.DefaultScrubBytesPerSecond}
 	var faultRuleFile string
+	var memoryBudgetBytes int64
 	command := &cobra.Command{
 		Use:   "start",
 		Short: "Run a node",
@@ -40,6 +41,12 @@ its leaderships before it exits.`,
 				config.FS, config.Network = faults.NewPowerLossFS(), faults.NewNetwork(command.Context(), faultRuleFile, config.ListenAddress)
 				config.Logger = faults.WithBreakpoints(config.Logger, faultRuleFile)
 			}
+			budget, err := resources.NewMemoryBudget(memoryBudgetBytes, config.CacheSizeBytes)
+			if err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			config.CacheSizeBytes = budget.CacheBytes
+			go budget.LimitHeap(command.Context())
 			return runNode(command.Context(), env, config)
 		},
 	}
@@ -52,7 +59,10 @@ its leaderships before it exits.`,
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`HOST:PORT` for health checks, metrics and the console (default: none)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "Addresses of any nodes of the region to join, as `HOST:PORT,...`")
 	flags.BoolVar(&config.ControlOnly, "control-only", false, "Host no replicas of data cells")
-	flags.Var((*byteSize)(&config.CacheSizeBytes), "cache-size", "Block cache shared by all replicas (default: a quarter of the memory)")
+	flags.Var((*byteSize)(&memoryBudgetBytes), "memory-budget",
+		"Memory for caches, memtables and the heap (default: half of the machine's or cgroup's)")
+	flags.Var((*byteSize)(&config.CacheSizeBytes), "cache-size",
+		"Part of the memory budget for caches and memtables (default: 5/8)")
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "Free space below which writes that add data are refused (default: 2% of the disk)")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "Snapshot bytes sent per second, and received per second")
 	flags.Var((*byteSize)(&config.ScrubBytesPerSecond), "scrub-rate", "Bytes read per second to compare replicas")

@@ -32,8 +32,7 @@ type Config struct {
 	JoinAddresses []string
 	// ControlOnly keeps replicas of data cells off the node.
 	ControlOnly bool
-	// CacheSizeBytes is the size of the block cache that all replicas share.
-	// Zero selects a share of the machine's memory.
+	// CacheSizeBytes is resources.MemoryBudget.CacheBytes. Zero selects a small cache.
 	CacheSizeBytes int64
 	// DiskReserveBytes is the free space below which writes that add data are
 	// refused. Zero selects a share of the disk's size.
@@ -64,10 +63,6 @@ type Config struct {
 	Network   transport.Network
 	WallClock func() time.Time
 }
-
-// cacheDivisor leaves most of the memory to the page cache, which holds the same
-// blocks compressed.
-const cacheDivisor = 4
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -103,9 +98,6 @@ func validateDialAddress(setting, address string) error {
 
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default()).With("node", c.Name)
-	if c.CacheSizeBytes == 0 {
-		c.CacheSizeBytes = resources.GetMemoryBytes() / cacheDivisor
-	}
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

@@ -168,7 +168,7 @@ func (r *Region) startNode(node *Process, port int) error {
 		joinAddresses = append(joinAddresses, formatAddress(r.getNodePort(r.config.NodeCount+controlNodeCount-1-i)))
 	}
 	// By default each node would size its cache for a machine of its own.
-	cacheSize := resources.GetMemoryBytes() / 4 / int64(r.config.NodeCount)
+	cacheSize := resources.GetMemoryBytes() / 3 / int64(r.config.NodeCount)
 	node.Address, node.DataDirectory = formatAddress(port), r.getPath(node.Name)
 	arguments := []string{
 		"node", "start", "--name", node.Name, "--rack", node.Rack, "--data-dir", node.DataDirectory,

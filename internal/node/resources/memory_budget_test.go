@@ -1,0 +1,37 @@
+package resources
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDivideMemory(t *testing.T) {
+	for name, test := range map[string]struct {
+		totalBytes, cacheBytes int64
+		expected               MemoryBudget
+		expectedError          string
+	}{
+		"default":          {expected: MemoryBudget{1280 << 20, 768 << 20}},
+		"total":            {totalBytes: 1 << 30, expected: MemoryBudget{640 << 20, 384 << 20}},
+		"cache":            {cacheBytes: 64 << 20, expected: MemoryBudget{64 << 20, 768 << 20}},
+		"both":             {totalBytes: 3 << 30, cacheBytes: 1 << 30, expected: MemoryBudget{1 << 30, 2 << 30}},
+		"tiny total":       {totalBytes: 2 << 20, expectedError: "is 2.0 MiB, expected more than 48 MiB"},
+		"cache over total": {totalBytes: 1 << 30, cacheBytes: 2 << 30, expectedError: "expected more than 2.0 GiB"},
+		"huge total":       {totalBytes: 2 << 40, expectedError: "expected at most the 4.0 GiB of memory"},
+		"huge cache":       {cacheBytes: 1 << 40, expectedError: "expected at most the 4.0 GiB of memory"},
+	} {
+		actual, err := divideMemory(4<<30, test.totalBytes, test.cacheBytes)
+		require.Equal(t, test.expected, actual, name)
+		if test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError, name)
+		}
+	}
+}
+
+func TestHeapLimitIsWhatTheCachesLeave(t *testing.T) {
+	budget := MemoryBudget{1280 << 20, 768 << 20}
+	for externalBytes, expected := range map[int64]int64{0: 2 << 30, 1281 << 20: 704 << 20, 3 << 30: 384 << 20} {
+		require.Equal(t, expected, budget.chooseHeapLimit(externalBytes), "externalBytes=%d", externalBytes)
+	}
+}
