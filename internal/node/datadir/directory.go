@@ -21,7 +21,7 @@ import (
 )
 
 // FormatVersion is the newest layout that this build reads, and the one that it writes.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // The identity is stored twice, because no peer can restore it.
 var identityFileNames = [...]string{"identity.0", "identity.1"}
@@ -76,7 +76,9 @@ func (d *Directory) loadIdentity(nodeName string) error {
 		return fmt.Errorf("format version is %d, but this build reads at most %d: run a newer cellindex", stored.FormatVersion, FormatVersion)
 	case stored.NodeName != nodeName:
 		return fmt.Errorf("it belongs to node %q, but this node is %q", stored.NodeName, nodeName)
-	case !isIntact:
+	case !isIntact || stored.FormatVersion < FormatVersion:
+		// An earlier build then refuses the directory, instead of failing on each replica.
+		stored.FormatVersion = FormatVersion
 		return d.writeIdentity(*stored)
 	}
 	d.identity.Store(stored)

@@ -1,5 +1,5 @@
-// Package directio reads and durably appends to a file without the page cache. An
-// append occupies no Go processor while the disk works.
+// Package directio reads and durably writes a file without the page cache. A
+// write occupies no Go processor while the disk works.
 //
 // A goroutine in fdatasync keeps its processor until the runtime's monitor thread
 // takes it away, which on a busy machine takes longer than the sync. A node with
@@ -8,7 +8,6 @@ package directio
 
 import (
 	"errors"
-	"io"
 	"os"
 	"unsafe"
 
@@ -16,8 +15,8 @@ import (
 )
 
 const (
-	// blockSize satisfies the alignment that common disks require of offsets, sizes and memory.
-	blockSize = 4 << 10
+	// BlockSize satisfies the alignment that common disks require of offsets, sizes and memory.
+	BlockSize = 4 << 10
 	// maxIdleBufferSize bounds the memory that a file keeps after a large write.
 	maxIdleBufferSize = 256 << 10
 )
@@ -30,20 +29,19 @@ type Interceptor interface {
 	InterceptDirectWrites(write WriteFunc) WriteFunc
 }
 
-// File appends from a given offset, over the existing content. One goroutine at a
-// time may call Append, and only Close after an error. ReadAt is safe for concurrent use.
+// File is open for direct I/O. One goroutine at a time may call WriteBlocks. ReadAt
+// is safe for concurrent use.
 type File struct {
 	Reader
 	write WriteFunc
-	// tail holds the content from tailOffset, which is aligned, to the end of the last append.
-	tail       []byte
-	tailOffset int64
+	// buffer is aligned, and reused by all writes that fit in it.
+	buffer []byte
 }
 
 // Open opens an existing file that has no unsynced writes. It fails if the system
 // or the file system does not support direct, asynchronous I/O, and if fs is a
 // wrapper whose faults direct I/O would bypass.
-func Open(fs vfs.FS, path string, appendOffset int64) (*File, error) {
+func Open(fs vfs.FS, path string) (*File, error) {
 	write := writeDurably
 	if interceptor, ok := fs.(Interceptor); ok {
 		write = interceptor.InterceptDirectWrites(write)
@@ -54,45 +52,44 @@ func Open(fs vfs.FS, path string, appendOffset int64) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	tailSize := int(appendOffset % blockSize)
-	f := &File{
-		Reader:     Reader{file},
-		write:      write,
-		tail:       allocateAligned(blockSize)[:tailSize],
-		tailOffset: appendOffset - int64(tailSize),
-	}
-	// Reading a whole block, even for an empty tail, also tests the alignment.
-	if count, err := file.ReadAt(f.tail[:blockSize], f.tailOffset); count < tailSize || count == 0 && !errors.Is(err, io.EOF) {
+	if err := checkAlignment(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return f, nil
+	return &File{Reader: Reader{file}, write: write}, nil
 }
 
-// Append returns once data is durable. It fills the rest of the last block with zeros.
-func (f *File) Append(data []byte) error {
-	size, buffer := len(f.tail)+len(data), f.tail
-	if size > cap(buffer) {
-		buffer = append(allocateAligned(size)[:0], buffer...)
+// WriteBlocks writes the concatenation of parts at offset, which must be a multiple of
+// BlockSize, and returns once it is durable. It fills the rest of the last block with zeros.
+func (f *File) WriteBlocks(offset int64, parts ...[]byte) error {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
 	}
-	buffer = append(buffer, data...)[:alignUp(size)]
-	clear(buffer[size:])
-	if err := f.write(f.file, buffer, f.tailOffset); err != nil {
-		return &os.PathError{Op: "write", Path: f.file.Name(), Err: err}
+	buffer := f.buffer[:0]
+	if size > cap(buffer) {
+		buffer = allocateAligned(size)[:0]
 	}
 	if cap(buffer) <= maxIdleBufferSize {
-		f.tail = buffer
+		f.buffer = buffer
 	}
-	completeSize := size - size%blockSize
-	f.tail, f.tailOffset = append(f.tail[:0], buffer[completeSize:size]...), f.tailOffset+int64(completeSize)
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	buffer = buffer[:AlignUp(size)]
+	clear(buffer[size:])
+	if err := f.write(f.file, buffer, offset); err != nil {
+		return &os.PathError{Op: "write", Path: f.file.Name(), Err: err}
+	}
 	return nil
 }
 
-func alignUp(size int) int { return (size + blockSize - 1) / blockSize * blockSize }
+// AlignUp rounds size up to a multiple of BlockSize.
+func AlignUp(size int) int { return (size + BlockSize - 1) / BlockSize * BlockSize }
 
 // allocateAligned returns at least size bytes, whose address, length and capacity are aligned.
 func allocateAligned(size int) []byte {
-	size = alignUp(size)
-	buffer := make([]byte, size+blockSize)
-	padding := blockSize - uintptr(unsafe.Pointer(&buffer[0]))%blockSize
+	size = AlignUp(size)
+	buffer := make([]byte, size+BlockSize)
+	padding := BlockSize - uintptr(unsafe.Pointer(&buffer[0]))%BlockSize
 	return buffer[padding:][:size:size]
 }

@@ -5,37 +5,41 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
-func TestFile_AppendsAndReadsAtUnalignedOffsets(t *testing.T) {
-	for _, startOffset := range []int{0, 76, blockSize, blockSize + 1} {
-		path, expected := filepath.Join(t.TempDir(), "file"), bytes.Repeat([]byte{0xff}, startOffset)
-		require.NoError(t, os.WriteFile(path, expected, 0o600))
-		file, err := Open(vfs.Default, path, int64(startOffset))
-		if err != nil && startOffset == 0 {
-			t.Skipf("direct I/O is unavailable: %v", err)
-		}
-		require.NoError(t, err)
-
-		for i, size := range []int{1, blockSize - 1, blockSize, 100, 2*maxIdleBufferSize + 7, 3} {
-			data := bytes.Repeat([]byte{byte(i + 1)}, size)
-			require.NoError(t, file.Append(data))
-			actual := make([]byte, size)
-			_, err := file.ReadAt(actual, int64(len(expected)))
-			require.NoError(t, err)
-			require.Equal(t, data, actual)
-			expected = append(expected, data...)
-		}
-		_, err = file.ReadAt(make([]byte, blockSize+1), int64(len(expected)))
-		require.ErrorIs(t, err, io.EOF)
-		require.NoError(t, file.Close())
-
-		actual, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.Equal(t, expected, bytes.TrimRight(actual, "\x00"))
+// openEmptyFile skips the test if the temporary directory does not support direct I/O.
+func openEmptyFile(t *testing.T) *File {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	file, err := Open(vfs.Default, path)
+	if err != nil {
+		t.Skipf("direct I/O is unavailable: %v", err)
 	}
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	return file
+}
+
+func TestFile_WriteBlocksReachesTheFile(t *testing.T) {
+	file := openEmptyFile(t)
+	var expected []byte
+	for i, size := range []int{BlockSize, 2, BlockSize + 1, 2*maxIdleBufferSize + 7, 3} {
+		data, offset := bytes.Repeat([]byte{byte(i + 1)}, size), int64(len(expected))
+		require.NoError(t, file.WriteBlocks(offset, data[:1], data[1:]))
+		actual := make([]byte, size-1)
+		_, err := file.ReadAt(actual, offset+1)
+		require.NoError(t, err)
+		require.Equal(t, data[1:], actual)
+		expected = slices.Concat(expected, data, make([]byte, AlignUp(size)-size))
+	}
+	_, err := file.ReadAt(make([]byte, 2), int64(len(expected)-1))
+	require.ErrorIs(t, err, io.EOF)
+
+	actual, err := os.ReadFile(file.file.Name())
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

@@ -15,16 +15,23 @@ func OpenReader(path string) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Only a read reports that the disk needs a larger alignment.
-	if count, err := file.ReadAt(allocateAligned(blockSize), 0); count == 0 && !errors.Is(err, io.EOF) {
+	if err := checkAlignment(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &Reader{file}, nil
 }
 
+// checkAlignment reads a block, because only I/O reports that the disk needs a larger alignment.
+func checkAlignment(file *os.File) error {
+	if count, err := file.ReadAt(allocateAligned(BlockSize), 0); count == 0 && !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
 // ReadAt implements io.ReaderAt.
 func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
-	skippedSize := int(offset % blockSize)
+	skippedSize := int(offset % BlockSize)
 	buffer := allocateAligned(skippedSize + len(destination))
 	count, err := r.file.ReadAt(buffer, offset-int64(skippedSize))
 	if count = copy(destination, buffer[skippedSize:max(count, skippedSize)]); count < len(destination) {

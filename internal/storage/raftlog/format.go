@@ -14,16 +14,19 @@ import (
 
 // The format of a segment file. Fixed-size integers are little-endian.
 //
-//	segment   = segmentHeader ‖ CRC-32C (4) ‖ record* ‖ stale bytes
+//	segment   = header block ‖ two slot blocks ‖ record* ‖ stale bytes
+//	header    = segmentHeader ‖ CRC-32C (4)
 //	record    = salt (8) ‖ payload length (4) ‖ CRC-32C of length and payload (4) ‖ payload
-//	payload   = operation*
+//	payload   = operation* ‖ zeros
 //	operation = kind (1) ‖ four uvarints ‖ entry data
 //
 // The salt is drawn for each use of a file, so neither a record from an earlier
 // use nor the content of an entry can pass for a record.
 const (
-	segmentMagic     = 0x676f6c7466617263 // "craftlog"
-	formatVersion    = 1
+	segmentMagic  = 0x676f6c7466617263 // "craftlog"
+	formatVersion = 2
+	// Before slotsVersion, the records directly follow the header's checksum.
+	slotsVersion     = 2
 	headerSize       = 9*8 + 4
 	recordHeaderSize = 16
 )
@@ -33,7 +36,8 @@ var ErrNewerFormat = errors.New("log has a newer format")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+// ComputeChecksum returns the CRC-32C of data.
+func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // segmentHeader holds the log's state at the start of a segment, so that
 // earlier segments can be deleted.
@@ -50,20 +54,29 @@ type hardState struct {
 	Term, Vote, Commit uint64
 }
 
+func (h segmentHeader) getRecordsOffset() int64 {
+	if h.Version < slotsVersion {
+		return headerSize
+	}
+	return recordsOffset
+}
+
 func (h segmentHeader) encode() []byte {
 	encoded, _ := binary.Append(nil, binary.LittleEndian, h) // It has a fixed size.
-	return binary.LittleEndian.AppendUint32(encoded, computeChecksum(encoded))
+	return binary.LittleEndian.AppendUint32(encoded, ComputeChecksum(encoded))
 }
 
 func decodeSegmentHeader(content []byte) (header segmentHeader, err error) {
-	if len(content) < headerSize || binary.LittleEndian.Uint32(content[headerSize-4:]) != computeChecksum(content[:headerSize-4]) {
+	if len(content) < headerSize ||
+		binary.LittleEndian.Uint32(content[headerSize-4:]) != ComputeChecksum(content[:headerSize-4]) {
 		return header, fmt.Errorf("%w: segment header has a wrong checksum", kv.ErrCorruption)
 	}
 	if _, err := binary.Decode(content, binary.LittleEndian, &header); err != nil || header.Magic != segmentMagic {
 		return header, fmt.Errorf("%w: magic number is %#x, expected %#x", kv.ErrCorruption, header.Magic, uint64(segmentMagic))
 	}
-	if header.Version != formatVersion {
-		return header, fmt.Errorf("%w: version is %d, expected %d", ErrNewerFormat, header.Version, formatVersion)
+	if header.Version > formatVersion {
+		return header, fmt.Errorf("%w: version is %d, expected at most %d",
+			ErrNewerFormat, header.Version, formatVersion)
 	}
 	return header, nil
 }
@@ -73,7 +86,7 @@ func finishRecord(record []byte, salt uint64) {
 	payload := record[recordHeaderSize:]
 	binary.LittleEndian.PutUint64(record, salt)
 	binary.LittleEndian.PutUint32(record[8:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(record[12:], crc32.Update(computeChecksum(record[8:12]), castagnoli, payload))
+	binary.LittleEndian.PutUint32(record[12:], crc32.Update(ComputeChecksum(record[8:12]), castagnoli, payload))
 }
 
 // decodeRecord returns the payload of the record at the start of data, if there is a valid one.
@@ -86,7 +99,8 @@ func decodeRecord(data []byte, salt uint64) (payload []byte, valid bool) {
 		return nil, false
 	}
 	payload = data[recordHeaderSize:][:length]
-	return payload, binary.LittleEndian.Uint32(data[12:]) == crc32.Update(computeChecksum(data[8:12]), castagnoli, payload)
+	checksum := crc32.Update(ComputeChecksum(data[8:12]), castagnoli, payload)
+	return payload, binary.LittleEndian.Uint32(data[12:]) == checksum
 }
 
 func newInvalidRecordError(offset int64) error {
@@ -112,6 +126,7 @@ type operationKind byte
 
 // The kinds of operation, with the meaning of their numbers.
 const (
+	operationPadding   operationKind = 0 // none; the rest of the payload is zeros
 	operationEntry     operationKind = 1 // index, term, entry type
 	operationHardState operationKind = 2 // term, vote, commit index
 	operationReset     operationKind = 3 // index, term, 0

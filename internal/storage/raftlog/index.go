@@ -37,7 +37,7 @@ func (x *logIndex) getTerm(index uint64) uint64 {
 
 // applyRecord applies the operations of a record that ends at endOffset of a segment.
 func (x *logIndex) applyRecord(payload []byte, sequence uint64, endOffset int64) error {
-	for len(payload) > 0 {
+	for len(payload) > 0 && operationKind(payload[0]) != operationPadding {
 		next, rest, err := decodeOperation(payload)
 		if err != nil {
 			return err
@@ -54,7 +54,7 @@ func (x *logIndex) applyRecord(payload []byte, sequence uint64, endOffset int64)
 				sequence:  sequence,
 				offset:    uint32(endOffset) - uint32(len(rest)+len(next.data)),
 				size:      uint32(len(next.data)),
-				checksum:  computeChecksum(next.data),
+				checksum:  ComputeChecksum(next.data),
 				entryType: raftpb.EntryType(numbers[2]),
 			})
 		}

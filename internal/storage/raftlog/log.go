@@ -3,7 +3,7 @@
 // The log is a sequence of segment files that are filled with zeros in advance
 // or recycled, because a sync that allocates no blocks is several times faster.
 // Everything appended between two syncs forms one checksummed record, which a
-// crash keeps or loses as a whole.
+// crash keeps or loses as a whole. No write touches the only copy of an earlier record.
 //
 // At most one record is unsynced, so an invalid record that is followed by a
 // valid one is corruption and not a torn write. A syncMarker extends that test to
@@ -34,6 +34,8 @@ type Log struct {
 
 	// record is the next record: space for its header, then the unsynced operations.
 	record []byte
+	// slot is the buffer in which a tail slot is encoded.
+	slot   []byte
 	spares sparePool
 	marker syncMarker
 	// rotationTime is when the last segment became full.
@@ -41,7 +43,7 @@ type Log struct {
 
 	// filesMu is read-locked during reads of segment files, and locked to close one.
 	filesMu sync.RWMutex
-	// mu guards index, segments and their sizes. It is never held during I/O. The
+	// mu guards index, segments and their extents. It is never held during I/O. The
 	// writer reads those fields without it.
 	mu    sync.RWMutex
 	index logIndex
@@ -77,19 +79,33 @@ func (l *Log) Sync() error {
 		return err
 	}
 	l.enableDirectIO(active)
-	endOffset, err := active.writeRecord(l.record)
-	if err == nil {
-		err = l.marker.recordSize(active, endOffset)
+	if err = l.syncRecord(active); err == nil {
+		err = l.marker.recordSize(active)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", l.getSegmentPath(active.sequence), err)
 	}
+	return nil
+}
 
+// syncRecord makes l.record durable in active, and then visible.
+func (l *Log) syncRecord(active *segment) error {
+	tail, err := l.writeRecord(active)
+	if err != nil {
+		return err
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	active.size = endOffset
-	err = l.index.applyRecord(l.record[recordHeaderSize:], active.sequence, endOffset)
-	if l.record = l.record[:recordHeaderSize]; cap(l.record) > maxIdleBufferSize {
+	active.tail = tail
+	return l.applyRecordLocked(active)
+}
+
+// applyRecordLocked adds l.record to the records of target, and empties it.
+func (l *Log) applyRecordLocked(target *segment) error {
+	target.size += int64(len(l.record))
+	err := l.index.applyRecord(l.record[recordHeaderSize:], target.sequence, target.size)
+	l.record = l.record[:recordHeaderSize]
+	if cap(l.record) > maxIdleBufferSize {
 		l.record = make([]byte, recordHeaderSize)
 	}
 	return err

@@ -22,7 +22,7 @@ const testDirectory = "/log"
 
 // newEntry returns an entry whose data follows from its index and term.
 func newEntry(index, term uint64) *raftpb.Entry {
-	data := bytes.Repeat([]byte{byte(index), byte(term)}, int((index*7+term)%5)*2000)
+	data := bytes.Repeat([]byte{byte(index), byte(term)}, []int{0, 50, 200, 2000, 16000}[(index*7+term)%5])
 	return &raftpb.Entry{Index: &index, Term: &term, Data: data}
 }
 
@@ -142,11 +142,20 @@ func flipByte(t *testing.T, file vfs.File, offset int64) {
 	require.NoError(t, err)
 }
 
+// listVulnerableOffsets returns the offsets of some bytes of which the file has no second copy.
+func (s *segment) listVulnerableOffsets() []int64 {
+	lastOffset := s.size - 1
+	if len(s.tail) > 0 {
+		lastOffset = getSlotOffset(s.lastSlot) + int64(slotHeaderSize+len(s.tail)-1)
+	}
+	return []int64{0, recordsOffset + blockSize - 1, (recordsOffset + s.size) / 2, lastOffset}
+}
+
 func TestDamageToSyncedDataIsCorruption(t *testing.T) {
 	log, fs := createLogWithEntries(t, 15)
 	require.Len(t, log.segments, 2)
 	for _, damaged := range log.segments {
-		for _, offset := range []int64{0, headerSize, headerSize + 8, damaged.size / 2, damaged.size - 1} {
+		for _, offset := range damaged.listVulnerableOffsets() {
 			flipByte(t, damaged.file, offset)
 			_, err := Open(fs, testDirectory)
 			require.ErrorIs(t, err, kv.ErrCorruption, "segment %d, offset %d", damaged.sequence, offset)
@@ -223,11 +232,11 @@ func FuzzApplySegment(f *testing.F) {
 		finishRecord(content[headerSize:], 0)
 		content = append(content, tail...)
 		var index logIndex
-		if err := index.applySegment(&segment{size: headerSize}, content); err != nil {
+		if _, err := index.applySegment(&segment{extent: extent{size: headerSize}}, content); err != nil {
 			require.ErrorIs(t, err, kv.ErrCorruption)
 		}
 		for _, location := range index.locations {
-			require.Equal(t, location.checksum, computeChecksum(content[location.offset:][:location.size]))
+			require.Equal(t, location.checksum, ComputeChecksum(content[location.offset:][:location.size]))
 		}
 	})
 }

@@ -27,22 +27,23 @@ func (l *Log) openMarker() (err error) {
 	return err
 }
 
-func (m *syncMarker) recordSize(synced *segment, size int64) error {
-	binary.LittleEndian.PutUint64(m.record[recordHeaderSize:], uint64(size))
+func (m *syncMarker) recordSize(synced *segment) error {
+	binary.LittleEndian.PutUint64(m.record[recordHeaderSize:], uint64(synced.size))
 	finishRecord(m.record[:], synced.header.Salt)
 	_, err := m.file.WriteAt(m.record[:], 0)
 	return err
 }
 
-// verifySize fails if the valid records of loaded end before the synced ones.
-func (m *syncMarker) verifySize(loaded *segment) error {
+// verifySize fails if the valid records of loaded, which end at size, end before the synced ones.
+func (m *syncMarker) verifySize(loaded *segment, size int64) error {
 	count, err := m.file.ReadAt(m.record[:], 0)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if payload, _ := decodeRecord(m.record[:count], loaded.header.Salt); len(payload) == 8 {
-		if expected := binary.LittleEndian.Uint64(payload); uint64(loaded.size) < expected {
-			return fmt.Errorf("%w: segment %d has %d valid bytes, expected at least %d", kv.ErrCorruption, loaded.sequence, loaded.size, expected)
+	if payload, valid := decodeRecord(m.record[:count], loaded.header.Salt); valid && len(payload) == 8 {
+		if expected := binary.LittleEndian.Uint64(payload); uint64(size) < expected {
+			return fmt.Errorf("%w: segment %d has %d valid bytes, expected at least %d",
+				kv.ErrCorruption, loaded.sequence, size, expected)
 		}
 	}
 	return nil

@@ -49,8 +49,7 @@ func (l *Log) create() error {
 	if err := l.openMarker(); err != nil {
 		return err
 	}
-	l.prepareSpare(minSegmentCapacity)
-	if _, err := l.addSegment(1, 0); err != nil {
+	if _, err := l.addSegment(1, 0, (*segment).syncFile); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(l.fs, l.fs.PathDir(l.directory))
@@ -74,28 +73,33 @@ func (l *Log) load() error {
 	if len(l.segments) == 0 {
 		return fmt.Errorf("no segment: %w", os.ErrNotExist)
 	}
-	return l.repairTail()
+	return l.continueInNewSegment()
 }
 
-func (l *Log) repairTail() error {
-	active := l.segments[len(l.segments)-1]
+// continueInNewSegment moves the last record, which is in l.record, to a new segment.
+//
+// After a failed sync the page cache can hold that record although the disk does not,
+// and a further sync does not write it. Rewriting it in place could destroy it.
+func (l *Log) continueInNewSegment() error {
+	last := l.segments[len(l.segments)-1]
+	validSize, syncContent := last.size, (*segment).syncFile
+	if len(l.record) > recordHeaderSize {
+		validSize, syncContent = last.size+int64(len(l.record)), l.syncRecord
+	}
 	if err := l.openMarker(); err != nil {
 		return err
 	}
-	if err := l.marker.verifySize(active); err != nil {
+	if err := l.marker.verifySize(last, validSize); err != nil {
 		return err
 	}
-	// An empty record destroys a torn one, which a later write could otherwise complete.
-	// Its sync also covers a process that died between a write and its sync.
-	if _, err := active.writeRecord(make([]byte, recordHeaderSize)); err != nil {
+	added, err := l.addSegment(last.sequence+1, last.size, syncContent)
+	if err != nil {
 		return err
 	}
-	if err := l.marker.recordSize(active, active.size); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(l.fs, l.directory)
+	return l.marker.recordSize(added)
 }
 
+// loadSegment applies the records of a segment, except for the last, which it leaves in l.record.
 func (l *Log) loadSegment(sequence uint64) error {
 	loaded, err := l.openSegment(l.getSegmentPath(sequence), sequence)
 	if err != nil {
@@ -108,29 +112,55 @@ func (l *Log) loadSegment(sequence uint64) error {
 	if loaded.header, err = decodeSegmentHeader(content); err != nil {
 		return err
 	}
-	if header, count := loaded.header, len(l.segments); count == 1 {
-		l.index = logIndex{hardState: header.HardState, baseIndex: header.LastIndex, baseTerm: header.LastTerm}
-	} else if previous := l.segments[count-2]; previous.sequence != sequence-1 || uint64(previous.size) != header.PreviousSize {
-		return fmt.Errorf("%w: it follows segment %d with %d valid bytes, expected segment %d with %d",
-			kv.ErrCorruption, previous.sequence, previous.size, sequence-1, header.PreviousSize)
+	if content, err = restoreTail(content, loaded.header); err != nil {
+		return err
 	}
-	return l.index.applySegment(loaded, content)
+	if err := l.finishPreviousSegment(loaded); err != nil {
+		return err
+	}
+	loaded.size = loaded.header.getRecordsOffset()
+	lastPayload, err := l.index.applySegment(loaded, content)
+	l.record = append(l.record[:recordHeaderSize], lastPayload...)
+	loaded.tail = copyPartialBlock(content[:loaded.size])
+	return err
 }
 
-// applySegment applies the records in content and sets the size of source.
-func (x *logIndex) applySegment(source *segment, content []byte) error {
-	for {
-		rest := content[source.size:]
+// finishPreviousSegment applies the last record of the segment before loaded, unless Open has moved it.
+func (l *Log) finishPreviousSegment(loaded *segment) error {
+	header := loaded.header
+	if len(l.segments) == 1 {
+		l.index = logIndex{hardState: header.HardState, baseIndex: header.LastIndex, baseTerm: header.LastTerm}
+		return nil
+	}
+	previous := l.segments[len(l.segments)-2]
+	if uint64(previous.size) < header.PreviousSize && len(l.record) > recordHeaderSize {
+		previous.tail = copyPartialBlock(slices.Concat(previous.tail, l.record))
+		if err := l.applyRecordLocked(previous); err != nil {
+			return err
+		}
+	}
+	if previous.sequence != loaded.sequence-1 || uint64(previous.size) != header.PreviousSize {
+		return fmt.Errorf("%w: it follows segment %d with %d valid bytes, expected segment %d with %d",
+			kv.ErrCorruption, previous.sequence, previous.size, loaded.sequence-1, header.PreviousSize)
+	}
+	return nil
+}
+
+// applySegment applies the records in content from the size of source on, and advances that
+// size. It returns the payload of the last record instead of applying it.
+func (x *logIndex) applySegment(source *segment, content []byte) (lastPayload []byte, err error) {
+	for offset := source.size; ; offset += int64(recordHeaderSize + len(lastPayload)) {
+		rest := content[offset:]
 		payload, valid := decodeRecord(rest, source.header.Salt)
 		if !valid || len(payload) == 0 {
 			if len(rest) > 0 && containsRecord(rest[1:], source.header.Salt) {
-				return newInvalidRecordError(source.size)
+				return nil, newInvalidRecordError(offset)
 			}
-			return nil
+			return lastPayload, nil
 		}
-		source.size += int64(recordHeaderSize + len(payload))
-		if err := x.applyRecord(payload, source.sequence, source.size); err != nil {
-			return err
+		if err := x.applyRecord(lastPayload, source.sequence, offset); err != nil {
+			return nil, err
 		}
+		source.size, lastPayload = offset, payload
 	}
 }

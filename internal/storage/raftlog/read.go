@@ -46,6 +46,16 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	return l.index.getTerm(index), nil
 }
 
+// FindChecksum returns the ComputeChecksum of an entry's data, without I/O.
+func (l *Log) FindChecksum(index uint64) (checksum uint32, found bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if index <= l.index.baseIndex || index > l.index.lastIndex() {
+		return 0, false
+	}
+	return l.index.locations[index-l.index.baseIndex-1].checksum, true
+}
+
 // Entries returns a prefix of the entries in [low, high): at least one, and as
 // many as one read of maxSize bytes yields. Its range errors are those of Term.
 func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -57,7 +67,7 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	start, last := locations[0].offset, locations[len(locations)-1]
 	content := make([]byte, last.offset+last.size-start)
-	if count, err := source.getReader().ReadAt(content, int64(start)); count < len(content) {
+	if err := l.readRecords(source, content, int64(start)); err != nil {
 		return nil, fmt.Errorf("read log entry %d: %w", low, err)
 	}
 
@@ -65,12 +75,34 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	for i := range locations {
 		location, index := &locations[i], low+uint64(i)
 		data := slices.Clip(content[location.offset-start:][:location.size])
-		if actual := computeChecksum(data); actual != location.checksum {
+		if actual := ComputeChecksum(data); actual != location.checksum {
 			return nil, fmt.Errorf("read log entry %d: %w: checksum is %#08x, expected %#08x", index, kv.ErrCorruption, actual, location.checksum)
 		}
 		entries[i] = &raftpb.Entry{Index: &index, Term: &location.term, Type: &location.entryType, Data: data}
 	}
 	return entries, nil
+}
+
+// readRecords fills content with synced bytes of source.
+func (l *Log) readRecords(source *segment, content []byte, offset int64) error {
+	synced, _ := l.getExtent(source)
+	tailOffset := synced.getTailOffset()
+	if offset >= tailOffset {
+		copy(content, synced.tail[offset-tailOffset:])
+		return nil
+	}
+	storedSize := min(int(tailOffset-offset), len(content))
+	copy(content[storedSize:], synced.tail)
+	if count, err := source.getReader().ReadAt(content[:storedSize], offset); count < storedSize {
+		return err
+	}
+	return nil
+}
+
+func (l *Log) getExtent(target *segment) (synced extent, isLive bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return target.extent, target.sequence >= l.segments[0].sequence
 }
 
 func (l *Log) locateEntries(low, high, maxSize uint64) (*segment, []entryLocation, error) {

@@ -26,22 +26,16 @@ func (l *Log) VerifyFiles(ctx context.Context, limiter *rate.Limiter) error {
 			err = fmt.Errorf("%w: %w", kv.ErrCorruption, err)
 		}
 		// Truncate may have recycled the file during the read.
-		if _, isLive := l.getSyncedSize(target); err != nil && isLive {
+		if _, isLive := l.getExtent(target); err != nil && isLive {
 			return fmt.Errorf("verify %s: %w", l.getSegmentPath(target.sequence), err)
 		}
 	}
 	return nil
 }
 
-func (l *Log) getSyncedSize(target *segment) (size int64, isLive bool) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return target.size, target.sequence >= l.segments[0].sequence
-}
-
 func (l *Log) verifySegment(ctx context.Context, target *segment, limiter *rate.Limiter) error {
-	size, _ := l.getSyncedSize(target)
-	if size == headerSize {
+	synced, _ := l.getExtent(target)
+	if synced.size == recordsOffset {
 		return nil // addSegment lists a segment before it has its header and its name.
 	}
 	file, err := scrubio.Open(ctx, l.fs, l.getSegmentPath(target.sequence), limiter)
@@ -49,19 +43,25 @@ func (l *Log) verifySegment(ctx context.Context, target *segment, limiter *rate.
 		return err
 	}
 	defer file.Close()
-	content := make([]byte, size)
+	content := make([]byte, synced.size)
 	if _, err := file.ReadAt(content, 0); err != nil {
 		return err
 	}
-	if _, err := decodeSegmentHeader(content); err != nil {
+	header, err := decodeSegmentHeader(content)
+	if err != nil {
 		return err
 	}
-	for offset := headerSize; offset < len(content); {
+	if current, _ := l.getExtent(target); current.size != synced.size {
+		content = content[:synced.getTailOffset()] // The slots changed during the read.
+	} else if _, err := restoreTail(content, header); err != nil {
+		return err
+	}
+	for offset := header.getRecordsOffset(); offset < int64(len(content)); {
 		payload, valid := decodeRecord(content[offset:], target.header.Salt)
 		if !valid {
-			return newInvalidRecordError(int64(offset))
+			return newInvalidRecordError(offset)
 		}
-		offset += recordHeaderSize + len(payload)
+		offset += int64(recordHeaderSize + len(payload))
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 func TestVerifyFilesFindsDamageInAnOpenLog(t *testing.T) {
 	log, fs := createLogWithEntries(t, 15)
 	for _, damaged := range log.segments {
-		for _, offset := range []int64{0, headerSize, headerSize + 8, damaged.size - 1} {
+		for _, offset := range damaged.listVulnerableOffsets() {
 			flipByte(t, damaged.file, offset)
 			require.ErrorIs(t, log.VerifyFiles(t.Context(), nil), kv.ErrCorruption, "segment %d, offset %d", damaged.sequence, offset)
 			flipByte(t, damaged.file, offset)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,22 +37,32 @@ type segment struct {
 	// direct, if set, replaces file from the first append on. A replay before that reads the page cache.
 	direct     atomic.Pointer[directio.File]
 	directOnce sync.Once
-	// size is the offset at which the records end, and capacity the file's size
-	// when it was opened. The last record may extend the file.
-	size, capacity int64
+	extent
+	// capacity is the file's size when it was opened. The last record may extend the file.
+	capacity int64
+	// lastSlot is the slot that was written last.
+	lastSlot int
 }
 
-// writeRecord syncs record at the end of the segment, and returns its end offset.
-func (s *segment) writeRecord(record []byte) (endOffset int64, err error) {
-	finishRecord(record, s.header.Salt)
-	endOffset = s.size + int64(len(record))
+// extent locates the synced records of a segment.
+type extent struct {
+	// size is the offset at which the records end.
+	size int64
+	// tail holds their last bytes, which the file has only in a slot. It is only appended to.
+	tail []byte
+}
+
+func (e extent) getTailOffset() int64 { return e.size - int64(len(e.tail)) }
+
+// writeDurably syncs the concatenation of parts at the start of a block.
+func (s *segment) writeDurably(offset int64, parts ...[]byte) error {
 	if direct := s.direct.Load(); direct != nil {
-		return endOffset, direct.Append(record)
+		return direct.WriteBlocks(offset, parts...)
 	}
-	if _, err := s.file.WriteAt(record, s.size); err != nil {
-		return 0, err
+	if _, err := s.file.WriteAt(slices.Concat(parts...), offset); err != nil {
+		return err
 	}
-	return endOffset, s.file.SyncData()
+	return s.file.SyncData()
 }
 
 // getReader avoids the page cache once writes bypass it.
@@ -61,6 +72,8 @@ func (s *segment) getReader() io.ReaderAt {
 	}
 	return s.file
 }
+
+func (s *segment) syncFile() error { return s.file.SyncData() }
 
 func (s *segment) close() error { return errors.Join(s.closeDirect(), s.file.Close()) }
 
@@ -75,7 +88,7 @@ func (s *segment) closeDirect() error {
 // log's file system is a wrapper, whose faults must not be bypassed.
 func (l *Log) enableDirectIO(active *segment) {
 	active.directOnce.Do(func() {
-		if direct, err := directio.Open(l.fs, l.getSegmentPath(active.sequence), active.size); err == nil {
+		if direct, err := directio.Open(l.fs, l.getSegmentPath(active.sequence)); err == nil {
 			active.direct.Store(direct)
 		}
 	})
@@ -125,7 +138,7 @@ func (l *Log) prepareActiveSegment() (*segment, error) {
 		return nil, err
 	}
 	l.rotationTime = time.Now()
-	next, err := l.addSegment(active.sequence+1, active.size)
+	next, err := l.addSegment(active.sequence+1, active.size, (*segment).syncFile)
 	if err != nil {
 		return nil, fmt.Errorf("create %s: %w", l.getSegmentPath(active.sequence+1), err)
 	}
@@ -155,9 +168,12 @@ func createZeroedFile(fs vfs.FS, path string, size int64) error {
 	return errors.Join(err, file.Close())
 }
 
-// addSegment turns a spare into the last segment. The header is synced before
-// the file gets its name, so a segment with an invalid header is corrupt.
-func (l *Log) addSegment(sequence uint64, previousSize int64) (*segment, error) {
+// addSegment turns a spare into the last segment. It calls syncContent before the
+// file gets its name, so a segment with an invalid header is corrupt.
+func (l *Log) addSegment(sequence uint64, previousSize int64, syncContent func(*segment) error) (*segment, error) {
+	if len(l.spares.paths) == 0 {
+		l.prepareSpare(minSegmentCapacity)
+	}
 	if err := l.spares.awaitPreparation(); err != nil {
 		return nil, err
 	}
@@ -172,10 +188,15 @@ func (l *Log) addSegment(sequence uint64, previousSize int64) (*segment, error) 
 		Magic: segmentMagic, Version: formatVersion, Salt: rand.Uint64(), PreviousSize: uint64(previousSize),
 		LastIndex: lastIndex, LastTerm: l.index.getTerm(lastIndex), HardState: l.index.hardState,
 	}
-	if _, err := added.file.WriteAt(added.header.encode(), 0); err != nil {
+	prefix := make([]byte, recordsOffset)
+	copy(prefix, added.header.encode())
+	for slot := range slotCount {
+		copy(prefix[getSlotOffset(slot):], appendSlot(nil, added.header.Salt, recordsOffset, nil))
+	}
+	if _, err := added.file.WriteAt(prefix, 0); err != nil {
 		return nil, err
 	}
-	if err := added.file.SyncData(); err != nil {
+	if err := syncContent(added); err != nil {
 		return nil, err
 	}
 	if err := l.fs.Rename(sparePath, l.getSegmentPath(sequence)); err != nil {
@@ -194,7 +215,7 @@ func (l *Log) openSegment(path string, sequence uint64) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &segment{sequence: sequence, file: file, size: headerSize, capacity: info.Size()}
+	opened := &segment{sequence: sequence, file: file, extent: extent{size: recordsOffset}, capacity: info.Size()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.segments = append(l.segments, opened)

@@ -1,0 +1,79 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/directio"
+)
+
+// A power loss can destroy the whole block that is being written, so no write may
+// touch the only copy of a synced record. Each block of a segment's records is
+// therefore written once, when it is full. Until then its records are the segment's
+// tail, and each sync writes the whole tail to one of two slots, in turn.
+//
+// A slot holds one record, whose payload is the tail's offset (8) and the tail.
+const (
+	blockSize      = directio.BlockSize
+	slotCount      = 2
+	slotHeaderSize = recordHeaderSize + 8
+	maxTailSize    = blockSize - slotHeaderSize
+	// recordsOffset follows the block of the header and those of the slots.
+	recordsOffset = (1 + slotCount) * blockSize
+)
+
+func getSlotOffset(slot int) int64 { return int64(1+slot) * blockSize }
+
+// appendSlot appends the content of a slot to an empty buffer.
+func appendSlot(buffer []byte, salt uint64, tailOffset int64, tail []byte) []byte {
+	buffer = append(buffer, make([]byte, recordHeaderSize)...)
+	buffer = append(binary.LittleEndian.AppendUint64(buffer, uint64(tailOffset)), tail...)
+	finishRecord(buffer, salt)
+	return buffer
+}
+
+// restoreTail copies the records of the valid slots to their offsets in the content of a segment.
+func restoreTail(content []byte, header segmentHeader) ([]byte, error) {
+	if header.Version < slotsVersion {
+		return content, nil
+	}
+	// A crash damages at most the slot that was being written.
+	err := fmt.Errorf("%w: no tail slot is valid", kv.ErrCorruption)
+	for slot := 0; slot < slotCount && len(content) >= recordsOffset; slot++ {
+		payload, valid := decodeRecord(content[getSlotOffset(slot):][:blockSize], header.Salt)
+		if !valid || len(payload) < 8 {
+			continue
+		}
+		if offset, tail := binary.LittleEndian.Uint64(payload), payload[8:]; offset <= uint64(len(content)) {
+			copiedSize := copy(content[offset:], tail)
+			content, err = append(content, tail[copiedSize:]...), nil
+		}
+	}
+	return content, err
+}
+
+// writeRecord syncs l.record at the end of active, and returns the next tail. It pads
+// l.record to the end of its block unless another record of its size would fit in the tail.
+func (l *Log) writeRecord(active *segment) (tail []byte, err error) {
+	salt, tailOffset := active.header.Salt, active.getTailOffset()
+	if len(active.tail)+2*len(l.record) <= maxTailSize {
+		finishRecord(l.record, salt)
+		if tail = active.tail; tail == nil {
+			tail = make([]byte, 0, maxTailSize)
+		}
+		tail = append(tail, l.record...)
+		active.lastSlot = (active.lastSlot + 1) % slotCount
+		l.slot = appendSlot(l.slot[:0], salt, tailOffset, tail)
+		return tail, active.writeDurably(getSlotOffset(active.lastSlot), l.slot)
+	}
+	size := len(active.tail) + len(l.record)
+	l.record = append(l.record, make([]byte, directio.AlignUp(size)-size)...)
+	finishRecord(l.record, salt)
+	return nil, active.writeDurably(tailOffset, active.tail, l.record)
+}
+
+// copyPartialBlock returns the bytes after the last complete block of content, and does not retain content.
+func copyPartialBlock(content []byte) []byte {
+	return append([]byte(nil), content[len(content)/blockSize*blockSize:]...)
+}
