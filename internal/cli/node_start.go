@@ -12,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/node"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/node/resources"
+	"github.com/vokara/cellindex/internal/storage/shipping"
 	"github.com/vokara/cellindex/internal/testing/verify/faults"
 )
 
@@ -23,7 +24,7 @@ const (
 )
 
 func newNodeStartCommand(env *environment) *cobra.Command {
-	config := node.Config{SnapshotBytesPerSecond: replicahost.DefaultSnapshotBytesPerSecond, ScrubBytesPerSecond: replicahost.DefaultScrubBytesPerSecond}
+	config := node.Config{SnapshotBytesPerSecond: shipping.DefaultBytesPerSecond, ScrubBytesPerSecond: replicahost.DefaultScrubBytesPerSecond}
 	var faultRuleFile string
 	var memoryBudgetBytes int64
 	command := &cobra.Command{

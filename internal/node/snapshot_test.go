@@ -1,13 +1,16 @@
 package node
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
-	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 func TestStalledSnapshotsAreLimitedAndTimeOut(t *testing.T) {
@@ -18,7 +21,7 @@ func TestStalledSnapshotsAreLimitedAndTimeOut(t *testing.T) {
 		r.b.powerOff()
 		r.b.wipeDisk()
 		var stalledCount atomic.Int64
-		r.b.disk.fault.Store(&writeFault{"/store/incoming/", func() error {
+		r.b.disk.fault.Store(&writeFault{".log.unverified", func() error {
 			stalledCount.Add(1)
 			<-t.Context().Done()
 			return t.Context().Err()
@@ -38,17 +41,59 @@ func TestStalledSnapshotsAreLimitedAndTimeOut(t *testing.T) {
 	})
 }
 
+const slowRebuildSize = 1_000_000
+
+// startSlowRebuild gives b an empty disk, to which slowRebuildSize bytes take about 45 s.
+func startSlowRebuild(t *testing.T, r *testRegion) {
+	const keySize = 1000
+	for range slowRebuildSize / keySize {
+		random := make([]byte, base64.RawURLEncoding.DecodedLen(keySize))
+		_, _ = rand.Read(random)
+		require.NoError(t, r.putObject(testCell, base64.RawURLEncoding.EncodeToString(random)))
+	}
+	r.b.powerOff()
+	r.b.wipeDisk()
+	r.b.config.SnapshotBytesPerSecond = 16 << 10
+	r.b.start()
+}
+
+func TestSnapshotResumesAfterEachInterruption(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		startSlowRebuild(t, r)
+		// Each attempt fails before it has stored all tables.
+		var operationCount, failureCount atomic.Int64
+		r.b.disk.fault.Store(&writeFault{".sst.unverified", func() error {
+			if operationCount.Add(1)%4 == 0 {
+				failureCount.Add(1)
+				return syscall.ENOSPC
+			}
+			return nil
+		}})
+		time.Sleep(2 * time.Minute)
+		r.waitForRebuild(r.b, testCell)
+		require.Greater(t, failureCount.Load(), int64(1))
+	})
+}
+
+func TestSnapshotDoesNotSpreadADamagedTable(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		startSlowRebuild(t, r)
+		r.a.rewriteFiles("store", ".sst", func(content []byte) []byte {
+			if len(content) > 100<<10 {
+				content[len(content)/2]++
+			}
+			return content
+		})
+		r.waitUntil("the sender is suspect", func() bool {
+			require.Zero(t, r.b.findReplica(testCell).GetStatus().GetAppliedIndex())
+			return r.a.findReplica(testCell).State == peerpb.ReplicaReport_SUSPECT
+		})
+	})
+}
+
 func TestSlowSnapshotConvergesUnderWrites(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		const keyCount, keySize, bytesPerSecond = 300, 1000, 16 << 10
-		for i := range keyCount {
-			require.NoError(t, r.putObject(testCell, fmt.Sprint(i, strings.Repeat("k", keySize))))
-		}
-		r.b.powerOff()
-		r.b.wipeDisk()
-		r.b.config.SnapshotBytesPerSecond = bytesPerSecond
-		r.b.start()
-
+		startSlowRebuild(t, r)
 		for i := range 10 {
 			time.Sleep(time.Second)
 			require.NoError(t, r.putObject(testCell, fmt.Sprint("concurrent-", i)))

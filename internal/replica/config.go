@@ -58,7 +58,7 @@ type Network interface {
 	FetchTable(ctx context.Context, address string, table kv.Table, path string) error
 	// SendSnapshot copies snapshot to the node at address, and returns the
 	// result of InstallSnapshot there. It does not close snapshot.
-	SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Snapshot) error
+	SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Checkpoint) error
 }
 
 // Command is a mutation. Many commands are evaluated into one log entry.

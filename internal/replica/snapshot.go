@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,7 +15,12 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-const snapshotRetryDelay = time.Second
+const (
+	snapshotRetryDelay = time.Second
+	// checkpointReuseDuration is how long retries offer the same checkpoint. A new one costs
+	// a flush and the tables compacted since; an old one keeps those tables and the log.
+	checkpointReuseDuration = time.Minute
+)
 
 // snapshotReceiver is a follower's state for incoming snapshots.
 type snapshotReceiver struct {
@@ -35,7 +41,8 @@ type incomingSnapshot struct {
 
 // InstallSnapshot calls ingest, unless the replica already has the entry at
 // header.Index or knows a later term. Ingest must atomically and durably replace
-// the store's content and applied position; its failure stops the replica.
+// the store's content and applied position; any error, also
+// storage.ErrReplaced, stops the replica.
 // Once ingest is scheduled, the call waits for it even if ctx ends.
 func (r *Replica) InstallSnapshot(ctx context.Context, header *peerpb.SnapshotHeader, ingest func() error) error {
 	if cell := header.Cell; !r.isRecipient(cell.GetCellId(), cell.GetIncarnation(), header.To) {
@@ -124,7 +131,7 @@ func (r *Replica) startSnapshotLocked(replicaID uint64) {
 	r.startWorker(func() error {
 		defer cancel()
 		err := r.sendSnapshot(ctx, address, &peerpb.SnapshotHeader{From: r.id, To: replicaID, Term: lead.term})
-		if errors.Is(err, kv.ErrCorruption) {
+		if isStoreDamaged(err) {
 			return fmt.Errorf("send snapshot to replica %d: %w", replicaID, err)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -144,16 +151,32 @@ func (r *Replica) startSnapshotLocked(replicaID uint64) {
 	})
 }
 
+func isStoreDamaged(err error) bool {
+	return errors.Is(err, kv.ErrCorruption) || errors.Is(err, syscall.EIO)
+}
+
 // sendSnapshot completes header and sends the store's current content.
-func (r *Replica) sendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader) (err error) {
-	snapshot := r.config.Store.NewSnapshot()
-	defer snapshot.Close()
-	if err := ctx.Err(); err != nil {
-		return err // The snapshot could include entries of a later term than header.Term.
-	}
-	header.Index, header.LogTerm = snapshot.Applied()
-	if header.Cell, err = ReadDescriptor(snapshot); err != nil {
+func (r *Replica) sendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader) error {
+	checkpoint, err := r.config.Store.NewCheckpoint()
+	if err != nil {
 		return err
 	}
-	return r.config.Network.SendSnapshot(ctx, address, header, snapshot)
+	defer checkpoint.Close()
+	if err := ctx.Err(); err != nil {
+		return err // The checkpoint could include entries of a later term than header.Term.
+	}
+	header.Index, header.LogTerm = checkpoint.Applied()
+	if header.Cell, err = ReadDescriptor(checkpoint); err != nil {
+		return err
+	}
+	for startTime := time.Now(); ; {
+		err := r.config.Network.SendSnapshot(ctx, address, header, checkpoint)
+		isReusable := time.Since(startTime) < checkpointReuseDuration
+		r.update(func() {
+			address, isReusable = r.getAddressLocked(header.To), isReusable && r.log.firstIndex <= header.Index+1
+		})
+		if err == nil || isStoreDamaged(err) || !isReusable || !concurrent.Sleep(ctx, snapshotRetryDelay) {
+			return err
+		}
+	}
 }

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
@@ -33,8 +35,7 @@ type CheckpointFile struct {
 // content. Like a store after a crash, it may hold tables that entries after Applied
 // ingested. Its methods on files are safe for concurrent use.
 type Checkpoint struct {
-	*View
-	applied   position
+	Snapshot
 	directory string
 	fileNames []string
 	db        *pebble.DB
@@ -48,7 +49,7 @@ func (s *Store) getCheckpointsDirectory() string {
 // applied before the call. The caller must close it before the store.
 func (s *Store) NewCheckpoint() (*Checkpoint, error) {
 	c := &Checkpoint{
-		View:      &View{store: s},
+		Snapshot:  Snapshot{View: &View{store: s, pacer: s.engine.newBackgroundPacer()}},
 		directory: s.engine.config.FS.PathJoin(s.getCheckpointsDirectory(), rand.Text()),
 	}
 	if err := c.create(); err != nil {
@@ -66,7 +67,7 @@ func (c *Checkpoint) create() (err error) {
 	}
 	// The manifest of a failed store lacks the changes that guardedFS discarded.
 	if err := errors.Join(store.db.Checkpoint(c.directory), store.health.getFailure()); err != nil {
-		return err
+		return cmp.Or(store.health.getFailure(), classifyError(err))
 	}
 	if c.fileNames, err = fs.List(c.directory); err != nil {
 		return err
@@ -95,7 +96,7 @@ func (c *Checkpoint) create() (err error) {
 }
 
 func (c *Checkpoint) copyStagedFile(tableKey []byte, expected fileChecksum) error {
-	data, err := (&Snapshot{View: c.View}).readStagedFile(tableKey, expected)
+	data, err := c.readStagedFile(tableKey, expected)
 	if err != nil {
 		return fmt.Errorf("read staged table %x: %w", tableKey, err)
 	}
@@ -104,16 +105,30 @@ func (c *Checkpoint) copyStagedFile(tableKey []byte, expected fileChecksum) erro
 	return c.store.engine.WriteCheckpointFile(c.directory, file, bytes.NewReader(data))
 }
 
-// Applied returns the position of the last entry that the checkpoint includes.
-func (c *Checkpoint) Applied() (index, term uint64) { return c.applied.index, c.applied.term }
+// Directory returns where the files of FileNames are.
+func (c *Checkpoint) Directory() string { return c.directory }
 
 // FileNames returns the sorted names of the checkpoint's files. Some files are empty.
 func (c *Checkpoint) FileNames() []string { return c.fileNames }
 
 // OpenFile opens one of FileNames for reading.
 func (c *Checkpoint) OpenFile(name string) (vfs.File, error) {
-	fs := c.store.engine.config.FS
-	return fs.Open(fs.PathJoin(c.directory, name), vfs.SequentialReadsOption)
+	return c.store.engine.config.FS.Open(c.getPath(name), vfs.SequentialReadsOption)
+}
+
+func (c *Checkpoint) getPath(name string) string {
+	return c.store.engine.config.FS.PathJoin(c.directory, name)
+}
+
+// VerifyTables reads every table from the disk, and reports a damaged one as kv.ErrCorruption.
+func (c *Checkpoint) VerifyTables(ctx context.Context) error {
+	verifiers := fileVerifiers{}
+	for _, name := range c.fileNames {
+		if isTablePath(name) {
+			verifiers[c.getPath(name)] = c.store.verifyTable
+		}
+	}
+	return c.store.verifyListedFiles(ctx, func() (fileVerifiers, error) { return verifiers, nil }, nil)
 }
 
 // DescribeFile returns the size and checksum of one of FileNames. It reads a table only

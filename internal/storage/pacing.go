@@ -23,8 +23,12 @@ const (
 // iterators yield the processor to other work.
 func (s *Store) NewBackgroundView() *View {
 	view := s.NewView()
-	view.pacer = scheduling.NewPacer(&s.engine.idle, func() float64 { return 0 })
+	view.pacer = s.engine.newBackgroundPacer()
 	return view
+}
+
+func (e *Engine) newBackgroundPacer() *scheduling.Pacer {
+	return scheduling.NewPacer(&e.idle, func() float64 { return 0 })
 }
 
 // NewPacedReader returns a reader of v whose iterators yield the processor to other

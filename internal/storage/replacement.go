@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -18,12 +17,19 @@ import (
 // replacementSuffix names a complete checkpoint beside the directory of the store that it replaces.
 const replacementSuffix = ".next"
 
+func checkFileName(name string) error {
+	if !filepath.IsLocal(name) || filepath.Base(name) != name {
+		return fmt.Errorf("checkpoint file has the name %q, expected one without a directory", name)
+	}
+	return nil
+}
+
 // WriteCheckpointFile writes and syncs one file of a checkpoint in directory, which it
 // creates if necessary. It fails unless content matches expected.
 func (e *Engine) WriteCheckpointFile(directory string, expected CheckpointFile, content io.Reader) error {
 	fs := e.config.FS
-	if !filepath.IsLocal(expected.Name) || fs.PathBase(expected.Name) != expected.Name {
-		return fmt.Errorf("checkpoint file has the name %q, expected one without a directory", expected.Name)
+	if err := checkFileName(expected.Name); err != nil {
+		return err
 	}
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return err
@@ -67,14 +73,15 @@ func moveStagedFiles(closed *Store) error {
 	if err != nil {
 		return err
 	}
-	err = fs.MkdirAll(closed.getStagingDirectory(), 0o700)
 	for _, name := range names {
 		if encodedKey, isStaged := strings.CutPrefix(name, stagedFilePrefix); isStaged {
-			tableKey, decodeErr := hex.DecodeString(encodedKey)
-			err = errors.Join(err, decodeErr, fs.Rename(fs.PathJoin(closed.directory, name), closed.getStagedPath(tableKey)))
+			staging := closed.getStagingDirectory()
+			err = errors.Join(err, fs.MkdirAll(staging, 0o700),
+				fs.Rename(fs.PathJoin(closed.directory, name), fs.PathJoin(staging, encodedKey)),
+				atomicfile.SyncDirectory(fs, staging))
 		}
 	}
-	return errors.Join(err, atomicfile.SyncDirectory(fs, closed.getStagingDirectory()))
+	return err
 }
 
 // completeReplacement puts an installed checkpoint in the place of a closed store. A crash repeats it.

@@ -89,6 +89,16 @@ func (s *Store) listMetadataFiles() (fileVerifiers, error) {
 	return verifiers, nil
 }
 
+// verifyCachedTable is for a table that was just written, and is still in the page cache.
+func (s *Store) verifyCachedTable(path string) error {
+	file, err := s.engine.config.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return s.verifyTable(file)
+}
+
 // verifyTable avoids Reader.ValidateBlockChecksums, which omits value blocks and
 // decompresses all others.
 func (s *Store) verifyTable(file sstable.ReadableFile) error {
@@ -111,10 +121,12 @@ func (s *Store) verifyTable(file sstable.ReadableFile) error {
 	}
 	handles = append(append(handles, layout.RangeDel, layout.RangeKey, layout.BlobReferenceIndex), layout.ValueBlock...)
 	var buffer []byte
+	pacer := s.engine.newBackgroundPacer()
 	for _, handle := range handles {
 		if handle.Length == 0 {
 			continue
 		}
+		pacer.YieldIfDue()
 		size := int(handle.Length) + block.TrailerLen
 		buffer = slices.Grow(buffer[:0], size)[:size]
 		if _, err := file.ReadAt(buffer, int64(handle.Offset)); err != nil {

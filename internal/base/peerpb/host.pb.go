@@ -253,9 +253,11 @@ func (*CreateLearnerResponse) Descriptor() ([]byte, []int) {
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first chunk only, which has no data.
-	Target        *HostTarget     `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Header        *SnapshotHeader `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
-	Data          []byte          `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Target *HostTarget     `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Header *SnapshotHeader `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	Data   []byte          `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// Set from protocol version 2. No further chunk follows.
+	Files         *SnapshotFiles `protobuf:"bytes,4,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,74 @@ func (x *SnapshotChunk) GetData() []byte {
 	return nil
 }
 
+func (x *SnapshotChunk) GetFiles() *SnapshotFiles {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+// SnapshotFiles tells a receiver what to fetch through ShippingService.
+type SnapshotFiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Share         string                 `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
+	Files         []*SnapshotFiles_File  `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotFiles) Reset() {
+	*x = SnapshotFiles{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotFiles) ProtoMessage() {}
+
+func (x *SnapshotFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotFiles.ProtoReflect.Descriptor instead.
+func (*SnapshotFiles) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SnapshotFiles) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *SnapshotFiles) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
+func (x *SnapshotFiles) GetFiles() []*SnapshotFiles_File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type SnapshotAdmission struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -319,7 +389,7 @@ type SnapshotAdmission struct {
 
 func (x *SnapshotAdmission) Reset() {
 	*x = SnapshotAdmission{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +401,7 @@ func (x *SnapshotAdmission) String() string {
 func (*SnapshotAdmission) ProtoMessage() {}
 
 func (x *SnapshotAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +414,7 @@ func (x *SnapshotAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAdmission.ProtoReflect.Descriptor instead.
 func (*SnapshotAdmission) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{6}
 }
 
 type ReportDivergenceRequest struct {
@@ -360,7 +430,7 @@ type ReportDivergenceRequest struct {
 
 func (x *ReportDivergenceRequest) Reset() {
 	*x = ReportDivergenceRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +442,7 @@ func (x *ReportDivergenceRequest) String() string {
 func (*ReportDivergenceRequest) ProtoMessage() {}
 
 func (x *ReportDivergenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +455,7 @@ func (x *ReportDivergenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDivergenceRequest.ProtoReflect.Descriptor instead.
 func (*ReportDivergenceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportDivergenceRequest) GetTarget() *HostTarget {
@@ -424,7 +494,7 @@ type ReportDivergenceResponse struct {
 
 func (x *ReportDivergenceResponse) Reset() {
 	*x = ReportDivergenceResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +506,7 @@ func (x *ReportDivergenceResponse) String() string {
 func (*ReportDivergenceResponse) ProtoMessage() {}
 
 func (x *ReportDivergenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +519,7 @@ func (x *ReportDivergenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDivergenceResponse.ProtoReflect.Descriptor instead.
 func (*ReportDivergenceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{8}
 }
 
 type InspectReplicasResponse struct {
@@ -461,7 +531,7 @@ type InspectReplicasResponse struct {
 
 func (x *InspectReplicasResponse) Reset() {
 	*x = InspectReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +543,7 @@ func (x *InspectReplicasResponse) String() string {
 func (*InspectReplicasResponse) ProtoMessage() {}
 
 func (x *InspectReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +556,7 @@ func (x *InspectReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectReplicasResponse.ProtoReflect.Descriptor instead.
 func (*InspectReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InspectReplicasResponse) GetReplicas() []*ReplicaInspection {
@@ -513,7 +583,7 @@ type ReplicaInspection struct {
 
 func (x *ReplicaInspection) Reset() {
 	*x = ReplicaInspection{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +595,7 @@ func (x *ReplicaInspection) String() string {
 func (*ReplicaInspection) ProtoMessage() {}
 
 func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +608,7 @@ func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInspection.ProtoReflect.Descriptor instead.
 func (*ReplicaInspection) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaInspection) GetSequence() uint64 {
@@ -598,7 +668,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +680,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +693,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -669,7 +739,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +751,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +764,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{12}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -712,7 +782,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +794,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +807,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -779,7 +849,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +861,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +874,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -819,6 +889,58 @@ func (x *Suspicion) GetCorrupt() bool {
 		return x.Corrupt
 	}
 	return false
+}
+
+type SnapshotFiles_File struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotFiles_File) Reset() {
+	*x = SnapshotFiles_File{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotFiles_File) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotFiles_File) ProtoMessage() {}
+
+func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotFiles_File.ProtoReflect.Descriptor instead.
+func (*SnapshotFiles_File) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *SnapshotFiles_File) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SnapshotFiles_File) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 var File_internal_base_peerpb_host_proto protoreflect.FileDescriptor
@@ -841,11 +963,19 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\x17\n" +
-	"\x15CreateLearnerResponse\"\x95\x01\n" +
+	"\x15CreateLearnerResponse\"\xcd\x01\n" +
 	"\rSnapshotChunk\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x129\n" +
 	"\x06header\x18\x02 \x01(\v2!.cellindex.peer.v1.SnapshotHeaderR\x06header\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x13\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x126\n" +
+	"\x05files\x18\x04 \x01(\v2 .cellindex.peer.v1.SnapshotFilesR\x05files\"\xac\x01\n" +
+	"\rSnapshotFiles\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\tR\x05share\x12;\n" +
+	"\x05files\x18\x03 \x03(\v2%.cellindex.peer.v1.SnapshotFiles.FileR\x05files\x1a.\n" +
+	"\x04File\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x13\n" +
 	"\x11SnapshotAdmission\"\xa7\x01\n" +
 	"\x17ReportDivergenceRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12 \n" +
@@ -902,57 +1032,61 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
 	(*CreateLearnerRequest)(nil),     // 2: cellindex.peer.v1.CreateLearnerRequest
 	(*CreateLearnerResponse)(nil),    // 3: cellindex.peer.v1.CreateLearnerResponse
 	(*SnapshotChunk)(nil),            // 4: cellindex.peer.v1.SnapshotChunk
-	(*SnapshotAdmission)(nil),        // 5: cellindex.peer.v1.SnapshotAdmission
-	(*ReportDivergenceRequest)(nil),  // 6: cellindex.peer.v1.ReportDivergenceRequest
-	(*ReportDivergenceResponse)(nil), // 7: cellindex.peer.v1.ReportDivergenceResponse
-	(*InspectReplicasResponse)(nil),  // 8: cellindex.peer.v1.InspectReplicasResponse
-	(*ReplicaInspection)(nil),        // 9: cellindex.peer.v1.ReplicaInspection
-	(*RecoverReplicaRequest)(nil),    // 10: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 11: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 12: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 13: cellindex.peer.v1.Suspicion
-	(*ReplicaReport)(nil),            // 14: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 15: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 16: cellindex.peer.v1.SnapshotHeader
+	(*SnapshotFiles)(nil),            // 5: cellindex.peer.v1.SnapshotFiles
+	(*SnapshotAdmission)(nil),        // 6: cellindex.peer.v1.SnapshotAdmission
+	(*ReportDivergenceRequest)(nil),  // 7: cellindex.peer.v1.ReportDivergenceRequest
+	(*ReportDivergenceResponse)(nil), // 8: cellindex.peer.v1.ReportDivergenceResponse
+	(*InspectReplicasResponse)(nil),  // 9: cellindex.peer.v1.InspectReplicasResponse
+	(*ReplicaInspection)(nil),        // 10: cellindex.peer.v1.ReplicaInspection
+	(*RecoverReplicaRequest)(nil),    // 11: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 12: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 13: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 14: cellindex.peer.v1.Suspicion
+	(*SnapshotFiles_File)(nil),       // 15: cellindex.peer.v1.SnapshotFiles.File
+	(*ReplicaReport)(nil),            // 16: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 17: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 18: cellindex.peer.v1.SnapshotHeader
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	14, // 0: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	16, // 0: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 1: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	15, // 2: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	17, // 2: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	0,  // 3: cellindex.peer.v1.SnapshotChunk.target:type_name -> cellindex.peer.v1.HostTarget
-	16, // 4: cellindex.peer.v1.SnapshotChunk.header:type_name -> cellindex.peer.v1.SnapshotHeader
-	0,  // 5: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	9,  // 6: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
-	12, // 7: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	0,  // 8: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	15, // 9: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	15, // 10: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	13, // 11: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 12: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	0,  // 13: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	2,  // 14: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	4,  // 15: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotChunk
-	6,  // 16: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 17: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	10, // 18: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 19: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	3,  // 20: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	5,  // 21: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SnapshotAdmission
-	7,  // 22: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	8,  // 23: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	11, // 24: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 4: cellindex.peer.v1.SnapshotChunk.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	5,  // 5: cellindex.peer.v1.SnapshotChunk.files:type_name -> cellindex.peer.v1.SnapshotFiles
+	15, // 6: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	0,  // 7: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	10, // 8: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	13, // 9: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	0,  // 10: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	17, // 11: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	17, // 12: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	14, // 13: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 14: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	0,  // 15: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	2,  // 16: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	4,  // 17: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotChunk
+	7,  // 18: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 19: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	11, // 20: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 21: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	3,  // 22: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	6,  // 23: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SnapshotAdmission
+	8,  // 24: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	9,  // 25: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	12, // 26: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }
@@ -968,7 +1102,7 @@ func file_internal_base_peerpb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,8 +36,8 @@ type HostServiceClient interface {
 	ProbeReplica(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ProbeReplicaResponse, error)
 	// CreateLearner creates an empty replica, which supersedes an older one of the same cell.
 	CreateLearner(ctx context.Context, in *CreateLearnerRequest, opts ...grpc.CallOption) (*CreateLearnerResponse, error)
-	// SendSnapshot streams a copy of a store. The receiver acknowledges the first
-	// chunk when it admits the transfer, and ends the call after the installation.
+	// SendSnapshot offers a copy of a store. The receiver fetches its files, or asks for a
+	// stream of its keys by acknowledging the first chunk. It ends the call after the installation.
 	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, SnapshotAdmission], error)
 	// ReportDivergence makes a replica suspect because a majority has other data.
 	ReportDivergence(ctx context.Context, in *ReportDivergenceRequest, opts ...grpc.CallOption) (*ReportDivergenceResponse, error)
@@ -127,8 +127,8 @@ type HostServiceServer interface {
 	ProbeReplica(context.Context, *HostTarget) (*ProbeReplicaResponse, error)
 	// CreateLearner creates an empty replica, which supersedes an older one of the same cell.
 	CreateLearner(context.Context, *CreateLearnerRequest) (*CreateLearnerResponse, error)
-	// SendSnapshot streams a copy of a store. The receiver acknowledges the first
-	// chunk when it admits the transfer, and ends the call after the installation.
+	// SendSnapshot offers a copy of a store. The receiver fetches its files, or asks for a
+	// stream of its keys by acknowledging the first chunk. It ends the call after the installation.
 	SendSnapshot(grpc.BidiStreamingServer[SnapshotChunk, SnapshotAdmission]) error
 	// ReportDivergence makes a replica suspect because a majority has other data.
 	ReportDivergence(context.Context, *ReportDivergenceRequest) (*ReportDivergenceResponse, error)

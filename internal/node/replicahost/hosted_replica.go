@@ -54,6 +54,8 @@ type hostedReplica struct {
 	// fullDiskStatus is the latest status if a voter had a full disk then, and otherwise nil.
 	fullDiskStatus atomic.Pointer[peerpb.ReplicaStatus]
 	diskBytes      atomic.Uint64
+	// replacementCount counts the runs that ended by installing a snapshot.
+	replacementCount atomic.Uint64
 	// manifestSlot serializes writes of the manifest. It is also held while the
 	// host forgets the replica, after which another may have the same directory name.
 	manifestSlot *semaphore.Weighted
@@ -120,7 +122,10 @@ func (r *hostedReplica) supervise() {
 	for r.runContext.Err() == nil {
 		err := r.run(finishReplay)
 		finishReplay()
-		if r.runContext.Err() == nil {
+		if errors.Is(err, storage.ErrReplaced) {
+			r.replacementCount.Add(1)
+			r.logger.Info("installed snapshot")
+		} else if r.runContext.Err() == nil {
 			r.handleFailure(err)
 		}
 	}
@@ -183,7 +188,7 @@ func (r *hostedReplica) serve(application Application, started *replica.Replica,
 	r.publishInstance(running)
 	helpers.Go(running.runScrubs)
 	helpers.Go(running.shareTables)
-	helpers.Go(running.sampleDiskUsage)
+	helpers.Go(running.monitorDiskUsage)
 	helpers.Go(func() {
 		_ = concurrent.WaitForClose(ctx, started.Done())
 		cancel()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 const diskUsageInterval = 2 * time.Second
@@ -63,7 +64,8 @@ func (r *hostedReplica) describe() *peerpb.ReplicaReport {
 	case running != nil:
 		report.State, report.Status = peerpb.ReplicaReport_RUNNING, running.replica.Status()
 		report.DiskBytes, report.UnflushedBytes = r.diskBytes.Load(), running.store.UnflushedSize()
-	case failure != nil:
+		report.Status.Counters.SnapshotsInstalled += r.replacementCount.Load()
+	case failure != nil && !errors.Is(failure, storage.ErrReplaced):
 		report.State, report.Detail = peerpb.ReplicaReport_QUARANTINED, failure.Error()
 	default:
 		report.State, report.Detail = peerpb.ReplicaReport_STARTING, r.describeStartup()
@@ -80,10 +82,14 @@ func (r *hostedReplica) describeStartup() string {
 	}
 }
 
-// sampleDiskUsage runs on its own goroutine, because the store answers only
+// monitorDiskUsage runs on its own goroutine, because the store answers only
 // between writes of its metadata.
-func (i *instance) sampleDiskUsage() {
-	for ; i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(diskUsageInterval)) {
+func (i *instance) monitorDiskUsage() {
+	for lastTerm := uint64(0); i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(diskUsageInterval)) {
+		if term := i.replica.TermState().Term; term != lastTerm {
+			lastTerm = term
+			_ = i.store.DiscardIncomingCheckpoints(term) // The next term or snapshot removes what remains.
+		}
 		i.diskBytes.Store(i.store.DiskUsage())
 	}
 }

@@ -91,7 +91,7 @@ func (e endpoint) Queue(address string, message *peerpb.RaftMessage) {
 
 func (endpoint) Flush(string) {}
 
-func (e endpoint) SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Snapshot) error {
+func (e endpoint) SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Checkpoint) error {
 	to, fate := e.node.group.route(e.node, address, nil)
 	if fate.Drop || !concurrent.Sleep(ctx, fate.Delay) {
 		return fmt.Errorf("%s is unreachable", address)

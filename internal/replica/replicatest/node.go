@@ -170,7 +170,7 @@ func (n *Node) startReplica() {
 	}
 }
 
-func (n *Node) receiveSnapshot(ctx context.Context, header *peerpb.SnapshotHeader, snapshot *storage.Snapshot) error {
+func (n *Node) receiveSnapshot(ctx context.Context, header *peerpb.SnapshotHeader, snapshot *storage.Checkpoint) error {
 	n.group.mu.Lock()
 	process := n.process.Load()
 	if process != nil {

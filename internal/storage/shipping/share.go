@@ -26,6 +26,8 @@ type Share struct {
 	// ReportDamage, unless it is nil, gets an error that wraps kv.ErrCorruption when a
 	// file differs from the size or checksum that a receiver expects.
 	ReportDamage func(error)
+	// ObserveRead, unless it is nil, gets the result of reading each chunk.
+	ObserveRead func(error)
 }
 
 // Share offers a directory until release is called. No other share may have the same name.
@@ -85,7 +87,11 @@ func (s *Service) sendFile(
 	for offset := int64(0); offset < request.Size; offset += chunkSize {
 		end := min(offset+chunkSize, request.Size)
 		data := buffer[:end-offset]
-		if err := s.readChunk(ctx, file, data, offset); err != nil {
+		err := s.readChunk(ctx, file, data, offset)
+		if share.ObserveRead != nil {
+			share.ObserveRead(err)
+		}
+		if err != nil {
 			return fmt.Errorf("read file %s: %w", request.Name, err)
 		}
 		checksum = crc32.Update(checksum, checksumTable, data)

@@ -1,0 +1,91 @@
+package replicahost
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/shipping"
+)
+
+// concurrentFileCount keeps the network busy while one file is synced and verified.
+const concurrentFileCount = 2
+
+// shareFiles lists the checkpoint's files in offer, and lets the receiver fetch them until release is called.
+func (s *snapshotSender) shareFiles(
+	offer *peerpb.SnapshotChunk, checkpoint *storage.Checkpoint,
+) (release func(), err error) {
+	offer.Files = &peerpb.SnapshotFiles{Address: s.host.config.Self.Address, Share: rand.Text()}
+	fs := s.host.config.Directory.FS()
+	for _, name := range checkpoint.FileNames() {
+		info, err := fs.Stat(fs.PathJoin(checkpoint.Directory(), name))
+		if err != nil {
+			return nil, err
+		}
+		offer.Files.Files = append(offer.Files.Files, &peerpb.SnapshotFiles_File{Name: name, Size: info.Size()})
+	}
+	share := shipping.Share{Directory: checkpoint.Directory(), BypassPageCache: true, ObserveRead: s.observeRead}
+	return s.host.config.Shipping.Share(offer.Files.Share, share), nil
+}
+
+func (s *snapshotSender) observeRead(err error) {
+	s.watchdog.Reset(snapshotIdleTimeout)
+	if errors.Is(err, kv.ErrCorruption) || errors.Is(err, syscall.EIO) {
+		s.cancel(err)
+	}
+}
+
+// receiveFiles ends the replica's run if it succeeds. The next run opens the new store.
+func (i *instance) receiveFiles(ctx context.Context, header *peerpb.SnapshotHeader, source *peerpb.SnapshotFiles) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(i.ctx, cancel)()
+	var names []string
+	for _, file := range source.Files {
+		names = append(names, file.Name)
+	}
+	var incoming *storage.IncomingCheckpoint
+	err := context.Canceled
+	i.useStore(func(store *storage.Store) { incoming, err = store.ReceiveCheckpoint(header.Term, names) })
+	if err == nil {
+		err = i.fetchFiles(ctx, source, incoming)
+	}
+	if err == nil {
+		err = i.replica.InstallSnapshot(ctx, header, incoming.Install)
+	}
+	switch {
+	case errors.Is(err, storage.ErrDamagedAtSource):
+		return status.Error(codes.DataLoss, err.Error())
+	case errors.Is(err, storage.ErrReplaced):
+		return nil
+	default:
+		return err
+	}
+}
+
+func (i *instance) fetchFiles(
+	ctx context.Context, source *peerpb.SnapshotFiles, incoming *storage.IncomingCheckpoint,
+) error {
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(concurrentFileCount)
+	for _, file := range source.Files {
+		fetches.Go(func() error {
+			return incoming.AddFile(file.Name, func(path string) error {
+				if err := i.checkAbleToStore(); err != nil {
+					return err
+				}
+				shipped := shipping.File{Name: file.Name, Size: file.Size}
+				return i.host.config.Shipping.Fetch(ctx, source.Address, source.Share, shipped, path)
+			})
+		})
+	}
+	return fetches.Wait()
+}
