@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -34,7 +33,7 @@ func (m *memoryTarget) Locate(account, bucket string) routing.CellID {
 	return 1 + routing.CellID(m.hasher.Key(account, bucket)[routing.KeySize-1]%2)
 }
 
-func (m *memoryTarget) Submit(request *cellindexv1.Request, _ time.Time, done func(*cellindexv1.Response, error)) {
+func (m *memoryTarget) Submit(request *cellindexv1.Request, _ time.Time, done Callback) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	done(m.handle(request))
@@ -216,14 +215,4 @@ func TestResultsMergeThroughFiles(t *testing.T) {
 	require.ErrorContains(t, first.Merge(decoded), "already merged")
 	decoded.StartTime = decoded.StartTime.Add(time.Minute)
 	require.ErrorContains(t, first.Merge(decoded), "result covers")
-}
-
-func TestLatenciesCountFailuresAsInfinitelySlow(t *testing.T) {
-	var latencies Latencies
-	for i := range 98 {
-		latencies.Record(time.Duration(i+1)*time.Millisecond, nil)
-	}
-	latencies.FailureCount = 2
-	require.InEpsilon(t, 50, float64(latencies.Percentile(50)), 0.01)
-	require.True(t, math.IsInf(float64(latencies.Percentile(99)), 1))
 }

@@ -16,7 +16,7 @@ type slowSubmitTarget struct {
 	callsPerSecond int
 }
 
-func (s slowSubmitTarget) Submit(request *cellindexv1.Request, deadline time.Time, done func(*cellindexv1.Response, error)) {
+func (s slowSubmitTarget) Submit(request *cellindexv1.Request, deadline time.Time, done Callback) {
 	time.Sleep(time.Second / time.Duration(s.callsPerSecond))
 	if time.Now().After(deadline) {
 		done(nil, cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "deadline has passed"))

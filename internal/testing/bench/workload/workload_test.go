@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +76,17 @@ func TestInvalidWorkloadFileNamesItsCause(t *testing.T) {
 		}
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestQuarterWorkloadHasItsHotBucket(t *testing.T) {
+	spec, err := LoadSpec("../../../../examples/workloads/quarter.yaml")
+	require.NoError(t, err)
+	dataset, err := NewDataset(spec, 50_000_000)
+	require.NoError(t, err)
+	generator, callCounts := NewGenerator(dataset, 1), make([]int, len(dataset.Buckets))
+	for range 75_000 {
+		callCounts[generator.NextUnsent().BucketIndex]++
+	}
+	require.InEpsilon(t, 13_000, callCounts[0], 0.03)
+	require.Less(t, slices.Max(callCounts[1:]), 2000)
 }
