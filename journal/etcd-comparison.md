@@ -4,6 +4,26 @@
 answer checked. etcd gets its best case: reads spread over all members, bounded ranges, an index of directories,
 GOGC=800, a restart after the preload, no history compaction, and no versions, garbage records or retry results.
 
+## The comparison is with batched calls
+
+The first comparison gave 4.2x to 4.5x, and was unfair: the cellindex client coalesces concurrent calls into frames, and
+the etcd client sent one RPC per call. It now also coalesces up to 128 calls into one transaction, with one transaction of
+reads and one of writes in flight on each of six connections. A read-only transaction is linearizable and needs no log entry.
+
+Three alternating runs at 556257d, on a shared machine:
+
+| System | Thousand calls/s | µs of CPU per call |
+|---|---|---|
+| cellindex | 116, 123, 124 | 41, 39, 38 |
+| etcd, batched | 49, 51, 44 | 90, 83, 91 |
+| etcd, one RPC per call | 31, 30, 26 | 165, 155, 167 |
+
+The ratio is 2.5x, so the target of 4x is missed. The 500,000 objects fit in both systems' memory.
+
+## Superseded: one RPC per call
+
+Every ratio from here on is against unbatched etcd, and overstates the difference.
+
 The machine is an otherwise idle 32-core AMD EPYC VM, and the commit f460d35. Each figure is the median and range of three
 alternating runs of 8 s: `make bench-etcd ARGS='-duration 8s -workload FILE'`, with the files of `benchmarks/etcd/workloads`.
 

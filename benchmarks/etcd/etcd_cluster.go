@@ -106,7 +106,9 @@ func issueCredentials(directory string) (*security.Credentials, error) {
 		return nil, err
 	}
 	request := security.CertificateRequest{
-		Identity: security.Identity{Name: "etcd", Role: security.RoleNode}, Hosts: []string{loopbackHost}, Validity: validity,
+		Identity: security.Identity{Name: "etcd", Role: security.RoleNode},
+		Hosts:    []string{loopbackHost},
+		Validity: validity,
 	}
 	if err := security.IssueToDirectory(directory, authority, request); err != nil {
 		return nil, err
@@ -127,7 +129,9 @@ func (c memberConfig) startProcess() (*devcluster.Process, error) {
 	process := &devcluster.Process{
 		Name:    name,
 		LogFile: filepath.Join(c.Directory, name+".log"),
-		Command: []string{"env", fmt.Sprintf("GOGC=%d", raisedGCPercent), executable, memberSubcommand, string(encoded)},
+		Command: []string{
+			"env", fmt.Sprintf("GOGC=%d", raisedGCPercent), executable, memberSubcommand, string(encoded),
+		},
 	}
 	return process, process.Start()
 }

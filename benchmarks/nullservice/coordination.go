@@ -49,7 +49,8 @@ func (c coordinator) queryNodes(query message, nodeCount int) (replies []message
 		case reply := <-c.replies:
 			replies = append(replies, reply)
 		case <-timeout:
-			return nil, fmt.Errorf("%d of %d nodes replied within %s", len(replies), nodeCount, bench.DefaultCallTimeout)
+			return nil, fmt.Errorf("%d of %d nodes replied within %s",
+				len(replies), nodeCount, bench.DefaultCallTimeout)
 		}
 	}
 	return replies, nil

@@ -63,7 +63,8 @@ func parseOptions(arguments []string) (o options) {
 func (o options) validate() error {
 	switch {
 	case len(o.addresses) < replicaCount || o.nodeIndex >= len(o.addresses):
-		return fmt.Errorf("-hosts has %d addresses, expected at least %d", len(o.addresses), max(replicaCount, o.nodeIndex+1))
+		return fmt.Errorf("-hosts has %d addresses, expected at least %d",
+			len(o.addresses), max(replicaCount, o.nodeIndex+1))
 	case o.cellCount < 1 || o.cellCount > math.MaxUint16:
 		return fmt.Errorf("-cells is %d, expected 1 to %d", o.cellCount, math.MaxUint16)
 	case o.writeMode > writeOneFollower || o.readMode > readLeaderRound:

@@ -23,7 +23,8 @@ const phaseDuration = 4 * time.Second
 
 // startLoadedRegion returns a region that holds the standard data set, and a load of three phases for it.
 func startLoadedRegion(b *testing.B, layout devcluster.Layout, objectCount int) (*benchtest.Region, benchtest.Load) {
-	region, dataset := benchtest.Start(b, devcluster.Config{Layout: layout}), benchtest.Dataset{ObjectCount: objectCount}
+	region := benchtest.Start(b, devcluster.Config{Layout: layout})
+	dataset := benchtest.Dataset{ObjectCount: objectCount}
 	region.Preload(dataset)
 	return region, benchtest.Load{
 		Dataset: dataset, Rate: 10_000, Duration: 3 * phaseDuration, WatchedCells: []routing.CellID{faultedCell},

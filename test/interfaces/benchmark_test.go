@@ -164,7 +164,9 @@ func (r *region) buildRound(measured shape) []request {
 
 // sendRequests sends a prefix of requests, with one call in flight per caller.
 func sendRequests(ctx context.Context, callers []caller, requests []request) []outcome {
-	return runPhase(len(callers), len(requests), func(worker, i int) outcome { return timeCall(ctx, callers[worker], requests[i]) })
+	return runPhase(len(callers), len(requests), func(worker, i int) outcome {
+		return timeCall(ctx, callers[worker], requests[i])
+	})
 }
 
 // runPhase runs up to taskCount tasks on workerCount goroutines, and returns the

@@ -26,7 +26,8 @@ func limitMemory(b *testing.B, node *devcluster.Process, limitBytes uint64) {
 		limitFile = filepath.Join(cgroup, "memory.limit_in_bytes") // cgroup v1
 	}
 	require.NoError(b, os.WriteFile(limitFile, fmt.Append(nil, limitBytes), 0o600))
-	node.Command = append([]string{"sh", "-c", `echo $$ > "$0" && exec "$@"`, filepath.Join(cgroup, "cgroup.procs")}, node.Command...)
+	prefix := []string{"sh", "-c", `echo $$ > "$0" && exec "$@"`, filepath.Join(cgroup, "cgroup.procs")}
+	node.Command = append(prefix, node.Command...)
 }
 
 func evictFromPageCache(b *testing.B, directory string) {

@@ -22,14 +22,16 @@ func (s *scenario) preloadDataset() {
 	s.dataset, err = workload.NewDataset(spec, objectCount)
 	require.NoError(s.t, err)
 	s.target = bench.RegionTarget{Client: s.NewClient()}
-	require.NoError(s.t, bench.Preload(s.t.Context(), s.target, s.dataset, bench.Share{Count: 1}, func(uint64, uint64) {}))
+	require.NoError(s.t, bench.Preload(s.t.Context(), s.target, s.dataset, bench.Share{}, func(uint64, uint64) {}))
 }
 
 // startStandardLoad runs the standard workload until stopStandardLoad is called,
 // which requires that every answer was right.
 func (s *scenario) startStandardLoad() {
 	ctx, cancel := context.WithCancel(s.t.Context())
-	config := bench.RunConfig{Dataset: s.dataset, Seed: rand.Uint64(), Rate: callsPerSecond, Duration: maxLoadDuration, Timeout: callTimeout}
+	config := bench.RunConfig{
+		Dataset: s.dataset, Seed: rand.Uint64(), Rate: callsPerSecond, Duration: maxLoadDuration, Timeout: callTimeout,
+	}
 	results := make(chan *bench.Result)
 	go func() {
 		result, err := bench.Run(ctx, s.target, config)

@@ -84,7 +84,8 @@ func reportLatencies(b *testing.B, moved, neighbors *bench.Result, fenceStart, m
 	}
 	for start := time.Duration(0); testing.Verbose() && start < *loadDuration; start += time.Second {
 		b.Logf("%v: moved %+v, neighbors %+v", start,
-			summarizeSlowerCell(moved, start, start+time.Second), summarizeSlowerCell(neighbors, start, start+time.Second))
+			summarizeSlowerCell(moved, start, start+time.Second),
+			summarizeSlowerCell(neighbors, start, start+time.Second))
 	}
 	for unit, latency := range map[string]bench.Milliseconds{
 		"neighbor-p99-before-ms":  summarizeSlowerCell(neighbors, 0, baselineDuration).P99,

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
@@ -22,13 +20,16 @@ const (
 
 // Audit reads a share of the preloaded objects and checks every field of each.
 func Audit(ctx context.Context, target Target, dataset *workload.Dataset, share Share, progress ProgressFunc) error {
-	return runObjectCalls(ctx, target, listChunks(dataset, share, chunkSize), progress, workload.NewGenerator(dataset, 0).NewAuditCall)
+	chunks := listChunks(dataset, share, chunkSize)
+	return runObjectCalls(ctx, target, chunks, progress, workload.NewGenerator(dataset, 0).NewAuditCall)
 }
 
 // AuditByListing is a faster Audit for large buckets. It checks the key, ETag and
 // size of each object, and the fields that LIST omits for a sample. It is about six
 // times faster, and not the default because it checks less: see journal/bulk-load-and-audit.md.
-func AuditByListing(ctx context.Context, target Target, dataset *workload.Dataset, share Share, progress ProgressFunc) error {
+func AuditByListing(
+	ctx context.Context, target Target, dataset *workload.Dataset, share Share, progress ProgressFunc,
+) error {
 	chunks, generator := listChunks(dataset, share, listChunkSize), workload.NewGenerator(dataset, 0)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(listConcurrency)
@@ -39,7 +40,8 @@ func AuditByListing(ctx context.Context, target Target, dataset *workload.Datase
 		}
 		group.Go(func() error {
 			err := runCalls(groupContext, target, slices.Values(gets))
-			for audit := dataset.NewListAudit(current.bucketIndex, current.first, current.end); err == nil && !audit.IsComplete(); {
+			audit := dataset.NewListAudit(current.bucketIndex, current.first, current.end)
+			for err == nil && !audit.IsComplete() {
 				err = runCall(groupContext, target, audit.NewCall())
 			}
 			return err
@@ -56,9 +58,5 @@ func AuditByListing(ctx context.Context, target Target, dataset *workload.Datase
 }
 
 func runCall(ctx context.Context, target Target, call workload.Call) error {
-	result := make(chan error, 1)
-	bulkTarget{target, ctx}.Submit(call.Request, time.Now().Add(bulkTimeout), func(response *cellindexv1.Response, err error) {
-		result <- call.Check(response, err)
-	})
-	return cmp.Or(<-result, ctx.Err())
+	return cmp.Or(call.Check(awaitCall(bulkTarget{target, ctx}, call.Request, bulkTimeout)), ctx.Err())
 }

@@ -68,13 +68,15 @@ func (c *GarbageCollector) run(ctx context.Context, target Target, end time.Time
 func (c *GarbageCollector) collectSpan(ctx context.Context, target Target, span routing.Span) (count int64, _ error) {
 	var cursor []byte
 	for {
-		response, err := awaitCall(target, (&cellindexv1.FetchGarbageRequest{Span: span.Proto(), Cursor: cursor}).Envelope())
+		fetch := &cellindexv1.FetchGarbageRequest{Span: span.Proto(), Cursor: cursor}
+		response, err := awaitCall(target, fetch.Envelope(), DefaultCallTimeout)
 		if err != nil {
 			return count, err
 		}
 		page := response.GetFetchGarbage()
 		for ids := c.selectRecordIDs(page.GetRecords()); len(ids) > 0; {
-			response, err := awaitCall(target, (&cellindexv1.AcknowledgeGarbageRequest{RecordIds: ids}).Envelope())
+			acknowledge := &cellindexv1.AcknowledgeGarbageRequest{RecordIds: ids}
+			response, err := awaitCall(target, acknowledge.Envelope(), DefaultCallTimeout)
 			if err != nil {
 				return count, err
 			}
@@ -96,14 +98,4 @@ func (c *GarbageCollector) selectRecordIDs(records []*cellindexv1.GarbageRecord)
 		}
 	}
 	return ids
-}
-
-func awaitCall(target Target, request *cellindexv1.Request) (response *cellindexv1.Response, err error) {
-	completed := make(chan struct{})
-	target.Submit(request, time.Now().Add(DefaultCallTimeout), func(callResponse *cellindexv1.Response, callErr error) {
-		response, err = callResponse, callErr
-		close(completed)
-	})
-	<-completed
-	return response, err
 }

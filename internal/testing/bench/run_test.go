@@ -43,7 +43,8 @@ func (m *memoryTarget) execute(request *cellindexv1.Request) (*cellindexv1.Respo
 	if err := index.Validate(request); err != nil {
 		return nil, err
 	}
-	scope := index.Scope{Key: m.hasher.Key(request.Account(), request.Bucket()), Span: routing.FullSpan, WallTime: time.Now()}
+	key := m.hasher.Key(request.Account(), request.Bucket())
+	scope := index.Scope{Key: key, Span: routing.FullSpan, WallTime: time.Now()}
 	if !request.IsMutation() {
 		response, err := new(index.Reader).Read(m.store, scope, request)
 		return indextest.ReceiveResponse(response), err
@@ -94,7 +95,8 @@ func TestRunFollowsRateAndMix(t *testing.T) {
 			burst, mix := config.Dataset.Spec.Burst, config.Dataset.Spec.Mix
 			expectedRate := config.Rate * (1 + (burst.Multiplier-1)*burst.Duration.Seconds()/config.Duration.Seconds())
 			require.InEpsilon(t, expectedRate, summary.AchievedRate, 0.1)
-			getFraction := float64(summary.Operations[workload.Get].Region.CallCount) / float64(summary.Total.Region.CallCount)
+			getCount := summary.Operations[workload.Get].Region.CallCount
+			getFraction := float64(getCount) / float64(summary.Total.Region.CallCount)
 			require.InDelta(t, mix.Get/(mix.Get+mix.Put+mix.Delete+mix.List), getFraction, 0.05)
 			require.NoError(t, Audit(t.Context(), target, config.Dataset, Share{}, ignoreProgress))
 			require.NoError(t, AuditByListing(t.Context(), target, config.Dataset, Share{}, ignoreProgress))
@@ -120,19 +122,21 @@ func TestAuditByListingDetectsEachMissingOrChangedObject(t *testing.T) {
 		changed := original.GetPutObject().CloneVT()
 		changed.Size++
 		requireAuditError(changed.Envelope(), "has size")
-		requireAuditError((&cellindexv1.DeleteObjectRequest{Account: changed.Account, Bucket: changed.Bucket, Key: changed.Key}).Envelope(), "is missing")
+		deletion := &cellindexv1.DeleteObjectRequest{Account: changed.Account, Bucket: changed.Bucket, Key: changed.Key}
+		requireAuditError(deletion.Envelope(), "is missing")
 		_, err := target.execute(original)
 		require.NoError(t, err)
 	}
 }
 
 func TestRunDetectsWrongAnswers(t *testing.T) {
-	for expected, corrupt := range map[string]func(*cellindexv1.Object, *cellindexv1.ListObjectsResponse){
-		"has size":           func(object *cellindexv1.Object, _ *cellindexv1.ListObjectsResponse) { object.Size++ },
-		"no generator wrote": func(object *cellindexv1.Object, _ *cellindexv1.ListObjectsResponse) { object.Location = nil },
-		"has entry":          func(_ *cellindexv1.Object, page *cellindexv1.ListObjectsResponse) { slices.Reverse(page.Objects) },
-		"omits":              func(_ *cellindexv1.Object, page *cellindexv1.ListObjectsResponse) { page.IsTruncated = false },
-		`part=" omits "events`: func(_ *cellindexv1.Object, page *cellindexv1.ListObjectsResponse) {
+	type listPage = cellindexv1.ListObjectsResponse
+	for expected, corrupt := range map[string]func(*cellindexv1.Object, *listPage){
+		"has size":           func(object *cellindexv1.Object, _ *listPage) { object.Size++ },
+		"no generator wrote": func(object *cellindexv1.Object, _ *listPage) { object.Location = nil },
+		"has entry":          func(_ *cellindexv1.Object, page *listPage) { slices.Reverse(page.Objects) },
+		"omits":              func(_ *cellindexv1.Object, page *listPage) { page.IsTruncated = false },
+		`part=" omits "events`: func(_ *cellindexv1.Object, page *listPage) {
 			page.CommonPrefixes = page.CommonPrefixes[min(1, len(page.CommonPrefixes)):]
 		},
 	} {
@@ -140,7 +144,7 @@ func TestRunDetectsWrongAnswers(t *testing.T) {
 		target.handle = func(request *cellindexv1.Request) (*cellindexv1.Response, error) {
 			response, err := target.execute(request)
 			if object := response.GetGetObject().GetObject(); object != nil {
-				corrupt(object, &cellindexv1.ListObjectsResponse{})
+				corrupt(object, &listPage{})
 			} else if page := response.GetListObjects(); page != nil {
 				corrupt(&cellindexv1.Object{}, page)
 			}

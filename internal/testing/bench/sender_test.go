@@ -39,7 +39,8 @@ func TestOverloadedSenderDeliversItsCapacityAndFailsTheExcess(t *testing.T) {
 		require.InEpsilon(t, 5*capacity, window.Other.CallCount-window.Other.ErrorCount, 0.15)
 	}
 	for _, operation := range summary.Operations {
-		require.InDelta(t, 0.9, float64(operation.Region.ErrorCount)/float64(operation.Region.CallCount), 0.03, operation.Operation)
+		errorFraction := float64(operation.Region.ErrorCount) / float64(operation.Region.CallCount)
+		require.InDelta(t, 0.9, errorFraction, 0.03, operation.Operation)
 	}
 }
 

@@ -190,10 +190,11 @@ func (r *Result) SummarizeInterval(start, end time.Duration) WindowSummary {
 
 // CheckCalls returns an error if a call failed or had a wrong answer, also during the warm-up.
 func (s *Summary) CheckCalls() error {
-	if s.ErrorCount+s.WarmupErrorCount+s.WrongAnswerCount == 0 {
+	failedCount := s.ErrorCount + s.WarmupErrorCount
+	if failedCount+s.WrongAnswerCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("run had %d failed calls and %d wrong answers", s.ErrorCount+s.WarmupErrorCount, s.WrongAnswerCount)
+	return fmt.Errorf("run had %d failed calls and %d wrong answers", failedCount, s.WrongAnswerCount)
 }
 
 // CheckSendLag returns an error if the run is void.

@@ -23,6 +23,18 @@ type Target interface {
 	Locate(account, bucket string) routing.CellID
 }
 
+// awaitCall makes a call and waits for its outcome.
+func awaitCall(target Target, request *cellindexv1.Request, timeout time.Duration) (*cellindexv1.Response, error) {
+	var response *cellindexv1.Response
+	completed := make(chan error, 1)
+	target.Submit(request, time.Now().Add(timeout), func(received *cellindexv1.Response, err error) {
+		response = received
+		completed <- err
+	})
+	err := <-completed
+	return response, err
+}
+
 // Share selects one of Count generators that divide a job. The zero Share is the whole job.
 type Share struct {
 	Index, Count int
@@ -31,7 +43,8 @@ type Share struct {
 // Validate returns an error unless Index is below Count.
 func (s Share) Validate() error {
 	if s.Index < 0 || s.Index >= s.Count {
-		return fmt.Errorf("generator index is %d and generator count is %d, expected 0 <= index < count", s.Index, s.Count)
+		return fmt.Errorf("generator index is %d and generator count is %d, expected 0 <= index < count",
+			s.Index, s.Count)
 	}
 	return nil
 }

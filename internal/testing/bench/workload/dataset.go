@@ -39,7 +39,8 @@ func NewDataset(spec Spec, objectCount int) (*Dataset, error) {
 	for i := range accounts {
 		accounts[i] = fmt.Sprintf("%s-%d", spec.Name, i)
 	}
-	dataset := &Dataset{Spec: spec, AccountCount: len(accounts), Buckets: make([]Bucket, bucketCount), template: template}
+	dataset := &Dataset{Spec: spec, AccountCount: len(accounts), template: template}
+	dataset.Buckets = make([]Bucket, bucketCount)
 	for i, size := range distributeObjects(objectCount, bucketCount, spec.BucketSizeSkew) {
 		dataset.Buckets[i] = Bucket{
 			Account:      accounts[i%len(accounts)],

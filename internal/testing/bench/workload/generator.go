@@ -151,7 +151,8 @@ func (g *Generator) newGet(id objectID) Call {
 		}
 		write, err := g.dataset.checkObject(id, key, actual)
 		if err == nil && isStale(write, oldestValid) {
-			return fmt.Errorf("key %q has write %#x after the later write %#x was acknowledged", key, write, oldestValid)
+			return fmt.Errorf("key %q has write %#x after the later write %#x was acknowledged",
+				key, write, oldestValid)
 		}
 		return err
 	})
@@ -168,9 +169,7 @@ func (g *Generator) newAbsentGet(bucketIndex int) Call {
 	const deletedKeyFraction = 0.1
 	id := g.drawAbsentObject(bucketIndex)
 	if g.random.Float64() < deletedKeyFraction {
-		if deletedID, found := g.deleted.pop(); found {
-			id = deletedID
-		}
+		id = g.deleted.popOrDefault(id)
 	}
 	return g.newGetCall(id, func(key string, actual *cellindexv1.Object) error {
 		if actual != nil {
@@ -196,10 +195,7 @@ func (g *Generator) newOverwrite(id objectID) Call {
 
 // newDelete deletes the oldest key that g created, or an absent key if none is left.
 func (g *Generator) newDelete(bucketIndex int) Call {
-	id := g.drawAbsentObject(bucketIndex)
-	if createdID, found := g.created.pop(); found {
-		id = createdID
-	}
+	id := g.created.popOrDefault(g.drawAbsentObject(bucketIndex))
 	bucket := &g.dataset.Buckets[id.bucketIndex]
 	request := &cellindexv1.DeleteObjectRequest{Account: bucket.Account, Bucket: bucket.Name, Key: g.renderKey(id)}
 	return newWriteCall(Delete, id, request.Envelope(), func() { g.deleted.push(id) })

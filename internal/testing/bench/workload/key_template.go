@@ -32,7 +32,8 @@ func parseKeyTemplate(text string) (*keyTemplate, error) {
 	for i, token := range tokenPattern.FindAllString(text, -1) {
 		appendToken := template.parseToken(token)
 		if appendToken == nil {
-			return nil, fmt.Errorf("key_template has %s, expected {group}, {directory}, {index}, {hex:1} to {hex:1024} or {choice:A|B}", token)
+			return nil, fmt.Errorf("key_template has %s, "+
+				"expected {group}, {directory}, {index}, {hex:1} to {hex:1024} or {choice:A|B}", token)
 		}
 		template.tokens = append(template.tokens, appendToken)
 		isSharedByGroup := token[0] != '{' || token == "{group}"

@@ -16,7 +16,11 @@ const listDelimiter = "/"
 func (g *Generator) newList(bucketIndex int) Call {
 	dataset, template, bucket := g.dataset, g.dataset.template, &g.dataset.Buckets[bucketIndex]
 	anchor := newPreloadedID(bucketIndex, g.random.Uint64N(bucket.ObjectCount))
-	request := &cellindexv1.ListObjectsRequest{Account: bucket.Account, Bucket: bucket.Name, MaxKeys: new(int32(dataset.Spec.ListMaxKeys))}
+	request := &cellindexv1.ListObjectsRequest{
+		Account: bucket.Account,
+		Bucket:  bucket.Name,
+		MaxKeys: new(int32(dataset.Spec.ListMaxKeys)),
+	}
 	prefixTokenCount := template.directoryTokenCount
 	if g.random.Float64() < dataset.Spec.DelimiterListFraction {
 		request.Delimiter, prefixTokenCount = listDelimiter, template.groupTokenCount

@@ -43,7 +43,11 @@ func (a *ListAudit) IsComplete() bool { return len(a.unchecked) == 0 }
 // NewCall returns the LIST that starts at the first unchecked object.
 func (a *ListAudit) NewCall() Call {
 	bucket := &a.dataset.Buckets[a.bucketIndex]
-	request := &cellindexv1.ListObjectsRequest{Account: bucket.Account, Bucket: bucket.Name, StartAfter: max(a.lastKey, getKeyBefore(a.unchecked[0].key))}
+	request := &cellindexv1.ListObjectsRequest{
+		Account:    bucket.Account,
+		Bucket:     bucket.Name,
+		StartAfter: max(a.lastKey, getKeyBefore(a.unchecked[0].key)),
+	}
 	return Call{List, a.bucketIndex, request.Envelope(), func(response *cellindexv1.Response, err error) error {
 		if err != nil {
 			return err

@@ -66,11 +66,12 @@ func (q objectQueue) push(id objectID) {
 	}
 }
 
-func (q objectQueue) pop() (objectID, bool) {
+// popOrDefault returns defaultID if the queue is empty.
+func (q objectQueue) popOrDefault(defaultID objectID) objectID {
 	select {
 	case id := <-q:
-		return id, true
+		return id
 	default:
-		return objectID{}, false
+		return defaultID
 	}
 }
