@@ -6,16 +6,18 @@ import (
 	"fmt"
 	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 // Proposal is a command of the cell itself on its way through the log. Proposals
 // of one goroutine are evaluated in order, and only in the term of their Leader.
 type Proposal struct {
 	leader *Leader
-	// evaluate must not write before it returns an error that wraps
+	// evaluate must not write before it returns a *cellindexv1.Error or an error that wraps
 	// ownership.ErrRefused. Any other error fails the replica.
 	evaluate func(kv.Transaction, *entry) error
 
@@ -31,6 +33,31 @@ func (l *Leader) propose(evaluate func(kv.Transaction, *entry) error) *Proposal 
 	proposal := l.newProposal(evaluate)
 	l.getReplica().Propose((*proposalCommand)(proposal))
 	return proposal
+}
+
+// proposeBulk proposes a command that begins its log entry, and so may ingest staged tables.
+func (l *Leader) proposeBulk(evaluate func(*storage.Transaction, *entry) error) *Proposal {
+	proposal := l.newProposal(func(transaction kv.Transaction, e *entry) error {
+		stored, canIngest := transaction.(*storage.Transaction)
+		if !canIngest {
+			return fmt.Errorf("a %T cannot ingest a table", transaction)
+		}
+		return evaluate(stored, e)
+	})
+	l.getReplica().Propose(replica.BulkCommand{Command: (*proposalCommand)(proposal)})
+	return proposal
+}
+
+// stageTables stores the outputs of storage.TableEncoder values on the members of the cell.
+func (l *Leader) stageTables(ctx context.Context, encodedTables ...[]byte) (tables []kv.Table, err error) {
+	for _, encoded := range encodedTables {
+		table, err := l.cell.config.Store.Tables().Write(ctx, encoded)
+		if err != nil {
+			return nil, fmt.Errorf("store a table of %d bytes: %w", len(encoded), err)
+		}
+		tables = append(tables, table)
+	}
+	return tables, l.getReplica().StageTables(ctx, tables...)
 }
 
 func (l *Leader) newProposal(evaluate func(kv.Transaction, *entry) error) *Proposal {
@@ -63,7 +90,7 @@ func (p *proposalCommand) Evaluate(transaction kv.Transaction) error {
 	entry := p.leader.beginEntry()
 	err := p.evaluate(transaction, entry)
 	p.state, p.time = entry.state, entry.time
-	if errors.Is(err, ownership.ErrRefused) {
+	if _, isRejection := errors.AsType[*cellindexv1.Error](err); isRejection || errors.Is(err, ownership.ErrRefused) {
 		p.refusal, err = err, nil
 	}
 	return err

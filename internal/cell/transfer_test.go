@@ -27,6 +27,8 @@ type transfer struct {
 	t                   *testing.T
 	source, destination *fixture
 	progress            ownership.Progress
+	// table holds the chunks of an incomplete table.
+	table []byte
 }
 
 func runInTransfer(t *testing.T, test func(*testing.T, *transfer)) {
@@ -47,10 +49,7 @@ func (m *transfer) commit(proposal *cell.Proposal) {
 func (m *transfer) sendRound() error {
 	view := m.source.leader.Load().OpenView(testMove)
 	defer view.Close()
-	importer := m.newImporter()
-	return view.Export(m.progress, cell.ExportLimits{BatchSize: 1, TableSize: 1}, cell.NewDigest(), func(batch cell.Batch) error {
-		return m.importBatches(importer, batch)
-	})
+	return view.CopyRound(m.progress, cell.CopyLimits{BatchSize: 1, TableSize: 1}, cell.NewDigest(), m.receiveBatch)
 }
 
 func (m *transfer) copyAll() {
@@ -199,7 +198,7 @@ func TestDiscardDeletesTheCopyAndRefusesLateBatches(t *testing.T) {
 	})
 }
 
-func TestExportRefusesDestinationBehindTheCheckpoint(t *testing.T) {
+func TestCopyRefusesDestinationBehindTheCheckpoint(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		m.copyAll()
 		earlier := m.progress
@@ -211,20 +210,20 @@ func TestExportRefusesDestinationBehindTheCheckpoint(t *testing.T) {
 	})
 }
 
-func TestImportRefusesKeysOutsideTheSpan(t *testing.T) {
+func TestDestinationRefusesKeysOutsideTheSpan(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		var foreignKey, wideDeletion kv.Batch
 		foreignKey.Set(index.SpanRanges(testMove.Span)[0].End, nil)
 		wideDeletion.DeleteRange(kv.Range{Start: index.SpanRanges(testMove.Span)[0].Start, End: kv.AllKeys().End})
 		for _, changes := range []kv.Batch{foreignKey, wideDeletion} {
-			_, err := m.destination.leader.Load().NewImporter(testMove).Import(cell.Batch{Changes: changes})
+			_, err := m.destination.leader.Load().StageBatch(t.Context(), testMove, cell.Batch{Changes: changes})
 			require.ErrorContains(t, err, "outside its span")
 		}
 	})
 }
 
-// exportObjects adds objects to the source, and returns the batches of their table without importing them.
-func (m *transfer) exportObjects() (batches []cell.Batch) {
+// copyObjects adds objects to the source, and returns the batches of their table without sending them.
+func (m *transfer) copyObjects() (batches []cell.Batch) {
 	for i := range 60 {
 		m.source.requireSuccess(m.source.newPut(bucketKey, fmt.Sprint(i, strings.Repeat("x", 1000))))
 	}
@@ -234,7 +233,7 @@ func (m *transfer) exportObjects() (batches []cell.Batch) {
 	m.source.requireSuccess(m.source.newPut(bucketKey, "journaled"))
 	view := m.source.leader.Load().OpenView(testMove)
 	defer view.Close()
-	require.NoError(m.t, view.Export(m.progress, cell.ExportLimits{BatchSize: 1, TableSize: 1 << 20}, cell.NewDigest(), func(batch cell.Batch) error {
+	require.NoError(m.t, view.CopyRound(m.progress, cell.CopyLimits{BatchSize: 1, TableSize: 1 << 20}, cell.NewDigest(), func(batch cell.Batch) error {
 		batches = append(batches, batch)
 		return nil
 	}))
@@ -242,40 +241,45 @@ func (m *transfer) exportObjects() (batches []cell.Batch) {
 	return batches
 }
 
-func (m *transfer) newImporter() *cell.Importer {
-	return m.destination.leader.Load().NewImporter(testMove)
-}
-
-func (m *transfer) importBatches(importer *cell.Importer, batches ...cell.Batch) error {
-	for _, batch := range batches {
-		proposal, err := importer.Import(batch)
-		if err == nil {
-			err = proposal.Wait(m.t.Context())
-		}
-		if err != nil {
-			return err
-		}
+func (m *transfer) receiveBatch(batch cell.Batch) error {
+	m.table = append(m.table, batch.TableChunk...)
+	if batch.From == batch.To {
+		return nil
+	}
+	if len(batch.TableChunk) > 0 {
+		batch.TableChunk, m.table = m.table, nil
+	}
+	staged, err := m.destination.leader.Load().StageBatch(m.t.Context(), testMove, batch)
+	if err == nil {
+		err = staged.Propose().Wait(m.t.Context())
+	}
+	if err == nil {
 		m.progress = batch.To
 	}
-	return nil
+	return err
 }
 
-func TestExportSendsTheJournalAfterTheFirstChunks(t *testing.T) {
+func TestCopySendsTheJournalAfterTheFirstChunks(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
-		batches := m.exportObjects()
+		batches := m.copyObjects()
 		require.NotEmpty(t, batches[0].TableChunk)
 		require.Equal(t, batches[0].From, batches[0].To)
 		require.NotEmpty(t, batches[len(batches)-2].Changes)
 	})
 }
 
-func TestSecondSenderReplacesAnIncompleteTable(t *testing.T) {
+func TestTableOfASecondSenderIsRefused(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
-		batches, first, second := m.exportObjects(), m.newImporter(), m.newImporter()
-		require.NoError(t, m.importBatches(first, batches[0]))
-		require.NoError(t, m.importBatches(second, batches[0]))
-		require.ErrorIs(t, m.importBatches(first, batches[1]), ownership.ErrRefused)
-		require.NoError(t, m.importBatches(second, batches[1:]...))
+		batches := m.copyObjects()
+		repeated := batches[len(batches)-1]
+		repeated.TableChunk = nil
+		for _, batch := range batches {
+			repeated.TableChunk = append(repeated.TableChunk, batch.TableChunk...)
+			require.NoError(t, m.receiveBatch(batch))
+		}
+		m.source.requireSuccess(m.source.newPut(bucketKey, "journaled"))
+		m.copyAll()
+		require.ErrorIs(t, m.receiveBatch(repeated), ownership.ErrRefused)
 		m.copyAll()
 		require.Equal(t, m.source.readSpan(testMove.Span), m.destination.readSpan(routing.FullSpan))
 	})
@@ -295,20 +299,23 @@ func TestReplayKeepsATableThatFollowsADiscardedCopy(t *testing.T) {
 	})
 }
 
-func TestImportRefusesATableOutsideItsCursors(t *testing.T) {
+func TestDestinationRefusesATableOutsideItsCursors(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
-		batches := m.exportObjects()
+		batches := m.copyObjects()
 		last := &batches[len(batches)-1]
 		last.To.Cursor = last.From.Cursor + "\x00"
-		require.ErrorContains(t, m.importBatches(m.newImporter(), batches...), "outside its span or its cursors")
+		for _, batch := range batches[:len(batches)-1] {
+			require.NoError(t, m.receiveBatch(batch))
+		}
+		require.ErrorContains(t, m.receiveBatch(*last), "outside its span or its cursors")
 	})
 }
 
 func TestRecoveryDiscardsAnIncompleteTable(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
-		require.NoError(t, m.importBatches(m.newImporter(), m.exportObjects()[0]))
 		transaction := m.destination.WaitForLeader().Store().NewOverlay().Begin()
 		defer transaction.Discard()
+		transaction.Set([]byte{storage.PartialTableKeyspace, 1}, nil)
 		countTables := func() (count int) {
 			tableKeys := kv.PrefixRange([]byte{storage.PartialTableKeyspace})
 			require.NoError(t, kv.Scan(transaction, tableKeys, func(_, _ []byte) error {

@@ -67,5 +67,10 @@ func buildMoveTable(moves ...*cellindexv1.Move) table {
 }
 
 func describeMoveProgress(move *cellindexv1.Move) string {
-	return fmt.Sprintf("%s of %s records", humanize.Comma(move.CopiedRecordCount), humanize.Comma(max(move.RecordCount, move.CopiedRecordCount)))
+	totalCount := max(move.RecordCount, move.CopiedRecordCount)
+	progress := fmt.Sprintf("%s of %s records", humanize.Comma(move.CopiedRecordCount), humanize.Comma(totalCount))
+	if move.WaitReason != "" {
+		progress += "; waiting after: " + move.WaitReason
+	}
+	return progress
 }

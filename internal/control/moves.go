@@ -100,6 +100,7 @@ func (m *mover) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]ro
 	if err != nil {
 		return nil, err
 	}
+	move.WaitReason = transfer.WaitReason
 	switch transfer.State {
 	case peerpb.TransferStatus_FINISHED:
 		move.State, move.CancelReason = cellindexv1.Move_SUCCEEDED, ""

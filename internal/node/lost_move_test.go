@@ -35,18 +35,21 @@ func (r *testRegion) moveTestBucket() {
 	})
 }
 
-// loseMove destroys the replicas of cells on a and b, after a move that c has missed.
+// loseMove destroys the replicas of cells on a and b, after a move. A move waits
+// for every voter, so c misses it by returning with a copy of its disk from before.
 func (r *testRegion) loseMove(cells ...routing.CellID) {
 	require.NoError(r.t, r.putObject(testCell, "before-move"))
 	time.Sleep(time.Second)
-	reconnect := r.c.isolate()
+	oldCopy := r.c.disk.copySyncedData()
 	r.moveTestBucket()
 	require.NoError(r.t, r.putObject(testCell, "after-move"))
+	r.c.powerOff()
 	for _, id := range cells {
 		require.NoError(r.t, r.a.node.host.DeleteReplicas(id))
 		require.NoError(r.t, r.b.node.host.DeleteReplicas(id))
 	}
-	reconnect()
+	r.c.disk = oldCopy
+	r.c.start()
 	time.Sleep(5 * time.Second)
 }
 

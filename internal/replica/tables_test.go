@@ -14,7 +14,7 @@ import (
 
 // stageTable returns a table that sets key to "ingested".
 func stageTable(t *testing.T, leader *node, key string) kv.Table {
-	encoder := leader.Store().NewTableEncoder()
+	encoder := leader.Store().NewTableEncoder(1)
 	var sets kv.Batch
 	sets.Set([]byte(key), []byte("ingested"))
 	require.NoError(t, encoder.AddKeys(sets))

@@ -75,7 +75,7 @@ func TestVerifyFilesCoversEveryPartOfEveryFile(t *testing.T) {
 		t.Cleanup(store.engine.WithholdCompactions())
 		chunk := splitTable(1, encodeTable(t, store, 100, 110, "value"))[0]
 		transaction := store.NewOverlay().Begin()
-		require.NoError(t, transaction.WriteTableChunk(chunk))
+		writeTableChunk(t, transaction, chunk)
 		transaction.DeleteRange(testKeys)
 		require.NoError(t, store.Apply(1, 1, transaction.Commit()))
 		flushKeys(t, store, 3)
@@ -156,8 +156,8 @@ func TestVerifyFilesDoesNotReportAReadErrorAsCorruption(t *testing.T) {
 		t.Cleanup(store.engine.WithholdCompactions())
 		flushKeys(t, store, 5000)
 		transaction := store.NewOverlay().Begin()
-		require.NoError(t, transaction.WriteTableChunk(splitTable(1, encodeTable(t, store, 100, 110, "value"))[0]))
-		require.NoError(t, transaction.WriteTableChunk(splitTable(2, encodeTable(t, store, 200, 210, "value"))[0]))
+		writeTableChunk(t, transaction, splitTable(1, encodeTable(t, store, 100, 110, "value"))[0])
+		writeTableChunk(t, transaction, splitTable(2, encodeTable(t, store, 200, 210, "value"))[0])
 		applyNext(t, store, func(effects *kv.Batch) { *effects = transaction.Commit() })
 		synctest.Wait()
 

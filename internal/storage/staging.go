@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,17 +13,8 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-const (
-	// chunkCostDivisor discounts table chunks in the flush threshold. They take no
-	// space in a memtable, and replaying one is a single file write.
-	chunkCostDivisor = 4
-	// writebackSize is how much of a staged file goes to the disk at once, so that
-	// neither the file's last sync nor a log's sync waits for much.
-	writebackSize = 512 << 10
-)
-
 // staging is the state of the files in which a store assembles kv.TableChunk
-// values. Only Apply and Close use it.
+// values, which only nodes of protocol version 1 log. Only Apply uses it.
 //
 // A file is named after its table's key, which exists in the store from the first
 // chunk until the table is complete or abandoned.
@@ -36,10 +26,6 @@ const (
 type staging struct {
 	// obsoletePaths are the files that had no key when Apply began its last flush.
 	obsoletePaths []string
-
-	// writingBack is locked while a goroutine of writebacks runs.
-	writingBack sync.Mutex
-	writebacks  sync.WaitGroup
 }
 
 func (s *Store) getStagingDirectory() string {
@@ -56,7 +42,6 @@ func (s *Store) applyTableChunk(state *storeState, operation kv.Operation) error
 	if err != nil {
 		return err
 	}
-	s.sizeUntilFlush += len(chunk.Data) - len(chunk.Data)/chunkCostDivisor
 	if err := s.writeStagedFile(chunk); err != nil {
 		return fmt.Errorf("stage table %x: %w", chunk.Key, err)
 	}
@@ -64,8 +49,6 @@ func (s *Store) applyTableChunk(state *storeState, operation kv.Operation) error
 		if err := s.ingestStagedFile(state, s.getStagedPath(chunk.Key)); err != nil {
 			return fmt.Errorf("ingest table %x: %w", chunk.Key, classifyError(err))
 		}
-	} else if end := chunk.Offset + int64(len(chunk.Data)); end/writebackSize > chunk.Offset/writebackSize {
-		s.startWriteback(s.getStagedPath(chunk.Key), end-end%writebackSize)
 	}
 	return nil
 }
@@ -97,24 +80,7 @@ func (s *Store) updateFile(path string, update func(vfs.File) error) error {
 	return errors.Join(update(file), file.Close())
 }
 
-func (s *Store) startWriteback(path string, size int64) {
-	if !s.staging.writingBack.TryLock() {
-		return
-	}
-	s.staging.writebacks.Go(func() {
-		defer s.staging.writingBack.Unlock()
-		err := s.updateFile(path, func(file vfs.File) error {
-			_, err := file.SyncTo(size)
-			return err
-		})
-		if err != nil {
-			s.health.fail(err) // The next sync would not report the error again.
-		}
-	})
-}
-
 func (s *Store) ingestStagedFile(state *storeState, path string) error {
-	s.staging.writebacks.Wait()
 	if err := errors.Join(s.updateFile(path, vfs.File.Sync), s.health.getFailure()); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"encoding/binary"
 	"io"
 	"slices"
 	"sync"
@@ -20,7 +22,7 @@ import (
 
 // encodeTable returns a table of the keys [first, end) with one value.
 func encodeTable(t *testing.T, store *Store, first, end int, value string) []byte {
-	encoder := store.NewTableEncoder()
+	encoder := store.NewTableEncoder(1)
 	var sets kv.Batch
 	for number := first; number < end; number++ {
 		sets.Set(makeKey(number), []byte(value))
@@ -38,6 +40,25 @@ func splitTable(id byte, table []byte) (chunks []kv.TableChunk) {
 		offset += len(data)
 	}
 	return chunks
+}
+
+// writeTableChunk logs chunk as a leader of protocol version 1 does.
+func writeTableChunk(t *testing.T, transaction *Transaction, chunk kv.TableChunk) {
+	transaction.effects.WriteTableChunk(chunk)
+	if chunk.IsLast {
+		transaction.Delete(chunk.Key)
+		return
+	}
+	var table fileChecksum
+	require.NoError(t, scanPartialTables(transaction, func(key []byte, stored fileChecksum) error {
+		if bytes.Equal(key, chunk.Key) {
+			table = stored
+		}
+		return nil
+	}))
+	value, err := binary.Append(nil, binary.BigEndian, table.addData(chunk.Data))
+	require.NoError(t, err)
+	transaction.Set(chunk.Key, value)
 }
 
 // tableLog is a log that completes three tables and abandons one, between writes to the same keys.
@@ -58,7 +79,7 @@ func newTableLog(t *testing.T) *tableLog {
 	addChunks := func(chunks []kv.TableChunk) {
 		for _, chunk := range chunks {
 			transaction := overlay.Begin()
-			require.NoError(t, transaction.WriteTableChunk(chunk))
+			writeTableChunk(t, transaction, chunk)
 			log.entries = append(log.entries, transaction.Commit())
 		}
 	}
@@ -199,14 +220,6 @@ func TestDamagedStagedFileIsCorruption(t *testing.T) {
 	require.ErrorIs(t, log.applyEntries(store, 2, 100), kv.ErrCorruption)
 }
 
-func TestWriteTableChunkRefusesAGap(t *testing.T) {
-	store := openStore(t, vfs.NewMem())
-	transaction := store.NewOverlay().Begin()
-	defer transaction.Discard()
-	require.ErrorIs(t, transaction.WriteTableChunk(splitTable(1, encodeTable(t, store, 0, 1, ""))[1]), ErrChunkOutOfOrder)
-	require.Zero(t, transaction.Size())
-}
-
 func TestCheckTable(t *testing.T) {
 	store := openStore(t, vfs.NewMem())
 	table := encodeTable(t, store, 3, 3000, "value")
@@ -227,7 +240,7 @@ func TestIngestionLoadsTheFilterOfItsTable(t *testing.T) {
 	overlay := store.NewOverlay()
 	for _, chunk := range splitTable(1, encodeTable(t, store, 0, 20, "value")) {
 		transaction := overlay.Begin()
-		require.NoError(t, transaction.WriteTableChunk(chunk))
+		writeTableChunk(t, transaction, chunk)
 		applyNext(t, store, func(effects *kv.Batch) { *effects = transaction.Commit() })
 	}
 	view := store.newUncachedView(&pebble.IterOptions{UseL6Filters: true})

@@ -113,7 +113,6 @@ func (s *Store) Close() error {
 	s.health.beginClose()
 	s.sweeper.wait()
 	s.reclaimer.wait()
-	s.staging.writebacks.Wait()
 	s.tables.removals.Wait()
 	return s.db.Close()
 }

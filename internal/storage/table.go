@@ -11,18 +11,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
-// TableEncoder encodes sorted keys as a table that any store can take in the form
-// of kv.TableChunk values. It is not safe for concurrent use.
+// TableEncoder encodes sorted keys as a table that any store can ingest. It is not
+// safe for concurrent use.
 type TableEncoder struct {
-	writer *sstable.Writer
-	output tableBuffer
+	writer   *sstable.Writer
+	output   tableBuffer
+	pacer    *scheduling.Pacer
+	keyCount int
 }
 
-// NewTableEncoder returns an encoder that the caller must close.
-func (s *Store) NewTableEncoder() *TableEncoder {
-	e := &TableEncoder{}
+// NewTableEncoder returns an encoder that the caller must close. It yields the processor
+// to other work, with the urgency of a scheduling.Pacer.
+func (s *Store) NewTableEncoder(urgency float64) *TableEncoder {
+	e := &TableEncoder{pacer: scheduling.NewPacer(&s.engine.idle, func() float64 { return urgency })}
 	e.writer = s.newTableWriter(&e.output)
 	return e
 }
@@ -31,11 +35,20 @@ func (s *Store) newTableWriter(output objstorage.Writable) *sstable.Writer {
 	return sstable.NewWriter(output, s.options.MakeWriterOptions(len(s.options.Levels)-1, s.db.TableFormat()))
 }
 
+// AddKey adds a key that follows all earlier ones.
+func (e *TableEncoder) AddKey(key, value []byte) error {
+	e.keyCount++
+	if e.keyCount%pacedStepCount == 0 {
+		e.pacer.YieldIfDue()
+	}
+	return e.writer.Set(key, value)
+}
+
 // AddKeys adds a batch of sorted sets that follow all earlier ones.
 func (e *TableEncoder) AddKeys(sets kv.Batch) error {
 	for operation, err := range sets.All() {
 		if err == nil {
-			err = e.writer.Set(operation.Key, operation.Value)
+			err = e.AddKey(operation.Key, operation.Value)
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"os"
 	"slices"
 	"testing"
 
@@ -29,6 +30,10 @@ func TestRegionIsRecoveredFromOneNodeThatMissedAMove(t *testing.T) {
 	region.WaitUntil(hasEqualReplicas)
 	survivor := region.Nodes[0]
 	survivor.Kill()
+	// A move waits for every voter, so the survivor misses it by returning with an old copy.
+	oldCopy := t.TempDir()
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(survivor.DataDirectory)))
+	require.NoError(t, survivor.Start())
 	region.RequireCLI("automation", "pause")
 	region.WaitUntil(devcluster.IsServing)
 	region.RequireCLI("bucket", "move", "acme/photos")
@@ -38,6 +43,9 @@ func TestRegionIsRecoveredFromOneNodeThatMissedAMove(t *testing.T) {
 	for _, node := range destroyed {
 		node.Kill()
 	}
+	survivor.Kill()
+	require.NoError(t, os.RemoveAll(survivor.DataDirectory))
+	require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(oldCopy)))
 	require.NoError(t, survivor.Start())
 	wipeNodes(t, region, destroyed...)
 	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {

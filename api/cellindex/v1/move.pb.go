@@ -343,7 +343,9 @@ type Move struct {
 	StartTime         *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	EndTime           *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	// The estimated size on each replica.
-	DiskBytes     uint64 `protobuf:"varint,16,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	DiskBytes uint64 `protobuf:"varint,16,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// Why a running move makes no progress, such as a replica of the destination that is down.
+	WaitReason    string `protobuf:"bytes,20,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *Move) GetDiskBytes() uint64 {
 	return 0
 }
 
+func (x *Move) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
 var File_api_cellindex_v1_move_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_move_proto_rawDesc = "" +
@@ -506,7 +515,7 @@ const file_api_cellindex_v1_move_proto_rawDesc = "" +
 	"\x11ListMovesResponse\x12(\n" +
 	"\x05moves\x18\x01 \x03(\v2\x12.cellindex.v1.MoveR\x05moves\"#\n" +
 	"\x11CancelMoveRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xa7\x05\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xc8\x05\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.cellindex.v1.Move.StateR\x05state\x12&\n" +
@@ -526,7 +535,9 @@ const file_api_cellindex_v1_move_proto_rawDesc = "" +
 	"start_time\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
 	"\bend_time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x10 \x01(\x04R\tdiskBytes\"j\n" +
+	"disk_bytes\x18\x10 \x01(\x04R\tdiskBytes\x12\x1f\n" +
+	"\vwait_reason\x18\x14 \x01(\tR\n" +
+	"waitReason\"j\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

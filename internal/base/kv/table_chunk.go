@@ -7,7 +7,8 @@ import (
 
 // TableChunk is a consecutive part of an encoded table of sorted keys. A store
 // assembles the chunks in a file and adds the whole file to its contents, at a
-// cost that does not depend on the number of keys.
+// cost that does not depend on the number of keys. Only nodes of protocol version 1
+// log chunks; Table has replaced them.
 type TableChunk struct {
 	// Key identifies the table. No other table ever has the same one.
 	Key    []byte

@@ -195,7 +195,9 @@ type TransferStatus struct {
 	Phase          OutgoingMove_Phase `protobuf:"varint,2,opt,name=phase,proto3,enum=cellindex.peer.v1.OutgoingMove_Phase" json:"phase,omitempty"`
 	CopiedKeyCount int64              `protobuf:"varint,3,opt,name=copied_key_count,json=copiedKeyCount,proto3" json:"copied_key_count,omitempty"`
 	// With CANCELED.
-	CancelReason  string `protobuf:"bytes,4,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
+	CancelReason string `protobuf:"bytes,4,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
+	// With RUNNING: why the last attempt failed, unless the copy has advanced since.
+	WaitReason    string `protobuf:"bytes,5,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *TransferStatus) GetCancelReason() string {
 	return ""
 }
 
+func (x *TransferStatus) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Move  *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -265,11 +274,9 @@ type TransferRequest struct {
 	//
 	//	*TransferRequest_Batch
 	//	*TransferRequest_Digest
-	Body isTransferRequest_Body `protobuf_oneof:"body"`
-	// The cutover is imminent, and the span's reads need followers. It is only a hint.
-	NeedsFollowerReads bool `protobuf:"varint,4,opt,name=needs_follower_reads,json=needsFollowerReads,proto3" json:"needs_follower_reads,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Body          isTransferRequest_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
@@ -332,13 +339,6 @@ func (x *TransferRequest) GetDigest() *TransferDigestRequest {
 		}
 	}
 	return nil
-}
-
-func (x *TransferRequest) GetNeedsFollowerReads() bool {
-	if x != nil {
-		return x.NeedsFollowerReads
-	}
-	return false
 }
 
 type isTransferRequest_Body interface {
@@ -504,6 +504,7 @@ func (x *TransferDigestRequest) GetJournaledKeys() []byte {
 	return nil
 }
 
+// TransferResponse has no body if it only shows that the destination is staging a table.
 type TransferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -978,22 +979,23 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\"h\n" +
 	"\x14ReconcileMoveRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x12#\n" +
-	"\rcancel_reason\x18\x02 \x01(\tR\fcancelReason\"\x8d\x02\n" +
+	"\rcancel_reason\x18\x02 \x01(\tR\fcancelReason\"\xae\x02\n" +
 	"\x0eTransferStatus\x12=\n" +
 	"\x05state\x18\x01 \x01(\x0e2'.cellindex.peer.v1.TransferStatus.StateR\x05state\x12;\n" +
 	"\x05phase\x18\x02 \x01(\x0e2%.cellindex.peer.v1.OutgoingMove.PhaseR\x05phase\x12(\n" +
 	"\x10copied_key_count\x18\x03 \x01(\x03R\x0ecopiedKeyCount\x12#\n" +
-	"\rcancel_reason\x18\x04 \x01(\tR\fcancelReason\"0\n" +
+	"\rcancel_reason\x18\x04 \x01(\tR\fcancelReason\x12\x1f\n" +
+	"\vwait_reason\x18\x05 \x01(\tR\n" +
+	"waitReason\"0\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\f\n" +
 	"\bFINISHED\x10\x01\x12\f\n" +
-	"\bCANCELED\x10\x02\"\xf6\x01\n" +
+	"\bCANCELED\x10\x02\"\xca\x01\n" +
 	"\x0fTransferRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x128\n" +
 	"\x05batch\x18\x02 \x01(\v2 .cellindex.peer.v1.TransferBatchH\x00R\x05batch\x12B\n" +
-	"\x06digest\x18\x03 \x01(\v2(.cellindex.peer.v1.TransferDigestRequestH\x00R\x06digest\x120\n" +
-	"\x14needs_follower_reads\x18\x04 \x01(\bR\x12needsFollowerReadsB\x06\n" +
-	"\x04body\"\x80\x02\n" +
+	"\x06digest\x18\x03 \x01(\v2(.cellindex.peer.v1.TransferDigestRequestH\x00R\x06digestB\x06\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05\"\x80\x02\n" +
 	"\rTransferBatch\x123\n" +
 	"\x04from\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x04from\x12/\n" +
 	"\x02to\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x02to\x12\x1f\n" +

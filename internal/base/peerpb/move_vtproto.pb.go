@@ -67,6 +67,7 @@ func (m *TransferStatus) CloneVT() *TransferStatus {
 	r.Phase = m.Phase
 	r.CopiedKeyCount = m.CopiedKeyCount
 	r.CancelReason = m.CancelReason
+	r.WaitReason = m.WaitReason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -84,7 +85,6 @@ func (m *TransferRequest) CloneVT() *TransferRequest {
 	}
 	r := new(TransferRequest)
 	r.Move = m.Move.CloneVT()
-	r.NeedsFollowerReads = m.NeedsFollowerReads
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isTransferRequest_Body }).CloneVT()
 	}
@@ -447,6 +447,9 @@ func (this *TransferStatus) EqualVT(that *TransferStatus) bool {
 	if this.CancelReason != that.CancelReason {
 		return false
 	}
+	if this.WaitReason != that.WaitReason {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -476,9 +479,6 @@ func (this *TransferRequest) EqualVT(that *TransferRequest) bool {
 		}
 	}
 	if !this.Move.EqualVT(that.Move) {
-		return false
-	}
-	if this.NeedsFollowerReads != that.NeedsFollowerReads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -995,6 +995,13 @@ func (m *TransferStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WaitReason) > 0 {
+		i -= len(m.WaitReason)
+		copy(dAtA[i:], m.WaitReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WaitReason)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.CancelReason) > 0 {
 		i -= len(m.CancelReason)
 		copy(dAtA[i:], m.CancelReason)
@@ -1058,16 +1065,6 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
-	}
-	if m.NeedsFollowerReads {
-		i--
-		if m.NeedsFollowerReads {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Move != nil {
 		size, err := m.Move.MarshalToSizedBufferVT(dAtA[:i])
@@ -1765,6 +1762,10 @@ func (m *TransferStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.WaitReason)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1781,9 +1782,6 @@ func (m *TransferRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
-	}
-	if m.NeedsFollowerReads {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2382,6 +2380,38 @@ func (m *TransferStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CancelReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaitReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2551,26 +2581,6 @@ func (m *TransferRequest) UnmarshalVT(dAtA []byte) error {
 				m.Body = &TransferRequest_Digest{Digest: v}
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsFollowerReads", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.NeedsFollowerReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index/indextest"
@@ -56,7 +57,8 @@ func Start(t testing.TB, options Options) *Cell {
 			c.On(node).Serve(ctx, running)
 		},
 	})
-	c.WaitForLeader()
+	getNodeVersion := func(string) uint32 { return peerpb.CurrentProtocol }
+	require.NoError(t, c.WaitForLeader().Replica().RaiseProtocol(t.Context(), getNodeVersion))
 	return c
 }
 

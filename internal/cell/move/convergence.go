@@ -11,7 +11,7 @@ const (
 	maxGrowthCount       = 5
 )
 
-var errNotConverging = errors.New("the span is written faster than the destination imports it")
+var errNotConverging = errors.New("the span is written faster than the destination stores it")
 
 // convergence detects a move that falls further and further behind. A round
 // carries the writes that arrived during the round before it, so rounds shrink

@@ -44,6 +44,9 @@ func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb
 		if err := t.leader.Accept(move).Wait(ctx); err != nil {
 			return nil, err
 		}
+		if err := t.leader.CheckCanReceiveSpans(); err != nil {
+			return nil, err
+		}
 		view := t.leader.OpenView(move)
 		defer view.Close()
 		progress, err := view.ReadProgress()
@@ -65,7 +68,7 @@ func (s *Service) Transfer(stream peerpb.TransferService_TransferServer) error {
 		return err
 	}
 	_, err = handle(stream.Context(), s, first.Move.GetDestination(), first.Move, func(ctx context.Context, t *term, move ownership.Move) (*struct{}, error) {
-		return nil, (&receiver{term: t, move: move, stream: stream, importer: t.leader.NewImporter(move)}).run(ctx, first)
+		return nil, (&receiver{term: t, move: move, stream: stream}).run(ctx, first)
 	})
 	return err
 }

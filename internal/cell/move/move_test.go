@@ -141,7 +141,7 @@ func (r *region) replaceInValues(table []byte, original, replacement string) []b
 	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	require.NoError(r.t, err)
 	defer iterator.Close()
-	encoder := r.cells[1].WaitForLeader().Store().NewTableEncoder()
+	encoder := r.cells[1].WaitForLeader().Store().NewTableEncoder(1)
 	var sets kv.Batch
 	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
 		sets.Set(pair.K.UserKey, bytes.ReplaceAll(pair.InPlaceValue(), []byte(original), []byte(replacement)))

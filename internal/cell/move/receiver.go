@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,55 +12,60 @@ import (
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
-// maxPendingImportCount bounds how long the destination's other writes queue
-// behind a move. See journal/move-tables.md.
-const maxPendingImportCount = 8
+const (
+	// maxProposedBatchCount bounds how long the destination's other writes queue
+	// behind the journal of a move. See journal/move-tables.md.
+	maxProposedBatchCount = 8
+	// keepaliveInterval separates the responses that tell the source that a table is being staged.
+	keepaliveInterval = responseTimeout / 5
+)
 
 // receiver serves one Transfer stream.
 type receiver struct {
 	*term
-	move     ownership.Move
-	stream   peerpb.TransferService_TransferServer
-	importer *cell.Importer
-	// imports holds the unacknowledged batches, oldest first.
-	imports []pendingImport
+	move   ownership.Move
+	stream peerpb.TransferService_TransferServer
+	// proposed holds the unacknowledged batches, oldest first.
+	proposed []proposedBatch
 	// digests holds those that are being computed, oldest first.
 	digests []<-chan digestResult
 }
 
-type pendingImport struct {
+type proposedBatch struct {
 	proposal *cell.Proposal
 	progress *peerpb.MoveProgress
 	// digestRequests start once proposal is applied.
 	digestRequests []*peerpb.TransferDigestRequest
 }
 
-func (r *receiver) run(ctx context.Context, next *peerpb.TransferRequest) (err error) {
+func (r *receiver) run(ctx context.Context, first *peerpb.TransferRequest) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	requests := receiveAll(ctx, cancel, r.stream.Recv)
+	stager := &stager{term: r.term, move: r.move, fail: cancel, output: make(chan *stagedRequest)}
+	r.leader.Go(&r.tasks, func() { stager.run(ctx, first, receiveAll(ctx, cancel, r.stream.Recv)) })
+	keepalive := time.NewTicker(keepaliveInterval)
+	defer keepalive.Stop()
+	var next *stagedRequest
 	for err == nil {
-		accepted := requests
+		accepted := stager.output
 		if next != nil {
-			if accepted = nil; r.canStart(next) {
-				next, err = nil, r.startRequest(next)
-				continue
-			}
+			accepted = nil
 		}
-		var imported <-chan error
-		if len(r.imports) > 0 {
-			imported = r.imports[0].proposal.Result()
+		if next != nil && r.canStart(next) {
+			next, err = nil, r.startRequest(next)
+			continue
 		}
-		var digested <-chan digestResult
-		if len(r.digests) > 0 {
-			digested = r.digests[0]
-		}
+		applied, digested := r.getOldestResults()
 		select {
 		case next = <-accepted:
-		case result := <-imported:
-			err = r.acknowledgeImport(result)
+		case result := <-applied:
+			err = r.acknowledgeBatch(result)
 		case result := <-digested:
 			err = r.answerDigest(result)
+		case <-keepalive.C:
+			if stager.tableCount.Load() > 0 {
+				err = r.stream.Send(&peerpb.TransferResponse{})
+			}
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		}
@@ -67,48 +73,45 @@ func (r *receiver) run(ctx context.Context, next *peerpb.TransferRequest) (err e
 	return err
 }
 
-// canStart keeps the copy unchanged until every requested digest has opened its
-// view. The chunks of an incomplete table do not change it, and so keep the log busy.
-func (r *receiver) canStart(request *peerpb.TransferRequest) bool {
-	batch := request.GetBatch()
-	hasDigestRequest := func(pending pendingImport) bool { return len(pending.digestRequests) > 0 }
-	return batch == nil || (len(r.imports) < maxPendingImportCount && (batch.From.EqualVT(batch.To) || !slices.ContainsFunc(r.imports, hasDigestRequest)))
+// getOldestResults returns nil for a list that is empty.
+func (r *receiver) getOldestResults() (applied <-chan error, digested <-chan digestResult) {
+	if len(r.proposed) > 0 {
+		applied = r.proposed[0].proposal.Result()
+	}
+	if len(r.digests) > 0 {
+		digested = r.digests[0]
+	}
+	return applied, digested
 }
 
-func (r *receiver) startRequest(request *peerpb.TransferRequest) error {
-	if request.NeedsFollowerReads {
-		r.leader.RequestFollowerReads()
-	}
+// canStart keeps the copy unchanged until every requested digest has opened its view.
+func (r *receiver) canStart(request *stagedRequest) bool {
+	hasDigestRequest := func(batch proposedBatch) bool { return len(batch.digestRequests) > 0 }
+	return request.GetBatch() == nil ||
+		(len(r.proposed) < maxProposedBatchCount && !slices.ContainsFunc(r.proposed, hasDigestRequest))
+}
+
+func (r *receiver) startRequest(request *stagedRequest) error {
 	if batch := request.GetBatch(); batch != nil {
-		return r.startImport(batch)
+		r.proposed = append(r.proposed, proposedBatch{proposal: request.staged.Propose(), progress: batch.To})
+		return nil
 	}
-	if len(r.imports) == 0 {
+	if len(r.proposed) == 0 {
 		return r.startDigest(request.GetDigest())
 	}
-	last := &r.imports[len(r.imports)-1]
+	last := &r.proposed[len(r.proposed)-1]
 	last.digestRequests = append(last.digestRequests, request.GetDigest())
 	return nil
 }
 
-func (r *receiver) startImport(batch *peerpb.TransferBatch) error {
-	proposal, err := r.importer.Import(cell.Batch{
-		From:              ownership.ParseProgress(batch.From),
-		To:                ownership.ParseProgress(batch.To),
-		SourceTime:        time.Duration(batch.SourceTime),
-		SourceIncarnation: ownership.Incarnation(batch.SourceIncarnation),
-		Changes:           batch.Changes,
-		TableChunk:        batch.TableChunk,
-	})
-	r.imports = append(r.imports, pendingImport{proposal: proposal, progress: batch.To})
-	return err
-}
-
-func (r *receiver) acknowledgeImport(err error) error {
-	if err != nil {
+// acknowledgeBatch ends the stream of a degraded cell. A handoff needs the acknowledgement
+// of its fence, so none goes to such a cell.
+func (r *receiver) acknowledgeBatch(result error) error {
+	if err := cmp.Or(result, r.leader.CheckCanReceiveSpans()); err != nil {
 		return err
 	}
-	applied := r.imports[0]
-	r.imports = r.imports[1:]
+	applied := r.proposed[0]
+	r.proposed = r.proposed[1:]
 	for _, request := range applied.digestRequests {
 		if err := r.startDigest(request); err != nil {
 			return err

@@ -2,27 +2,69 @@ package move
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
-func TestReceiverImportsOnlyChunksBeforeARequestedDigest(t *testing.T) {
-	newBatch := func(from, to uint64) *peerpb.TransferRequest {
-		batch := &peerpb.TransferBatch{From: &peerpb.MoveProgress{Sequence: from}, To: &peerpb.MoveProgress{Sequence: to}}
-		return &peerpb.TransferRequest{Body: &peerpb.TransferRequest_Batch{Batch: batch}}
-	}
-	chunk, journal := newBatch(1, 1), newBatch(1, 2)
-	digest := &peerpb.TransferRequest{Body: &peerpb.TransferRequest_Digest{Digest: &peerpb.TransferDigestRequest{}}}
-	r := &receiver{imports: make([]pendingImport, 1)}
-	require.True(t, r.canStart(journal))
+func TestReceiverProposesNoBatchBeforeARequestedDigest(t *testing.T) {
+	batch := &stagedRequest{TransferRequest: &peerpb.TransferRequest{
+		Body: &peerpb.TransferRequest_Batch{Batch: &peerpb.TransferBatch{}},
+	}}
+	digest := &stagedRequest{TransferRequest: &peerpb.TransferRequest{
+		Body: &peerpb.TransferRequest_Digest{Digest: &peerpb.TransferDigestRequest{}},
+	}}
+	r := &receiver{proposed: make([]proposedBatch, 1)}
+	require.True(t, r.canStart(batch))
 
 	require.NoError(t, r.startRequest(digest))
-	require.False(t, r.canStart(journal))
-	require.True(t, r.canStart(chunk))
+	require.False(t, r.canStart(batch))
 
-	r.imports = make([]pendingImport, maxPendingImportCount)
-	require.False(t, r.canStart(chunk))
+	r.proposed = make([]proposedBatch, maxProposedBatchCount)
+	require.False(t, r.canStart(batch))
 	require.True(t, r.canStart(digest))
+}
+
+func TestMoveWaitsForADegradedDestination(t *testing.T) {
+	for _, step := range []string{"copying", "verified", "fenced"} {
+		t.Run(step, func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				w, destination := r.startWriter(bucketKey), r.cells[2]
+				resume := r.startUntil(bucketMove, "move is "+step)
+				follower := destination.ListOthers(destination.WaitForLeader())[0]
+				restart := crashNodes(follower)
+				resume()
+				time.Sleep(10 * time.Second)
+				status := r.reconcile(bucketMove, "")
+				require.Equal(t, peerpb.TransferStatus_RUNNING, status.State)
+				require.Equal(t, ownership.Copying, status.Phase)
+				require.Contains(t, status.WaitReason, follower.Name)
+
+				restart()
+				r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+				require.Zero(t, follower.Replica().Status().Counters.SnapshotsInstalled)
+				crashNodes(destination.WaitForLeader())
+				w.finish(2)
+				require.LessOrEqual(t, w.longestDelay, 2*fenceTimeout)
+			})
+		})
+	}
+}
+
+func TestMoveOutlastsTablesThatTakeLongerThanTheResponseTimeout(t *testing.T) {
+	runInRegion(t, func(_ *testing.T, r *region) {
+		r.cells[2].SetFilter(func(_, _ *replicatest.Node, message *peerpb.RaftMessage) (rule replicatest.Fate) {
+			if message == nil {
+				rule.Delay = responseTimeout + time.Second
+			}
+			return rule
+		})
+		w := r.startWriter(bucketKey)
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+		w.finish(2)
+	})
 }

@@ -81,7 +81,7 @@ func (t *term) readStatus(ctx context.Context, move ownership.Move) (*peerpb.Tra
 	}
 	for _, outgoing := range state.Outgoing {
 		if outgoing.ID == move.ID {
-			return &peerpb.TransferStatus{Phase: outgoing.Phase, CopiedKeyCount: t.getCopiedKeyCount(outgoing.Move)}, nil
+			return t.describeRunningMove(outgoing), nil
 		}
 	}
 	if state.IsDisputed(move.Span) {

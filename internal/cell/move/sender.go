@@ -70,7 +70,6 @@ func (s *source) transfer(ctx context.Context) error {
 	if err := attempt.copyAndVerify(); err != nil {
 		return err
 	}
-	stream.needsFollowerReads = s.leader.NeedsFollowerReads(s.move.Span)
 	if err := attempt.catchUp(); err != nil {
 		return err
 	}
@@ -154,18 +153,19 @@ func (s *sender) synchronize() error {
 
 func (s *sender) sendRound() error {
 	previous := s.stream.committed
-	err := s.exportView()
+	err := s.copyView()
 	if err == nil {
 		err = s.stream.receiveArrived()
 	}
 	if s.stream.committed != previous {
 		s.progressTime = time.Now()
+		s.waitReason.Store(nil)
 		s.copiedKeyCount.Store(s.stream.committed.CopiedKeyCount)
 	}
 	return err
 }
 
-func (s *sender) exportView() error {
+func (s *sender) copyView() error {
 	view := s.leader.OpenView(s.move)
 	defer view.Close()
 	digest, err := s.verifier.beginDigest(view)
@@ -173,9 +173,9 @@ func (s *sender) exportView() error {
 		return err
 	}
 	// Under a rate limit, a round holds its view for at most a second.
-	limits := cell.ExportLimits{BatchSize: maxBatchSize, TableSize: int(min(s.limiter.Limit(), maxTableSize))}
+	limits := cell.CopyLimits{BatchSize: maxBatchSize, TableSize: int(min(s.limiter.Limit(), maxTableSize))}
 	changeBatchCount := 0
-	err = view.Export(s.stream.sent, limits, digest, func(batch cell.Batch) error {
+	err = view.CopyRound(s.stream.sent, limits, digest, func(batch cell.Batch) error {
 		if len(batch.Changes) > 0 {
 			changeBatchCount++
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -20,6 +21,9 @@ const (
 	// journal that the source accumulates.
 	stallTimeout = 10 * time.Minute
 )
+
+// rpcErrorPrefix is what gRPC puts before a message. It tells an operator nothing.
+var rpcErrorPrefix = regexp.MustCompile(`rpc error: code = \w+ desc = `)
 
 // source is the worker of an outgoing move.
 type source struct {
@@ -42,8 +46,16 @@ func (w *worker) runSource(ctx context.Context) {
 			err = s.runAttempt(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("move attempt failed", "error", err)
+			s.recordFailure(rpcErrorPrefix.ReplaceAllString(err.Error(), ""))
 		}
+	}
+}
+
+// recordFailure logs only a new reason, because a move can wait for minutes.
+func (s *source) recordFailure(reason string) {
+	previous := s.waitReason.Swap(&reason)
+	if previous == nil || *previous != reason {
+		s.logger.Warn("move attempt failed", "error", reason)
 	}
 }
 

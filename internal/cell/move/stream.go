@@ -3,25 +3,16 @@ package move
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
-const (
-	// maxBatchesInFlight exceeds maxPendingImportCount, so that batches wait at the
-	// destination, and its log does not idle for a round trip to the source. With
-	// maxBatchSize it bounds the memory of a move.
-	maxBatchesInFlight = 48
-	// responseTimeout is how long a sender waits before it looks for another leader.
-	responseTimeout = 5 * time.Second
-)
-
-var errResponseTimeout = fmt.Errorf("the destination did not respond for %v", responseTimeout)
+// maxBatchesInFlight exceeds maxProposedBatchCount, so that batches wait at the
+// destination, and its log does not idle for a round trip to the source.
+const maxBatchesInFlight = 48
 
 // stream is the source's end of a Transfer stream. It is not safe for concurrent
 // use, except for close.
@@ -31,6 +22,7 @@ type stream struct {
 	move      *peerpb.Move
 	client    peerpb.TransferService_TransferClient
 	responses <-chan *peerpb.TransferResponse
+	timer     responseTimer
 
 	// The destination has committed the copy at committed. inFlightCount batches
 	// lead from there to sent.
@@ -38,8 +30,6 @@ type stream struct {
 	inFlightCount   int
 	// digests holds the destination's answers to requestDigest until they are taken.
 	digests []uint64
-	// needsFollowerReads is sent with each request.
-	needsFollowerReads bool
 }
 
 // openStream connects to the destination's leader, and resumes its copy.
@@ -56,22 +46,27 @@ func openStream(ctx context.Context, config Config, move ownership.Move) (*strea
 	s.committed = ownership.ParseProgress(progress)
 	s.sent = s.committed
 	s.ctx, s.close = context.WithCancelCause(ctx)
-	defer s.startTimeout().Stop()
+	s.timer.expire = s.close
+	s.timer.beginWait()
+	defer s.timer.endWait()
 	if s.client, err = leader.Transfer(s.ctx); err != nil {
 		s.close(err)
 		return nil, err
 	}
-	s.responses = receiveAll(s.ctx, s.close, s.client.Recv)
+	s.responses = receiveAll(s.ctx, s.close, s.receiveResponse)
 	return s, nil
 }
 
 // sendBatch waits for room in the window, but not for the acknowledgement of batch.
+// A batch that only continues a table gets none.
 func (s *stream) sendBatch(batch cell.Batch) error {
 	if err := s.receiveUntil(func() bool { return s.inFlightCount < maxBatchesInFlight }); err != nil {
 		return err
 	}
-	s.sent = batch.To
-	s.inFlightCount++
+	if batch.To != batch.From {
+		s.sent = batch.To
+		s.inFlightCount++
+	}
 	return s.send(&peerpb.TransferRequest{Body: &peerpb.TransferRequest_Batch{Batch: &peerpb.TransferBatch{
 		From: batch.From.Proto(), To: batch.To.Proto(), SourceTime: int64(batch.SourceTime), Changes: batch.Changes, TableChunk: batch.TableChunk,
 		SourceIncarnation: uint64(batch.SourceIncarnation),
@@ -91,9 +86,10 @@ func (s *stream) requestDigest(scope cell.DigestScope) error {
 }
 
 func (s *stream) send(request *peerpb.TransferRequest) error {
-	defer s.startTimeout().Stop()
-	request.Move, request.NeedsFollowerReads = s.move, s.needsFollowerReads
+	request.Move = s.move
+	s.timer.beginWait()
 	err := s.client.Send(request)
+	s.timer.endWait()
 	if errors.Is(err, io.EOF) {
 		// gRPC reports why a stream ended only to Recv.
 		return s.receiveUntil(func() bool { return false })
@@ -102,12 +98,11 @@ func (s *stream) send(request *peerpb.TransferRequest) error {
 }
 
 func (s *stream) receiveUntil(isDone func() bool) error {
-	timeout := s.startTimeout()
-	defer timeout.Stop()
+	s.timer.beginWait()
+	defer s.timer.endWait()
 	for !isDone() {
 		select {
 		case response := <-s.responses:
-			timeout.Reset(responseTimeout)
 			s.handleResponse(response)
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
@@ -130,8 +125,15 @@ func (s *stream) handleResponse(response *peerpb.TransferResponse) {
 	}
 }
 
-func (s *stream) startTimeout() *time.Timer {
-	return time.AfterFunc(responseTimeout, func() { s.close(errResponseTimeout) })
+// receiveResponse skips keepalives.
+func (s *stream) receiveResponse() (*peerpb.TransferResponse, error) {
+	for {
+		response, err := s.client.Recv()
+		s.timer.recordResponse()
+		if err != nil || response.Body != nil {
+			return response, err
+		}
+	}
 }
 
 // receiveAll turns the Recv method of a gRPC stream into a channel. It passes the

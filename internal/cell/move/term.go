@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -34,6 +35,8 @@ type worker struct {
 	logger         *slog.Logger
 	stop           context.CancelFunc
 	copiedKeyCount atomic.Int64
+	// waitReason is the failure of the last attempt, or nil once the copy has advanced again.
+	waitReason atomic.Pointer[string]
 }
 
 // superviseWorkers keeps one worker running for each move and each peer of a dispute, until the term ends.
@@ -72,11 +75,15 @@ func (t *term) updateWorkers(state *ownership.State) {
 	}
 }
 
-func (t *term) getCopiedKeyCount(move ownership.Move) int64 {
+func (t *term) describeRunningMove(outgoing ownership.Outgoing) *peerpb.TransferStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if w := t.workers[move]; w != nil {
-		return w.copiedKeyCount.Load()
+	status := &peerpb.TransferStatus{Phase: outgoing.Phase}
+	if w := t.workers[outgoing.Move]; w != nil {
+		status.CopiedKeyCount = w.copiedKeyCount.Load()
+		if reason := w.waitReason.Load(); reason != nil {
+			status.WaitReason = *reason
+		}
 	}
-	return 0
+	return status
 }

@@ -38,13 +38,13 @@ type pendingDigest struct {
 	progress ownership.Progress
 }
 
-// beginDigest returns the digest to which the next export adds. It covers the keys
+// beginDigest returns the digest to which the next round adds. It covers the keys
 // that an earlier attempt has copied and not verified.
 func (v *verifier) beginDigest(view cell.MoveView) (*cell.Digest, error) {
 	return view.ComputeDigest(cell.DigestScope{StartCursor: v.requested.Cursor, EndCursor: v.stream.sent.Cursor})
 }
 
-// requestDigests follows the export of view, which has completed copied.
+// requestDigests follows the round of view, which has completed copied.
 func (v *verifier) requestDigests(view cell.MoveView, copied *cell.Digest) error {
 	sent := v.stream.sent
 	if sent == v.requested {

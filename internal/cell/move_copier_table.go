@@ -27,7 +27,7 @@ type tableScan struct {
 	err      error
 }
 
-func (e *exporter) exportTable(bounds kv.Range) error {
+func (e *copier) copyTable(bounds kv.Range) error {
 	scan := &tableScan{filled: make(chan kv.Batch, scanBufferCount), free: make(chan kv.Batch, scanBufferCount), err: errScanIncomplete}
 	for range scanBufferCount - 1 {
 		scan.free <- nil
@@ -38,13 +38,13 @@ func (e *exporter) exportTable(bounds kv.Range) error {
 	defer cancel()
 	e.leader.Go(&tasks, func() { e.runScan(ctx, scan, bounds) })
 
-	table := e.leader.cell.config.Store.NewTableEncoder()
+	table := e.leader.cell.config.Store.NewTableEncoder(copyUrgency)
 	if err := errors.Join(e.encodeScan(scan, table), table.Close()); err != nil {
 		return err
 	}
 	// The journal comes as late as possible, because the destination cannot apply it
 	// before it has begun the digests of the previous round.
-	if err := e.exportJournal(); err != nil {
+	if err := e.copyJournal(); err != nil {
 		return err
 	}
 	e.batch.TableChunk, e.batch.To.Cursor = table.TakeOutput(), scan.cursor
@@ -52,8 +52,8 @@ func (e *exporter) exportTable(bounds kv.Range) error {
 	return e.flushBatch()
 }
 
-// runScan uses the exporter's view and digest, but not its batch.
-func (e *exporter) runScan(ctx context.Context, scan *tableScan, bounds kv.Range) {
+// runScan uses the copier's view and digest, but not its batch.
+func (e *copier) runScan(ctx context.Context, scan *tableScan, bounds kv.Range) {
 	defer close(scan.filled)
 	var buffer kv.Batch
 	scan.cursor, scan.err = e.scanKeys(bounds, e.limits.TableSize, func(key, value []byte) error {
@@ -77,7 +77,7 @@ func (e *exporter) runScan(ctx context.Context, scan *tableScan, bounds kv.Range
 }
 
 // encodeScan sends every chunk of table except the last.
-func (e *exporter) encodeScan(scan *tableScan, table *storage.TableEncoder) error {
+func (e *copier) encodeScan(scan *tableScan, table *storage.TableEncoder) error {
 	for buffer := range scan.filled {
 		if err := table.AddKeys(buffer); err != nil {
 			return err

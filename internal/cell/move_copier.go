@@ -6,10 +6,10 @@ import (
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
-// exporter is one call of MoveView.Export.
-type exporter struct {
+// copier is one call of MoveView.CopyRound.
+type copier struct {
 	MoveView
-	limits ExportLimits
+	limits CopyLimits
 	digest *Digest
 	send   func(Batch) error
 	// sequence is that of the view.
@@ -19,7 +19,7 @@ type exporter struct {
 }
 
 // flushBatch sends the batch unless it is empty, and begins the next.
-func (e *exporter) flushBatch() error {
+func (e *copier) flushBatch() error {
 	batch := e.batch
 	if batch.From == batch.To && len(batch.TableChunk) == 0 {
 		return nil
@@ -28,9 +28,9 @@ func (e *exporter) flushBatch() error {
 	return e.send(batch)
 }
 
-// exportJournal sends the writes below the cursor, through the entry at e.sequence.
+// copyJournal sends the writes below the cursor, through the entry at e.sequence.
 // It must precede the batch that advances the cursor.
-func (e *exporter) exportJournal() error {
+func (e *copier) copyJournal() error {
 	latest, copied := e.sequence, kv.Range{End: []byte(e.batch.From.Cursor)}
 	journaled := kv.Range{Start: encodeJournalKey(e.move, e.batch.From.Sequence+1), End: encodeJournalKey(e.move, latest+1)}
 	if copied.IsEmpty() || journaled.IsEmpty() {
@@ -67,9 +67,9 @@ func appendChangesIn(output kv.Writer, changes kv.Batch, bounds kv.Range) error 
 	return nil
 }
 
-// exportRound sends the journal, and keys of the first range that has any from the cursor
+// copyRound sends the journal, and keys of the first range that has any from the cursor
 // onwards. A table stays within one range, because other buckets' keys lie between two.
-func (e *exporter) exportRound() error {
+func (e *copier) copyRound() error {
 	uncopied := getCursorRange(e.batch.To.Cursor, ownership.EndCursor)
 	for _, moved := range getMovedRanges(e.move) {
 		bounds := moved.Intersect(uncopied)
@@ -79,12 +79,12 @@ func (e *exporter) exportRound() error {
 			return err
 		case first == string(bounds.End):
 		case bounds.Start[0] == dedup.Keyspace:
-			return e.exportResults(bounds)
+			return e.copyResults(bounds)
 		default:
-			return e.exportTable(bounds)
+			return e.copyTable(bounds)
 		}
 	}
-	if err := e.exportJournal(); err != nil {
+	if err := e.copyJournal(); err != nil {
 		return err
 	}
 	e.batch.To.Cursor = ownership.EndCursor
@@ -109,9 +109,9 @@ func (v MoveView) scanKeys(bounds kv.Range, size int, visit func(key, value []by
 	return cursor, err
 }
 
-// exportResults sends retry results as changes, because the destination rewrites them.
-func (e *exporter) exportResults(bounds kv.Range) (err error) {
-	if err := e.exportJournal(); err != nil {
+// copyResults sends retry results as changes, because the destination rewrites them.
+func (e *copier) copyResults(bounds kv.Range) (err error) {
+	if err := e.copyJournal(); err != nil {
 		return err
 	}
 	e.batch.To.Cursor, err = e.scanKeys(bounds, min(e.limits.BatchSize, e.limits.TableSize), func(key, page []byte) error {

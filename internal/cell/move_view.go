@@ -36,9 +36,9 @@ type Batch struct {
 	CopiedSize int
 }
 
-// ExportLimits bound the work of one Export, in bytes of keys and values. The
+// CopyLimits bound the work of one CopyRound, in bytes of keys and values. The
 // last key of a batch can exceed them.
-type ExportLimits struct {
+type CopyLimits struct {
 	// BatchSize limits each batch, and TableSize the table. Both are positive.
 	BatchSize, TableSize int
 }
@@ -59,7 +59,7 @@ func (l *Leader) OpenView(move ownership.Move) MoveView {
 // Close releases the view.
 func (v MoveView) Close() { v.view.Close() }
 
-// ReadProgress returns what a destination has imported, or a source's last Checkpoint.
+// ReadProgress returns what a destination has received, or a source's last Checkpoint.
 func (v MoveView) ReadProgress() (ownership.Progress, error) {
 	state, err := readOwnership(v.view)
 	if err != nil {
@@ -72,24 +72,24 @@ func (v MoveView) ReadProgress() (ownership.Progress, error) {
 	return receipt.Progress, err
 }
 
-// Export calls send with consecutive batches that bring the copy at from up to
+// CopyRound calls send with consecutive batches that bring the copy at from up to
 // this view, and advance its cursor within one keyspace. It adds the index
 // data that the cursor passes to digest. send may retain a batch.
 //
 // Alternating between the journal and the cursor keeps the copy current all the
 // time, so a move needs no long-lived snapshot and has no backlog at its end.
-func (v MoveView) Export(from ownership.Progress, limits ExportLimits, digest *Digest, send func(Batch) error) error {
-	latest, err := v.checkExportable(from)
+func (v MoveView) CopyRound(from ownership.Progress, limits CopyLimits, digest *Digest, send func(Batch) error) error {
+	latest, err := v.checkJournalCovers(from)
 	if err != nil {
 		return err
 	}
-	e := &exporter{MoveView: v, limits: limits, digest: digest, send: send, sequence: latest.sequence}
+	e := &copier{MoveView: v, limits: limits, digest: digest, send: send, sequence: latest.sequence}
 	e.batch = Batch{From: from, To: from, SourceTime: latest.time, SourceIncarnation: ownership.Incarnation(v.leader.getReplica().Descriptor().Incarnation)}
-	return e.exportRound()
+	return e.copyRound()
 }
 
-// checkExportable returns the view's head if the journal covers all that follows from.
-func (v MoveView) checkExportable(from ownership.Progress) (head, error) {
+// checkJournalCovers returns the view's head if the journal covers all that follows from.
+func (v MoveView) checkJournalCovers(from ownership.Progress) (head, error) {
 	checkpoint, err := v.ReadProgress()
 	if err != nil {
 		return head{}, err

@@ -1,0 +1,156 @@
+package cell
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// StagedBatch is a batch of an incoming move that is ready for the destination's log.
+type StagedBatch struct {
+	leader *Leader
+	move   ownership.Move
+	batch  Batch
+	tables []kv.Table
+}
+
+// CheckCanReceiveSpans returns an error while a voter is down or behind. Copying would
+// lengthen its way back, and a handoff would leave the span without redundancy.
+func (l *Leader) CheckCanReceiveSpans() error {
+	if !l.SupportsProtocol(peerpb.ProtocolV2) {
+		return fmt.Errorf("%w: %v has a replica on a node of an earlier release", ownership.ErrRefused, l.cell.config.ID)
+	}
+	status := l.getReplica().Status()
+	for _, progress := range status.Members {
+		member := status.Cell.FindMember(progress.ReplicaId)
+		if member.IsVoter() && !progress.Healthy {
+			return fmt.Errorf("%w: the replica of %v on %s is down or behind", ownership.ErrRefused, l.cell.config.ID, member.Node)
+		}
+	}
+	return nil
+}
+
+// StageBatch checks a batch whose TableChunk is a whole table or empty, and copies that
+// table to the cell's members. Like a mutation, it is refused with Error_DISK_FULL.
+func (l *Leader) StageBatch(ctx context.Context, move ownership.Move, batch Batch) (_ *StagedBatch, err error) {
+	if l.cell.config.IsDiskFull() {
+		return nil, l.cell.newDiskFullError()
+	}
+	if err := checkChanges(batch.Changes, move); err != nil {
+		return nil, err
+	}
+	staged := &StagedBatch{leader: l, move: move, batch: batch}
+	if len(batch.TableChunk) == 0 {
+		return staged, nil
+	}
+	if err := l.checkTable(move, batch); err != nil {
+		return nil, fmt.Errorf("check a table of %v: %w", move, err)
+	}
+	staged.batch.TableChunk = nil
+	staged.tables, err = l.stageTables(ctx, batch.TableChunk)
+	return staged, err
+}
+
+// checkTable confines a table to one range of the span, and to the keys that the
+// cursor passes. By the invariant of ownership.Progress, those are absent.
+func (l *Leader) checkTable(move ownership.Move, batch Batch) error {
+	bounds, err := l.cell.config.Store.CheckTable(batch.TableChunk)
+	if err != nil {
+		return err
+	}
+	for _, moved := range index.SpanRanges(move.Span) {
+		allowed := moved.Intersect(getCursorRange(batch.From.Cursor, batch.To.Cursor))
+		if allowed.Contains(bounds.Start) && bytes.Compare(bounds.End, allowed.End) <= 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("it has keys [%x, %x) outside its span or its cursors", bounds.Start, bounds.End)
+}
+
+// Propose adds the batch to the copy, which must be at its From.
+func (b *StagedBatch) Propose() *Proposal { return b.leader.proposeBulk(b.evaluate) }
+
+// Checkpoint proposes, on a source, that the digests of the destination's copy at
+// progress have matched. It deletes the journal through progress.Sequence.
+func (l *Leader) Checkpoint(move ownership.Move, progress ownership.Progress) *Proposal {
+	return l.propose(func(transaction kv.Transaction, e *entry) error {
+		if err := e.state.CheckRunning(move); err != nil {
+			return err
+		}
+		previous, err := readReceipt(transaction, move)
+		if err != nil || progress.Sequence < previous.Sequence {
+			return err
+		}
+		transaction.DeleteRange(kv.Range{Start: encodeJournalKey(move, previous.Sequence+1), End: encodeJournalKey(move, progress.Sequence+1)})
+		return writeReceipt(transaction, move, ownership.Receipt{Progress: progress})
+	})
+}
+
+// checkChanges keeps a faulty source from writing outside the span of its move.
+func checkChanges(changes kv.Batch, move ownership.Move) error {
+	allowed := getMovedRanges(move)
+	current := allowed[0]
+	for operation, err := range changes.All() {
+		if err != nil {
+			return err
+		}
+		contains := func(bounds kv.Range) bool {
+			return bounds.Contains(operation.Key) && bytes.Compare(operation.End, bounds.End) <= 0
+		}
+		if !contains(current) {
+			position := slices.IndexFunc(allowed, contains)
+			if position < 0 {
+				return fmt.Errorf("a batch of %v writes key %x outside its span", move, operation.Key)
+			}
+			current = allowed[position]
+		}
+		if operation.Key[0] == dedup.Keyspace {
+			if err := dedup.CheckPage(operation.Key, operation.Value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *StagedBatch) evaluate(transaction *storage.Transaction, e *entry) error {
+	move, batch := b.move, b.batch
+	if err := e.state.CheckIncoming(move); err != nil {
+		return err
+	}
+	receipt, err := readReceipt(transaction, move)
+	if err != nil {
+		return err
+	}
+	if receipt, err = receipt.Advance(batch.From, batch.To, batch.SourceTime, e.time); err != nil {
+		return err
+	}
+	receipt.SourceIncarnation = batch.SourceIncarnation
+	for _, table := range b.tables {
+		transaction.IngestTable(table)
+	}
+	for operation, err := range batch.Changes.All() {
+		if err != nil {
+			return err
+		}
+		if operation.Key[0] != dedup.Keyspace {
+			operation.ApplyTo(transaction)
+		} else if err := e.results.Import(operation.Key, operation.Value, receipt.TimeOffset); err != nil {
+			return err
+		}
+	}
+	return writeReceipt(transaction, move, receipt)
+}
+
+// abandonTables discards any incomplete table that a node of protocol version 1 has logged for move.
+func abandonTables(writer kv.Writer, move ownership.Move) {
+	writer.DeleteRange(kv.PrefixRange(encodeMoveKey(storage.PartialTableKeyspace, move)))
+}
