@@ -54,6 +54,14 @@ func (c *Client) GetObjectTagging(ctx context.Context, request *cellindexv1.GetO
 	return response.GetGetObjectTagging(), err
 }
 
+// UpdateObjectLocation replaces the location of a version or part, if it is the expected one.
+func (c *Client) UpdateObjectLocation(
+	ctx context.Context, request *cellindexv1.UpdateObjectLocationRequest,
+) (*cellindexv1.UpdateObjectLocationResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetUpdateObjectLocation(), err
+}
+
 // CreateBucket creates an empty, unversioned bucket.
 func (c *Client) CreateBucket(ctx context.Context, request *cellindexv1.CreateBucketRequest) (*cellindexv1.CreateBucketResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())

@@ -30,7 +30,7 @@ The rejected options were compared by operation count and were not built.
   by a move, and GET and LIST skip the record. The cost is one small record per name ever used.
 - **Parts stay where they were uploaded.** Completion writes a manifest of numbers and sizes, and a garbage item refers to the
   whole upload. Copying locations into the version and again into the garbage would let one batch delete write gigabytes.
-- **No index by location.** It would add a key to every PUT, for a call that only follows a front end's crash. `ResolveLocation` scans.
+- **No index by location** (superseded for garbage by [location-reuse](location-reuse.md))**.** It would add a key to every PUT, for a call that only follows a front end's crash. `ResolveLocation` scans.
 - **Hand-written values.** A version with an MD5 ETag, a 32-byte location, a size under 2 MiB and a common content type takes 60 bytes, or 3 more with a version ID.
 
 ## Measurements

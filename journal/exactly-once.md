@@ -42,3 +42,20 @@ a dozen times while it grew.
   The first fix on paper was to let span time follow the largest clock offset seen during the copy.
   That shortens the garbage grace period by the length of any source outage. The version kept skips
   ahead by at most the longest deadline, and adds the skip to the span's grace period.
+
+## Capacity per account
+
+The first rule shortened the retention of new results to the call's timeout while a cell held a million of them. So
+after 1.1 million writes of one account, another account's retry executed again 15 s later and undid a newer write.
+
+| Option | Weakness |
+|---|---|
+| Refuse every write at the cell's limit | One account stops the writes of all others |
+| A fixed limit per account | Either too low for one busy account, or too high for a hundred |
+| Evict the busy account's oldest results | Breaks that account's guarantee silently |
+| Spill to one stored key per result | A storage read for each first attempt |
+| **Refuse an account that holds as many results as remain free** | One account gets at most half of the capacity |
+
+The last is the dynamic threshold of shared-buffer switches, and has no parameter. A page stores routing keys and no
+names, so the unit is the account's shard, the first 8 bytes of the key. The counts are rebuilt with the table after a
+failover or a move. The options were compared on paper.

@@ -34,6 +34,10 @@ type Call struct {
 	cell     *Cell
 	// leader is the Leader that evaluated a mutation.
 	leader *Leader
+	// lookahead is set for a deletion that is evaluated again after a long scan.
+	lookahead *lookahead
+	// obsoleteRecordIDs must be acknowledged before the reply to a FetchGarbage.
+	obsoleteRecordIDs [][]byte
 	// currentFollower is the replica whose store was current after the call began.
 	currentFollower *Cell
 	// requestsFollowerReads becomes Result.RequestsFollowerReads.
@@ -94,7 +98,7 @@ func (c *Cell) Submit(calls ...*Call) {
 	}
 	if len(reads) > 0 {
 		c.counters.reads.Add(uint64(len(reads)))
-		leader.serveReads(term, reads)
+		leader.serveReads(term, reads, foregroundRead)
 	}
 }
 

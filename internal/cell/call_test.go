@@ -103,18 +103,6 @@ func TestDeadlines(t *testing.T) {
 	})
 }
 
-func TestCallerIDWithoutDeadlineOutlivesTheGeneratedDeadline(t *testing.T) {
-	runInCell(t, func(t *testing.T, f *fixture) {
-		put := f.newPut(bucketKey, "a")
-		put.GeneratedID = false
-		f.requireSuccess(put)
-		time.Sleep(time.Minute)
-		put.Request.SetCommitDeadline(int64(f.readSpanTime(bucketKey) + commitTimeout))
-		f.requireSuccess(put)
-		require.Equal(t, 1, f.countVersions())
-	})
-}
-
 func TestTimeAdvancesWhileIdleAndNotWhileDown(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		expected := f.readSpanTime(bucketKey) + 30*time.Second

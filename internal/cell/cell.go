@@ -42,12 +42,13 @@ type Cell struct {
 
 	reader     index.Reader
 	prefetcher index.Prefetcher
+	scans      *scanQueue
 	counters   counters
 }
 
 // New returns the state machine for one run of a replica.
 func New(config Config) *Cell {
-	return &Cell{config: config, termBegan: make(chan struct{}, 1)}
+	return &Cell{config: config, termBegan: make(chan struct{}, 1), scans: newScanQueue()}
 }
 
 // Serve lets the cell answer calls through running, until ctx ends. When it

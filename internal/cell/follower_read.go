@@ -40,7 +40,11 @@ func (c *Cell) submitAsFollower(calls []*Call) {
 		reads, refused = nil, calls
 	}
 	for _, call := range reads {
-		call.complete()
+		if call.result.Error == errNeedsLongScan {
+			refused = append(refused, call)
+		} else {
+			call.complete()
+		}
 	}
 	if len(refused) > 0 {
 		c.failAsFollower(refused)
@@ -74,7 +78,8 @@ func (c *Cell) evaluateFollowerReads(reads []*Call) (succeeded bool) {
 		}
 		scope := index.Scope{Key: call.Key, Span: record.Span, Time: logged.time + record.TimeOffset}
 		call.result = Result{}
-		if err := call.result.setOutcome(c.reader.Read(view, scope, call.Request)); err != nil {
+		err := call.result.setOutcome(c.readInForeground(view, scope, call.Request))
+		if err != nil {
 			running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
 			return false
 		}

@@ -43,8 +43,9 @@ type Leader struct {
 	// entry is accessed only by Evaluate and FinishBatch, which never overlap.
 	entry entry
 
-	load     loadTracker
-	contents atomic.Pointer[peerpb.CellContents]
+	deliveries index.Deliveries
+	load       loadTracker
+	contents   atomic.Pointer[peerpb.CellContents]
 	// followerReadRequestEnd is the cell time at which RequestFollowerReads expires.
 	followerReadRequestEnd atomic.Int64
 
@@ -66,6 +67,8 @@ type entry struct {
 	results    *dedup.Results
 	journal    journal
 	headBuffer [headSize]byte
+	// lastProposalSequence is the last entry of the term with a Proposal other than a tick.
+	lastProposalSequence ownership.Sequence
 	// buckets is the one field that reads use too. It has its own lock.
 	buckets index.BucketCache
 }
@@ -139,6 +142,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		Span:               record.Span,
 		Time:               cellTime + record.TimeOffset,
 		GarbageGracePeriod: l.garbageGracePeriod + record.SkippedTime,
+		Deliveries:         &l.deliveries,
 	}
 }
 
@@ -180,6 +184,6 @@ func (l *Leader) runTasks(ctx context.Context) {
 func (l *Leader) runTicks() {
 	for concurrent.Sleep(l.term, tickInterval) {
 		// A tick fails only with the term, or under overload, when mutations log the time.
-		_ = l.propose(func(kv.Transaction, *entry) error { return nil }).Wait(l.term)
+		_ = l.propose(nil).Wait(l.term)
 	}
 }

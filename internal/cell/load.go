@@ -7,10 +7,10 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 const (
@@ -77,12 +77,14 @@ func (t *loadTracker) sampleRead(read *Call) {
 
 // answerAndSampleRead times one read in samplingPeriod, because a listing can cost a
 // hundred times as much as a GET.
-func (l *Leader) answerAndSampleRead(view kv.Reader, scope index.Scope, read *Call) (*cellindexv1.Response, error) {
+func (l *Leader) answerAndSampleRead(
+	view *storage.View, scope index.Scope, read *Call, mode readMode,
+) (*cellindexv1.Response, error) {
 	if rand.Uint32()%samplingPeriod != 0 {
-		return l.answerRead(view, scope, read.Request)
+		return l.answerRead(view, scope, read, mode)
 	}
 	startTime := time.Now()
-	response, err := l.answerRead(view, scope, read.Request)
+	response, err := l.answerRead(view, scope, read, mode)
 	readTime := min(time.Since(startTime), maxSampledReadTime) + time.Duration(response.SizeVT())*responseTimePerByte
 	l.load.readTime.Add(int64(readTime * samplingPeriod))
 	l.load.record(read.Key, callCounts{readTime: readTime * samplingPeriod})

@@ -1,10 +1,13 @@
 package cell
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -16,14 +19,8 @@ const (
 	retentionMargin = time.Second
 
 	// A caller that sets a request ID and no deadline gets a new deadline with
-	// each call. Its results are retained for deduplicationWindow, while the cell
-	// holds fewer than maxWindowResultCount.
-	deduplicationWindow  = 10 * time.Minute
-	maxWindowResultCount = 1 << 20
-
-	// maxResultCount bounds the leader's table at about 256 MiB. Above it, new
-	// mutations are refused.
-	maxResultCount = 8 << 20
+	// each call. Its results are retained for deduplicationWindow.
+	deduplicationWindow = 10 * time.Minute
 )
 
 // errFenced marks a mutation that must be evaluated again after the fence.
@@ -38,6 +35,7 @@ type mutation Call
 func (m *mutation) Prefetch(reader kv.Reader) {
 	m.identity = dedup.Identify(m.Key, m.Request)
 	m.cell.prefetcher.Prefetch(reader, m.Key, m.Request)
+	_ = m.scanPromotions(reader) // Evaluate meets any error again.
 }
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {
@@ -54,7 +52,8 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 	scope.WallTime, scope.MinIdentifier = entry.wallTime, uint64(max(entry.wallTime.UnixMicro(), 0))
 	m.result = Result{Span: record.Span, SpanTime: scope.Time}
 	if entry.state.IsFenced(scope.Span) {
-		if scope.Span = routing.SingleKeySpan(m.Key); entry.state.IsFenced(scope.Span) {
+		scope.Span = routing.SingleKeySpan(m.Key)
+		if entry.state.IsFenced(scope.Span) {
 			m.result.Error = errFenced
 			return nil
 		}
@@ -66,19 +65,36 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 		return err
 	}
 	deadline := time.Duration(m.Request.CommitDeadline())
-	if m.result.Error = m.checkFirstAttempt(deadline, scope.Time, entry.results.Count()); m.result.Error != nil {
+	m.result.Error = cmp.Or(m.checkFirstAttempt(deadline, scope.Time), entry.results.CheckCapacity(m.Key))
+	if m.result.Error != nil {
 		return nil
 	}
+	return m.executeFirstAttempt(transaction, entry, scope)
+}
+
+// executeFirstAttempt writes the effects of m and retains its result.
+func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry, scope index.Scope) error {
+	switch err := m.scanPromotions(transaction); {
+	case errors.Is(err, kv.ErrScanLimit):
+		m.result.Error = errNeedsLookahead
+		return nil
+	case err != nil:
+		return err
+	}
+	scope.Lookahead = m.lookahead.getValidHistories(m.leader)
+	scope.OmitsGarbageKeys = !m.cell.SupportsProtocol(peerpb.ProtocolV2)
 	entry.buckets.RecordMutation(index.Revision(entry.sequence), m.Key, m.Request)
-	if err := m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrap(transaction), scope, m.Request)); err != nil {
+	err := m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrap(transaction), scope, m.Request))
+	if err != nil {
 		return err
 	}
 
-	retention := deadline - scope.Time + retentionMargin
-	if m.GeneratedDeadline && !m.GeneratedID && entry.results.Count() < maxWindowResultCount {
+	retention := time.Duration(m.Request.CommitDeadline()) - scope.Time + retentionMargin
+	if m.GeneratedDeadline && !m.GeneratedID {
 		retention = deduplicationWindow
 	}
-	return entry.results.Add(m.identity, dedup.Result{Response: m.result.Response, Rejection: m.result.Error}, entry.time+retention)
+	result := dedup.Result{Response: m.result.Response, Rejection: m.result.Error}
+	return entry.results.Add(m.identity, result, entry.time+retention)
 }
 
 func (m *mutation) Complete(err error) {
@@ -88,6 +104,8 @@ func (m *mutation) Complete(err error) {
 		call.fail(ConvertError(err))
 	case m.result.Error == errFenced:
 		m.leader.waitForFence(call)
+	case m.result.Error == errNeedsLookahead:
+		m.cell.continueInBackground(call, call.submitWithLookahead)
 	default:
 		call.complete()
 	}
@@ -95,7 +113,7 @@ func (m *mutation) Complete(err error) {
 
 // checkFirstAttempt returns the refusal of a mutation that has no retained
 // result, or nil. A refusal is not retained, so a later attempt can succeed.
-func (m *mutation) checkFirstAttempt(deadline, spanTime time.Duration, resultCount int) *cellindexv1.Error {
+func (m *mutation) checkFirstAttempt(deadline, spanTime time.Duration) *cellindexv1.Error {
 	switch {
 	case m.Request.RequestID() == "":
 		return cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, "request_id is empty")
@@ -104,12 +122,12 @@ func (m *mutation) checkFirstAttempt(deadline, spanTime time.Duration, resultCou
 			"commit_deadline %d is over %v before span time %d, so the result of an earlier call may have expired",
 			deadline, retentionMargin, spanTime)
 	case deadline < spanTime:
-		return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_PASSED, "commit_deadline %d is before span time %d", deadline, spanTime)
+		return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_PASSED,
+			"commit_deadline %d is before span time %d", deadline, spanTime)
 	case deadline-spanTime >= ownership.MaxDeadlineDistance:
 		return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD,
-			"commit_deadline %d is %v after span time %d, expected less than %v", deadline, deadline-spanTime, spanTime, ownership.MaxDeadlineDistance)
-	case resultCount >= maxResultCount:
-		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "the cell retains its maximum of %d results for retries", maxResultCount)
+			"commit_deadline %d is %v after span time %d, expected less than %v",
+			deadline, deadline-spanTime, spanTime, ownership.MaxDeadlineDistance)
 	case addsData(m.Request) && m.cell.config.IsDiskFull():
 		return m.cell.newDiskFullError()
 	default:
@@ -130,5 +148,6 @@ func addsData(request *cellindexv1.Request) bool {
 
 func (c *Cell) newDiskFullError() *cellindexv1.Error {
 	c.counters.diskFullRefusals.Add(1)
-	return cellindexv1.Errorf(cellindexv1.Error_DISK_FULL, "a disk of %v is full; reads and deletes still work", c.config.ID)
+	return cellindexv1.Errorf(cellindexv1.Error_DISK_FULL,
+		"a disk of %v is full; reads and deletes still work", c.config.ID)
 }

@@ -18,7 +18,7 @@ import (
 type Proposal struct {
 	leader *Leader
 	// evaluate must not write before it returns a *cellindexv1.Error or an error that wraps
-	// ownership.ErrRefused. Any other error fails the replica.
+	// ownership.ErrRefused. Any other error fails the replica. It is nil for a tick.
 	evaluate func(kv.Transaction, *entry) error
 
 	// Evaluate sets these. state is nil if the term had ended.
@@ -88,7 +88,11 @@ func (p *proposalCommand) Evaluate(transaction kv.Transaction) error {
 		return nil
 	}
 	entry := p.leader.beginEntry()
-	err := p.evaluate(transaction, entry)
+	var err error
+	if p.evaluate != nil {
+		entry.lastProposalSequence = entry.sequence
+		err = p.evaluate(transaction, entry)
+	}
 	p.state, p.time = entry.state, entry.time
 	if _, isRejection := errors.AsType[*cellindexv1.Error](err); isRejection || errors.Is(err, ownership.ErrRefused) {
 		p.refusal, err = err, nil

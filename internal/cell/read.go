@@ -1,20 +1,49 @@
 package cell
 
 import (
+	"errors"
 	"fmt"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// errNeedsLongScan marks a read that must start again in the background.
+var errNeedsLongScan = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "the read needs a long scan")
+
+// readMode says whether other calls wait for a read.
+type readMode int
+
+const (
+	foregroundRead readMode = iota
+	backgroundRead
 )
 
 // serveReads answers reads from one view. term was serving before the call.
-func (l *Leader) serveReads(term *replica.TermState, reads []*Call) {
-	if !l.evaluateReads(term, reads) {
+func (l *Leader) serveReads(term *replica.TermState, reads []*Call, mode readMode) {
+	if !l.evaluateReads(term, reads, mode) {
 		l.cell.failAsFollower(reads)
 		return
 	}
+	answered := reads[:0]
+	for _, call := range reads {
+		switch {
+		case call.result.Error == errNeedsLongScan:
+			l.cell.continueInBackground(call, func() { l.serveReads(term, []*Call{call}, backgroundRead) })
+		case len(call.obsoleteRecordIDs) > 0:
+			obsoleteRemoval{call, func() { l.confirmReads(term, []*Call{call}) }}.submitAcknowledgement()
+		default:
+			answered = append(answered, call)
+		}
+	}
+	l.confirmReads(term, answered)
+}
+
+// confirmReads completes evaluated reads once they are known not to be stale.
+func (l *Leader) confirmReads(term *replica.TermState, reads []*Call) {
 	var unconfirmed *Call
 	for _, call := range reads {
 		switch {
@@ -35,11 +64,11 @@ func (l *Leader) serveReads(term *replica.TermState, reads []*Call) {
 
 // evaluateReads sets the result of each read. It returns false if the replica
 // has failed or no longer serves in term.
-func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call) (succeeded bool) {
+func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call, mode readMode) (succeeded bool) {
 	running := l.getReplica()
 	defer running.ContainPanic()
 	state, loggedTime := l.applied.Load(), l.getLoggedTime()
-	view := l.cell.config.Store.NewView()
+	view := mode.newView(l.cell.config.Store)
 	defer view.Close()
 
 	// The view must hold the data of every span that state owns. A span's data is
@@ -48,7 +77,7 @@ func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call) (succeede
 		return false
 	}
 	if l.applied.Load() != state {
-		return l.evaluateReads(term, reads)
+		return l.evaluateReads(term, reads, mode)
 	}
 
 	now := l.readClock()
@@ -64,7 +93,8 @@ func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call) (succeede
 			// Its answer must be final, and the next leader restarts from the logged time.
 			scope.Time = loggedTime + record.TimeOffset
 		}
-		if err := call.result.setOutcome(l.answerAndSampleRead(view, scope, call)); err != nil {
+		err := call.result.setOutcome(l.answerAndSampleRead(view, scope, call, mode))
+		if err != nil {
 			running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
 			return false
 		}
@@ -72,8 +102,18 @@ func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call) (succeede
 	return true
 }
 
+func (m readMode) newView(store *storage.Store) *storage.View {
+	if m == backgroundRead {
+		return store.NewBackgroundView()
+	}
+	return store.NewView()
+}
+
 // answerRead lets ListBuckets use the term's cache, at the revision of view.
-func (l *Leader) answerRead(view kv.Reader, scope index.Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+func (l *Leader) answerRead(
+	view *storage.View, scope index.Scope, call *Call, mode readMode,
+) (*cellindexv1.Response, error) {
+	request := call.Request
 	if request.GetListBuckets() != nil {
 		viewed, err := readHead(view)
 		if err != nil {
@@ -81,7 +121,29 @@ func (l *Leader) answerRead(view kv.Reader, scope index.Scope, request *cellinde
 		}
 		scope.BucketCache, scope.Revision = &l.entry.buckets, index.Revision(viewed.sequence)
 	}
-	return l.cell.reader.Read(view, scope, request)
+	switch isFetch := request.GetFetchGarbage() != nil; {
+	case isFetch && mode == foregroundRead:
+		return nil, errNeedsLongScan // It reads the key of every record.
+	case isFetch:
+		return fetchGarbage(view, scope, call)
+	case mode == foregroundRead:
+		return l.cell.readInForeground(view, scope, request)
+	default:
+		return l.cell.reader.Read(view, scope, request)
+	}
+}
+
+// readInForeground returns errNeedsLongScan if request reaches foregroundScanLimit.
+func (c *Cell) readInForeground(
+	view *storage.View, scope index.Scope, request *cellindexv1.Request,
+) (*cellindexv1.Response, error) {
+	view.SetScanLimit(foregroundScanLimit)
+	response, err := c.reader.Read(view, scope, request)
+	view.SetScanLimit(0)
+	if errors.Is(err, kv.ErrScanLimit) {
+		return nil, errNeedsLongScan
+	}
+	return response, err
 }
 
 // completeList completes the linked reads with the outcome of their confirmation.

@@ -30,6 +30,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newObjectGetCommand(env),
 			newObjectDeleteCommand(env),
 			newObjectListCommand(env),
+			newObjectUpdateLocationCommand(env),
 		),
 
 		// Operating a region.

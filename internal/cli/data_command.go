@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"encoding/base64"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -58,26 +56,4 @@ func newDataRunner(env *environment, form addressForm, run func(context.Context,
 
 func formatUnixMilliseconds(milliseconds int64) string {
 	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
-}
-
-// binaryLocationPrefix marks a location that is written in base64.
-const binaryLocationPrefix = "base64:"
-
-func parseLocation(text string) ([]byte, error) {
-	encoded, isBinary := strings.CutPrefix(text, binaryLocationPrefix)
-	if !isBinary {
-		return []byte(text), nil
-	}
-	location, err := base64.StdEncoding.DecodeString(encoded)
-	if err != nil {
-		return nil, newUsageError("--location", text, "standard base64 after "+binaryLocationPrefix)
-	}
-	return location, nil
-}
-
-func formatLocation(location []byte) string {
-	if text := string(location); utf8.ValidString(text) && escapeText(text) == text && !strings.HasPrefix(text, binaryLocationPrefix) {
-		return text
-	}
-	return binaryLocationPrefix + base64.StdEncoding.EncodeToString(location)
 }

@@ -33,7 +33,14 @@ selects an entry to remove. Deleting a key that does not exist succeeds.`,
 			return printResult(env, response, printLine(effect+escapeText(address.key)+"."))
 		}),
 	}
-	command.Flags().StringVar(&request.VersionId, "version-id", "", "Permanently remove the version or delete marker `ID`")
-	command.Flags().StringVar(&request.IfMatch, "if-match", "", "Delete only if the version has `ETAG`, or exists for *")
+	flags := command.Flags()
+	flags.StringVar(&request.VersionId, "version-id", "", "Permanently remove the version or delete marker `ID`")
+	flags.StringVar(&request.IfMatch, "if-match", "", "Delete only if the version has `ETAG`, or exists for *")
+	flags.Func("if-match-size", "Delete only if the version has this size in `BYTES`",
+		newConditionSetter(&request.IfMatchSize))
+	flags.Func("if-match-last-modified-ms", "Delete only if the version has this Unix time in `MILLISECONDS`",
+		newConditionSetter(&request.IfMatchLastModifiedMs))
+	flags.Func("if-match-write-id", "Delete only if the version has the write `ID` that object get prints",
+		newConditionSetter(&request.IfMatchWriteId))
 	return command
 }

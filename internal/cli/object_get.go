@@ -37,6 +37,7 @@ func buildObjectTable(object *cellindexv1.Object) table {
 	rows := table{
 		{"Key:", object.Key},
 		{"Version:", object.VersionId},
+		{"Write ID:", fmt.Sprint(object.WriteId)},
 		{"Size:", fmt.Sprint(object.Size)},
 		{"ETag:", object.Etag},
 		{"Location:", formatLocation(object.Location)},

@@ -13,7 +13,6 @@ import (
 
 func newObjectPutCommand(env *environment) *cobra.Command {
 	request := &cellindexv1.PutObjectRequest{}
-	var location string
 	var tags map[string]string
 	command := &cobra.Command{
 		Use:   "put " + string(objectAddress),
@@ -22,10 +21,6 @@ func newObjectPutCommand(env *environment) *cobra.Command {
 them in the data plane. A failed condition changes nothing and exits with 1.`,
 		Example: "  cellindex object put acme/photos/2026/a.jpg --size 52311 --etag 9b2cf535 --location volume-7/91",
 		Args:    cobra.ExactArgs(1),
-		PreRunE: func(*cobra.Command, []string) (err error) {
-			request.Location, err = parseLocation(location)
-			return err
-		},
 		RunE: newDataRunner(env, objectAddress, func(ctx context.Context, region *client.Client, address dataAddress) error {
 			request.Account, request.Bucket, request.Key = address.account, address.bucket, address.key
 			for _, key := range slices.Sorted(maps.Keys(tags)) {
@@ -41,7 +36,7 @@ them in the data plane. A failed condition changes nothing and exits with 1.`,
 	flags := command.Flags()
 	flags.Var((*byteSize)(&request.Size), "size", "Size of the object, such as 52311 or 5MiB")
 	flags.StringVar(&request.Etag, "etag", "", "`ETAG` of the object")
-	flags.StringVar(&location, "location", "", "`LOCATION` of the bytes, as text or as base64:DATA")
+	flags.Var((*locationValue)(&request.Location), "location", "`LOCATION` of the bytes, as text or as base64:DATA")
 	flags.StringVar(&request.ContentType, "content-type", "", "Media `TYPE` of the object")
 	flags.StringToStringVar(&request.UserMetadata, "metadata", nil, "User metadata as `NAME=VALUE,...`")
 	flags.StringToStringVar(&tags, "tags", nil, "Tags as `KEY=VALUE,...`")

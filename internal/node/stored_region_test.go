@@ -188,7 +188,11 @@ func (r *testRegion) requireTranscript(archive fs.FS) {
 		require.NoError(r.t, protodelim.UnmarshalFrom(transcript, expected))
 		actual, err := r.client.Do(r.t.Context(), request)
 		require.NoError(r.t, err, "%v", request)
-		require.Empty(r.t, cmp.Diff(expected, actual, protocmp.Transform()), "%v", request)
+		difference := cmp.Diff(expected, actual, protocmp.Transform(),
+			// The transcripts predate these fields.
+			protocmp.IgnoreFields(&cellindexv1.Object{}, "write_id"),
+			protocmp.IgnoreFields(&cellindexv1.ObjectSummary{}, "write_id"))
+		require.Empty(r.t, difference, "%v", request)
 	}
 }
 

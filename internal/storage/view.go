@@ -18,7 +18,8 @@ type View struct {
 	// err is returned by every read if the view could not be created.
 	err error
 	// pacer is nil unless the view is for background work.
-	pacer *scheduling.Pacer
+	pacer  *scheduling.Pacer
+	budget scanBudget
 	// appliedIndex is the version of the view in caches, unless that is nil.
 	caches       *readCaches
 	appliedIndex uint64
@@ -101,11 +102,16 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 	if bounds.IsEmpty() {
 		bounds = kv.Range{Start: appliedKey, End: appliedKey}
 	}
-	clone, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End}})
+	options := &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End}
+	v.budget.attachTo(options)
+	clone, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: options})
 	if err != nil {
 		return nil, err
 	}
 	iterator := &rangeIterator{Iterator: clone, sweeper: v.store.sweeper, end: bounds.End}
+	if v.budget.limit > 0 {
+		return &limitedIterator{rangeIterator: iterator}, nil
+	}
 	if v.pacer != nil {
 		return &pacedIterator{Iterator: iterator, pacer: v.pacer}, nil
 	}

@@ -49,19 +49,19 @@ func newClientCaller(connected *client.Client) caller {
 	}
 }
 
-func newGRPCCaller(b *testing.B, address string) caller {
+func newGRPCCaller(t testing.TB, address string) caller {
 	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(b, err)
-	b.Cleanup(func() { conn.Close() })
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
 	return func(ctx context.Context, request cellindexv1.RequestBody) decoder {
 		envelope, response := newResponse(request)
 		return returnResult(envelope, conn.Invoke(ctx, getMethodPath(request), request, response))
 	}
 }
 
-func newJSONCaller(b *testing.B, routerURL string) caller {
+func newJSONCaller(t testing.TB, routerURL string) caller {
 	connection := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: saturatingCallerCount}}
-	b.Cleanup(connection.CloseIdleConnections)
+	t.Cleanup(connection.CloseIdleConnections)
 	return func(_ context.Context, request cellindexv1.RequestBody) decoder {
 		encoded, err := protojson.Marshal(request)
 		if err != nil {

@@ -50,6 +50,11 @@ func (m *GetObjectTaggingRequest) Envelope() *Request {
 }
 
 // Envelope implements RequestBody.
+func (m *UpdateObjectLocationRequest) Envelope() *Request {
+	return &Request{Body: &Request_UpdateObjectLocation{m}}
+}
+
+// Envelope implements RequestBody.
 func (m *CreateBucketRequest) Envelope() *Request {
 	return &Request{Body: &Request_CreateBucket{m}}
 }
@@ -162,6 +167,11 @@ func (m *PutObjectTaggingResponse) Envelope() *Response {
 // Envelope returns a Response that refers to m.
 func (m *GetObjectTaggingResponse) Envelope() *Response {
 	return &Response{Body: &Response_GetObjectTagging{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *UpdateObjectLocationResponse) Envelope() *Response {
+	return &Response{Body: &Response_UpdateObjectLocation{m}}
 }
 
 // Envelope returns a Response that refers to m.

@@ -50,6 +50,8 @@ const (
 	Error_ENTITY_TOO_SMALL   Error_Reason = 30
 	// Another account and bucket name have the same routing key.
 	Error_ROUTING_KEY_COLLISION Error_Reason = 31
+	// FetchGarbage has delivered the offered location, so its bytes may be gone.
+	Error_LOCATION_COLLECTED Error_Reason = 32
 	// Failures of the region. They say nothing about the bucket's contents.
 	Error_NOT_LEADER             Error_Reason = 40
 	Error_WRONG_CELL             Error_Reason = 41
@@ -88,6 +90,7 @@ var (
 		29: "INVALID_PART",
 		30: "ENTITY_TOO_SMALL",
 		31: "ROUTING_KEY_COLLISION",
+		32: "LOCATION_COLLECTED",
 		40: "NOT_LEADER",
 		41: "WRONG_CELL",
 		42: "MOVING",
@@ -122,6 +125,7 @@ var (
 		"INVALID_PART":                29,
 		"ENTITY_TOO_SMALL":            30,
 		"ROUTING_KEY_COLLISION":       31,
+		"LOCATION_COLLECTED":          32,
 		"NOT_LEADER":                  40,
 		"WRONG_CELL":                  41,
 		"MOVING":                      42,
@@ -316,7 +320,7 @@ var File_api_cellindex_v1_error_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xf5\a\n" +
+	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\x8d\b\n" +
 	"\x05Error\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.cellindex.v1.Error.ReasonR\x06reason\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.cellindex.v1.Error.OutcomeR\aoutcome\x12\x18\n" +
@@ -325,7 +329,7 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12#\n" +
 	"\rdelete_marker\x18\x06 \x01(\bR\fdeleteMarker\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\a \x01(\tR\tversionId\"\x9f\x05\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"\xb7\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10INVALID_ARGUMENT\x10\x01\x12\x17\n" +
@@ -348,7 +352,8 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\x12METHOD_NOT_ALLOWED\x10\x1c\x12\x10\n" +
 	"\fINVALID_PART\x10\x1d\x12\x14\n" +
 	"\x10ENTITY_TOO_SMALL\x10\x1e\x12\x19\n" +
-	"\x15ROUTING_KEY_COLLISION\x10\x1f\x12\x0e\n" +
+	"\x15ROUTING_KEY_COLLISION\x10\x1f\x12\x16\n" +
+	"\x12LOCATION_COLLECTED\x10 \x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10(\x12\x0e\n" +
 	"\n" +

@@ -77,7 +77,7 @@ func (ResolveLocationResponse_State) EnumDescriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_garbage_proto_rawDescGZIP(), []int{6, 0}
 }
 
-// GarbageRecord names a location that the index no longer references.
+// GarbageRecord names a location that no version, part or upload of its key references.
 type GarbageRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the region. It starts with the bucket's routing key.
@@ -393,7 +393,7 @@ type ResolveLocationRequest struct {
 	BucketId string                 `protobuf:"bytes,3,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key      string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Location []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
-	// The commit_deadline of the PutObject or UploadPart call.
+	// The commit_deadline of the PutObject, UploadPart or UpdateObjectLocation call.
 	WriteDeadline int64 `protobuf:"varint,6,opt,name=write_deadline,json=writeDeadline,proto3" json:"write_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -49,6 +49,7 @@ type Request struct {
 	//	*Request_FetchGarbage
 	//	*Request_AcknowledgeGarbage
 	//	*Request_ResolveLocation
+	//	*Request_UpdateObjectLocation
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -298,6 +299,15 @@ func (x *Request) GetResolveLocation() *ResolveLocationRequest {
 	return nil
 }
 
+func (x *Request) GetUpdateObjectLocation() *UpdateObjectLocationRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_UpdateObjectLocation); ok {
+			return x.UpdateObjectLocation
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -394,6 +404,10 @@ type Request_ResolveLocation struct {
 	ResolveLocation *ResolveLocationRequest `protobuf:"bytes,23,opt,name=resolve_location,json=resolveLocation,proto3,oneof"`
 }
 
+type Request_UpdateObjectLocation struct {
+	UpdateObjectLocation *UpdateObjectLocationRequest `protobuf:"bytes,24,opt,name=update_object_location,json=updateObjectLocation,proto3,oneof"`
+}
+
 func (*Request_GetObject) isRequest_Body() {}
 
 func (*Request_PutObject) isRequest_Body() {}
@@ -440,6 +454,8 @@ func (*Request_AcknowledgeGarbage) isRequest_Body() {}
 
 func (*Request_ResolveLocation) isRequest_Body() {}
 
+func (*Request_UpdateObjectLocation) isRequest_Body() {}
+
 // Response holds the response of any IndexService method.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -468,6 +484,7 @@ type Response struct {
 	//	*Response_FetchGarbage
 	//	*Response_AcknowledgeGarbage
 	//	*Response_ResolveLocation
+	//	*Response_UpdateObjectLocation
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -717,6 +734,15 @@ func (x *Response) GetResolveLocation() *ResolveLocationResponse {
 	return nil
 }
 
+func (x *Response) GetUpdateObjectLocation() *UpdateObjectLocationResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_UpdateObjectLocation); ok {
+			return x.UpdateObjectLocation
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -813,6 +839,10 @@ type Response_ResolveLocation struct {
 	ResolveLocation *ResolveLocationResponse `protobuf:"bytes,23,opt,name=resolve_location,json=resolveLocation,proto3,oneof"`
 }
 
+type Response_UpdateObjectLocation struct {
+	UpdateObjectLocation *UpdateObjectLocationResponse `protobuf:"bytes,24,opt,name=update_object_location,json=updateObjectLocation,proto3,oneof"`
+}
+
 func (*Response_GetObject) isResponse_Body() {}
 
 func (*Response_PutObject) isResponse_Body() {}
@@ -859,11 +889,13 @@ func (*Response_AcknowledgeGarbage) isResponse_Body() {}
 
 func (*Response_ResolveLocation) isResponse_Body() {}
 
+func (*Response_UpdateObjectLocation) isResponse_Body() {}
+
 var File_api_cellindex_v1_index_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\"\xdf\x0e\n" +
+	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\"\xc2\x0f\n" +
 	"\aRequest\x12?\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1e.cellindex.v1.GetObjectRequestH\x00R\tgetObject\x12?\n" +
@@ -893,8 +925,9 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x16list_multipart_uploads\x18\x14 \x01(\v2).cellindex.v1.ListMultipartUploadsRequestH\x00R\x14listMultipartUploads\x12H\n" +
 	"\rfetch_garbage\x18\x15 \x01(\v2!.cellindex.v1.FetchGarbageRequestH\x00R\ffetchGarbage\x12Z\n" +
 	"\x13acknowledge_garbage\x18\x16 \x01(\v2'.cellindex.v1.AcknowledgeGarbageRequestH\x00R\x12acknowledgeGarbage\x12Q\n" +
-	"\x10resolve_location\x18\x17 \x01(\v2$.cellindex.v1.ResolveLocationRequestH\x00R\x0fresolveLocationB\x06\n" +
-	"\x04body\"\xf7\x0e\n" +
+	"\x10resolve_location\x18\x17 \x01(\v2$.cellindex.v1.ResolveLocationRequestH\x00R\x0fresolveLocation\x12a\n" +
+	"\x16update_object_location\x18\x18 \x01(\v2).cellindex.v1.UpdateObjectLocationRequestH\x00R\x14updateObjectLocationB\x06\n" +
+	"\x04body\"\xdb\x0f\n" +
 	"\bResponse\x12@\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1f.cellindex.v1.GetObjectResponseH\x00R\tgetObject\x12@\n" +
@@ -924,8 +957,9 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x16list_multipart_uploads\x18\x14 \x01(\v2*.cellindex.v1.ListMultipartUploadsResponseH\x00R\x14listMultipartUploads\x12I\n" +
 	"\rfetch_garbage\x18\x15 \x01(\v2\".cellindex.v1.FetchGarbageResponseH\x00R\ffetchGarbage\x12[\n" +
 	"\x13acknowledge_garbage\x18\x16 \x01(\v2(.cellindex.v1.AcknowledgeGarbageResponseH\x00R\x12acknowledgeGarbage\x12R\n" +
-	"\x10resolve_location\x18\x17 \x01(\v2%.cellindex.v1.ResolveLocationResponseH\x00R\x0fresolveLocationB\x06\n" +
-	"\x04body2\xfe\x10\n" +
+	"\x10resolve_location\x18\x17 \x01(\v2%.cellindex.v1.ResolveLocationResponseH\x00R\x0fresolveLocation\x12b\n" +
+	"\x16update_object_location\x18\x18 \x01(\v2*.cellindex.v1.UpdateObjectLocationResponseH\x00R\x14updateObjectLocationB\x06\n" +
+	"\x04body2\xed\x11\n" +
 	"\fIndexService\x12L\n" +
 	"\tGetObject\x12\x1e.cellindex.v1.GetObjectRequest\x1a\x1f.cellindex.v1.GetObjectResponse\x12L\n" +
 	"\tPutObject\x12\x1e.cellindex.v1.PutObjectRequest\x1a\x1f.cellindex.v1.PutObjectResponse\x12U\n" +
@@ -934,7 +968,8 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\rDeleteObjects\x12\".cellindex.v1.DeleteObjectsRequest\x1a#.cellindex.v1.DeleteObjectsResponse\x12g\n" +
 	"\x12ListObjectVersions\x12'.cellindex.v1.ListObjectVersionsRequest\x1a(.cellindex.v1.ListObjectVersionsResponse\x12a\n" +
 	"\x10PutObjectTagging\x12%.cellindex.v1.PutObjectTaggingRequest\x1a&.cellindex.v1.PutObjectTaggingResponse\x12a\n" +
-	"\x10GetObjectTagging\x12%.cellindex.v1.GetObjectTaggingRequest\x1a&.cellindex.v1.GetObjectTaggingResponse\x12U\n" +
+	"\x10GetObjectTagging\x12%.cellindex.v1.GetObjectTaggingRequest\x1a&.cellindex.v1.GetObjectTaggingResponse\x12m\n" +
+	"\x14UpdateObjectLocation\x12).cellindex.v1.UpdateObjectLocationRequest\x1a*.cellindex.v1.UpdateObjectLocationResponse\x12U\n" +
 	"\fCreateBucket\x12!.cellindex.v1.CreateBucketRequest\x1a\".cellindex.v1.CreateBucketResponse\x12U\n" +
 	"\fDeleteBucket\x12!.cellindex.v1.DeleteBucketRequest\x1a\".cellindex.v1.DeleteBucketResponse\x12L\n" +
 	"\tGetBucket\x12\x1e.cellindex.v1.GetBucketRequest\x1a\x1f.cellindex.v1.GetBucketResponse\x12j\n" +
@@ -991,29 +1026,31 @@ var file_api_cellindex_v1_index_proto_goTypes = []any{
 	(*FetchGarbageRequest)(nil),             // 22: cellindex.v1.FetchGarbageRequest
 	(*AcknowledgeGarbageRequest)(nil),       // 23: cellindex.v1.AcknowledgeGarbageRequest
 	(*ResolveLocationRequest)(nil),          // 24: cellindex.v1.ResolveLocationRequest
-	(*GetObjectResponse)(nil),               // 25: cellindex.v1.GetObjectResponse
-	(*PutObjectResponse)(nil),               // 26: cellindex.v1.PutObjectResponse
-	(*DeleteObjectResponse)(nil),            // 27: cellindex.v1.DeleteObjectResponse
-	(*ListObjectsResponse)(nil),             // 28: cellindex.v1.ListObjectsResponse
-	(*DeleteObjectsResponse)(nil),           // 29: cellindex.v1.DeleteObjectsResponse
-	(*ListObjectVersionsResponse)(nil),      // 30: cellindex.v1.ListObjectVersionsResponse
-	(*PutObjectTaggingResponse)(nil),        // 31: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingResponse)(nil),        // 32: cellindex.v1.GetObjectTaggingResponse
-	(*CreateBucketResponse)(nil),            // 33: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketResponse)(nil),            // 34: cellindex.v1.DeleteBucketResponse
-	(*GetBucketResponse)(nil),               // 35: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningResponse)(nil),     // 36: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageResponse)(nil),          // 37: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsResponse)(nil),             // 38: cellindex.v1.ListBucketsResponse
-	(*CreateMultipartUploadResponse)(nil),   // 39: cellindex.v1.CreateMultipartUploadResponse
-	(*UploadPartResponse)(nil),              // 40: cellindex.v1.UploadPartResponse
-	(*CompleteMultipartUploadResponse)(nil), // 41: cellindex.v1.CompleteMultipartUploadResponse
-	(*AbortMultipartUploadResponse)(nil),    // 42: cellindex.v1.AbortMultipartUploadResponse
-	(*ListPartsResponse)(nil),               // 43: cellindex.v1.ListPartsResponse
-	(*ListMultipartUploadsResponse)(nil),    // 44: cellindex.v1.ListMultipartUploadsResponse
-	(*FetchGarbageResponse)(nil),            // 45: cellindex.v1.FetchGarbageResponse
-	(*AcknowledgeGarbageResponse)(nil),      // 46: cellindex.v1.AcknowledgeGarbageResponse
-	(*ResolveLocationResponse)(nil),         // 47: cellindex.v1.ResolveLocationResponse
+	(*UpdateObjectLocationRequest)(nil),     // 25: cellindex.v1.UpdateObjectLocationRequest
+	(*GetObjectResponse)(nil),               // 26: cellindex.v1.GetObjectResponse
+	(*PutObjectResponse)(nil),               // 27: cellindex.v1.PutObjectResponse
+	(*DeleteObjectResponse)(nil),            // 28: cellindex.v1.DeleteObjectResponse
+	(*ListObjectsResponse)(nil),             // 29: cellindex.v1.ListObjectsResponse
+	(*DeleteObjectsResponse)(nil),           // 30: cellindex.v1.DeleteObjectsResponse
+	(*ListObjectVersionsResponse)(nil),      // 31: cellindex.v1.ListObjectVersionsResponse
+	(*PutObjectTaggingResponse)(nil),        // 32: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingResponse)(nil),        // 33: cellindex.v1.GetObjectTaggingResponse
+	(*CreateBucketResponse)(nil),            // 34: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketResponse)(nil),            // 35: cellindex.v1.DeleteBucketResponse
+	(*GetBucketResponse)(nil),               // 36: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningResponse)(nil),     // 37: cellindex.v1.PutBucketVersioningResponse
+	(*GetBucketUsageResponse)(nil),          // 38: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsResponse)(nil),             // 39: cellindex.v1.ListBucketsResponse
+	(*CreateMultipartUploadResponse)(nil),   // 40: cellindex.v1.CreateMultipartUploadResponse
+	(*UploadPartResponse)(nil),              // 41: cellindex.v1.UploadPartResponse
+	(*CompleteMultipartUploadResponse)(nil), // 42: cellindex.v1.CompleteMultipartUploadResponse
+	(*AbortMultipartUploadResponse)(nil),    // 43: cellindex.v1.AbortMultipartUploadResponse
+	(*ListPartsResponse)(nil),               // 44: cellindex.v1.ListPartsResponse
+	(*ListMultipartUploadsResponse)(nil),    // 45: cellindex.v1.ListMultipartUploadsResponse
+	(*FetchGarbageResponse)(nil),            // 46: cellindex.v1.FetchGarbageResponse
+	(*AcknowledgeGarbageResponse)(nil),      // 47: cellindex.v1.AcknowledgeGarbageResponse
+	(*ResolveLocationResponse)(nil),         // 48: cellindex.v1.ResolveLocationResponse
+	(*UpdateObjectLocationResponse)(nil),    // 49: cellindex.v1.UpdateObjectLocationResponse
 }
 var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	2,  // 0: cellindex.v1.Request.get_object:type_name -> cellindex.v1.GetObjectRequest
@@ -1039,80 +1076,84 @@ var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	22, // 20: cellindex.v1.Request.fetch_garbage:type_name -> cellindex.v1.FetchGarbageRequest
 	23, // 21: cellindex.v1.Request.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageRequest
 	24, // 22: cellindex.v1.Request.resolve_location:type_name -> cellindex.v1.ResolveLocationRequest
-	25, // 23: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
-	26, // 24: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
-	27, // 25: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
-	28, // 26: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
-	29, // 27: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
-	30, // 28: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
-	31, // 29: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
-	32, // 30: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
-	33, // 31: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
-	34, // 32: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
-	35, // 33: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
-	36, // 34: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
-	37, // 35: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	38, // 36: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
-	39, // 37: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
-	40, // 38: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
-	41, // 39: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
-	42, // 40: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
-	43, // 41: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
-	44, // 42: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
-	45, // 43: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
-	46, // 44: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
-	47, // 45: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
-	2,  // 46: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
-	3,  // 47: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
-	4,  // 48: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
-	5,  // 49: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
-	6,  // 50: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
-	7,  // 51: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
-	8,  // 52: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
-	9,  // 53: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
-	10, // 54: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
-	11, // 55: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
-	12, // 56: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
-	13, // 57: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
-	14, // 58: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
-	15, // 59: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
-	16, // 60: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
-	17, // 61: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
-	18, // 62: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
-	19, // 63: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
-	20, // 64: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
-	21, // 65: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
-	22, // 66: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
-	23, // 67: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
-	24, // 68: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
-	25, // 69: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
-	26, // 70: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
-	27, // 71: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
-	28, // 72: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
-	29, // 73: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
-	30, // 74: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
-	31, // 75: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
-	32, // 76: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
-	33, // 77: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
-	34, // 78: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
-	35, // 79: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
-	36, // 80: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
-	37, // 81: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
-	38, // 82: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
-	39, // 83: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
-	40, // 84: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
-	41, // 85: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
-	42, // 86: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
-	43, // 87: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
-	44, // 88: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
-	45, // 89: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
-	46, // 90: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
-	47, // 91: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
-	69, // [69:92] is the sub-list for method output_type
-	46, // [46:69] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	25, // 23: cellindex.v1.Request.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationRequest
+	26, // 24: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
+	27, // 25: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
+	28, // 26: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
+	29, // 27: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
+	30, // 28: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
+	31, // 29: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
+	32, // 30: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
+	33, // 31: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
+	34, // 32: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
+	35, // 33: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
+	36, // 34: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
+	37, // 35: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
+	38, // 36: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	39, // 37: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
+	40, // 38: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
+	41, // 39: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
+	42, // 40: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
+	43, // 41: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
+	44, // 42: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
+	45, // 43: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
+	46, // 44: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
+	47, // 45: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
+	48, // 46: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
+	49, // 47: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
+	2,  // 48: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
+	3,  // 49: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
+	4,  // 50: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
+	5,  // 51: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
+	6,  // 52: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
+	7,  // 53: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
+	8,  // 54: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
+	9,  // 55: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
+	25, // 56: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
+	10, // 57: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
+	11, // 58: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
+	12, // 59: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
+	13, // 60: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
+	14, // 61: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
+	15, // 62: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
+	16, // 63: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
+	17, // 64: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
+	18, // 65: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
+	19, // 66: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
+	20, // 67: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
+	21, // 68: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
+	22, // 69: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
+	23, // 70: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
+	24, // 71: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
+	26, // 72: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
+	27, // 73: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
+	28, // 74: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
+	29, // 75: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
+	30, // 76: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
+	31, // 77: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
+	32, // 78: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
+	33, // 79: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
+	49, // 80: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
+	34, // 81: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
+	35, // 82: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
+	36, // 83: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
+	37, // 84: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
+	38, // 85: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
+	39, // 86: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
+	40, // 87: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
+	41, // 88: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
+	42, // 89: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
+	43, // 90: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
+	44, // 91: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
+	45, // 92: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
+	46, // 93: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
+	47, // 94: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
+	48, // 95: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
+	72, // [72:96] is the sub-list for method output_type
+	48, // [48:72] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_index_proto_init() }
@@ -1148,6 +1189,7 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Request_FetchGarbage)(nil),
 		(*Request_AcknowledgeGarbage)(nil),
 		(*Request_ResolveLocation)(nil),
+		(*Request_UpdateObjectLocation)(nil),
 	}
 	file_api_cellindex_v1_index_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_GetObject)(nil),
@@ -1173,6 +1215,7 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Response_FetchGarbage)(nil),
 		(*Response_AcknowledgeGarbage)(nil),
 		(*Response_ResolveLocation)(nil),
+		(*Response_UpdateObjectLocation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -27,6 +27,7 @@ const (
 	IndexService_ListObjectVersions_FullMethodName      = "/cellindex.v1.IndexService/ListObjectVersions"
 	IndexService_PutObjectTagging_FullMethodName        = "/cellindex.v1.IndexService/PutObjectTagging"
 	IndexService_GetObjectTagging_FullMethodName        = "/cellindex.v1.IndexService/GetObjectTagging"
+	IndexService_UpdateObjectLocation_FullMethodName    = "/cellindex.v1.IndexService/UpdateObjectLocation"
 	IndexService_CreateBucket_FullMethodName            = "/cellindex.v1.IndexService/CreateBucket"
 	IndexService_DeleteBucket_FullMethodName            = "/cellindex.v1.IndexService/DeleteBucket"
 	IndexService_GetBucket_FullMethodName               = "/cellindex.v1.IndexService/GetBucket"
@@ -79,6 +80,9 @@ type IndexServiceClient interface {
 	PutObjectTagging(ctx context.Context, in *PutObjectTaggingRequest, opts ...grpc.CallOption) (*PutObjectTaggingResponse, error)
 	// Returns the tags of one version.
 	GetObjectTagging(ctx context.Context, in *GetObjectTaggingRequest, opts ...grpc.CallOption) (*GetObjectTaggingResponse, error)
+	// Replaces the location of a version, or of one of its parts, after the data
+	// plane has copied the bytes. The version keeps its IDs, ETag and time.
+	UpdateObjectLocation(ctx context.Context, in *UpdateObjectLocationRequest, opts ...grpc.CallOption) (*UpdateObjectLocationResponse, error)
 	// Creates an empty, unversioned bucket.
 	CreateBucket(ctx context.Context, in *CreateBucketRequest, opts ...grpc.CallOption) (*CreateBucketResponse, error)
 	// Deletes a bucket that has no version or delete marker, and aborts its uploads.
@@ -194,6 +198,16 @@ func (c *indexServiceClient) GetObjectTagging(ctx context.Context, in *GetObject
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetObjectTaggingResponse)
 	err := c.cc.Invoke(ctx, IndexService_GetObjectTagging_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) UpdateObjectLocation(ctx context.Context, in *UpdateObjectLocationRequest, opts ...grpc.CallOption) (*UpdateObjectLocationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpdateObjectLocationResponse)
+	err := c.cc.Invoke(ctx, IndexService_UpdateObjectLocation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -385,6 +399,9 @@ type IndexServiceServer interface {
 	PutObjectTagging(context.Context, *PutObjectTaggingRequest) (*PutObjectTaggingResponse, error)
 	// Returns the tags of one version.
 	GetObjectTagging(context.Context, *GetObjectTaggingRequest) (*GetObjectTaggingResponse, error)
+	// Replaces the location of a version, or of one of its parts, after the data
+	// plane has copied the bytes. The version keeps its IDs, ETag and time.
+	UpdateObjectLocation(context.Context, *UpdateObjectLocationRequest) (*UpdateObjectLocationResponse, error)
 	// Creates an empty, unversioned bucket.
 	CreateBucket(context.Context, *CreateBucketRequest) (*CreateBucketResponse, error)
 	// Deletes a bucket that has no version or delete marker, and aborts its uploads.
@@ -449,6 +466,9 @@ func (UnimplementedIndexServiceServer) PutObjectTagging(context.Context, *PutObj
 }
 func (UnimplementedIndexServiceServer) GetObjectTagging(context.Context, *GetObjectTaggingRequest) (*GetObjectTaggingResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetObjectTagging not implemented")
+}
+func (UnimplementedIndexServiceServer) UpdateObjectLocation(context.Context, *UpdateObjectLocationRequest) (*UpdateObjectLocationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateObjectLocation not implemented")
 }
 func (UnimplementedIndexServiceServer) CreateBucket(context.Context, *CreateBucketRequest) (*CreateBucketResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateBucket not implemented")
@@ -656,6 +676,24 @@ func _IndexService_GetObjectTagging_Handler(srv interface{}, ctx context.Context
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(IndexServiceServer).GetObjectTagging(ctx, req.(*GetObjectTaggingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_UpdateObjectLocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateObjectLocationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).UpdateObjectLocation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_UpdateObjectLocation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).UpdateObjectLocation(ctx, req.(*UpdateObjectLocationRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -968,6 +1006,10 @@ var IndexService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetObjectTagging",
 			Handler:    _IndexService_GetObjectTagging_Handler,
+		},
+		{
+			MethodName: "UpdateObjectLocation",
+			Handler:    _IndexService_UpdateObjectLocation_Handler,
 		},
 		{
 			MethodName: "CreateBucket",

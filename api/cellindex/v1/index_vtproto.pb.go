@@ -245,6 +245,15 @@ func (m *Request_ResolveLocation) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_UpdateObjectLocation) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_UpdateObjectLocation)(nil)
+	}
+	r := new(Request_UpdateObjectLocation)
+	r.UpdateObjectLocation = m.UpdateObjectLocation.CloneVT()
+	return r
+}
+
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -468,6 +477,15 @@ func (m *Response_ResolveLocation) CloneVT() isResponse_Body {
 	}
 	r := new(Response_ResolveLocation)
 	r.ResolveLocation = m.ResolveLocation.CloneVT()
+	return r
+}
+
+func (m *Response_UpdateObjectLocation) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_UpdateObjectLocation)(nil)
+	}
+	r := new(Response_UpdateObjectLocation)
+	r.UpdateObjectLocation = m.UpdateObjectLocation.CloneVT()
 	return r
 }
 
@@ -1064,6 +1082,31 @@ func (this *Request_ResolveLocation) EqualVT(thatIface isRequest_Body) bool {
 		}
 		if q == nil {
 			q = &ResolveLocationRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_UpdateObjectLocation) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_UpdateObjectLocation)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UpdateObjectLocation, that.UpdateObjectLocation; p != q {
+		if p == nil {
+			p = &UpdateObjectLocationRequest{}
+		}
+		if q == nil {
+			q = &UpdateObjectLocationRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1673,6 +1716,31 @@ func (this *Response_ResolveLocation) EqualVT(thatIface isResponse_Body) bool {
 	return true
 }
 
+func (this *Response_UpdateObjectLocation) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_UpdateObjectLocation)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UpdateObjectLocation, that.UpdateObjectLocation; p != q {
+		if p == nil {
+			p = &UpdateObjectLocationResponse{}
+		}
+		if q == nil {
+			q = &UpdateObjectLocationResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *Request) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2165,6 +2233,27 @@ func (m *Request_ResolveLocation) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_UpdateObjectLocation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_UpdateObjectLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateObjectLocation != nil {
+		size, err := m.UpdateObjectLocation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2663,6 +2752,27 @@ func (m *Response_ResolveLocation) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_UpdateObjectLocation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_UpdateObjectLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateObjectLocation != nil {
+		size, err := m.UpdateObjectLocation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2952,6 +3062,18 @@ func (m *Request_ResolveLocation) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_UpdateObjectLocation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateObjectLocation != nil {
+		l = m.UpdateObjectLocation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3237,6 +3359,18 @@ func (m *Response_ResolveLocation) SizeVT() (n int) {
 	_ = l
 	if m.ResolveLocation != nil {
 		l = m.ResolveLocation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_UpdateObjectLocation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateObjectLocation != nil {
+		l = m.UpdateObjectLocation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4211,6 +4345,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Request_ResolveLocation{ResolveLocation: v}
+			}
+			iNdEx = postIndex
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateObjectLocation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_UpdateObjectLocation); ok {
+				if err := oneof.UpdateObjectLocation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UpdateObjectLocationRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_UpdateObjectLocation{UpdateObjectLocation: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -5205,6 +5380,47 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_ResolveLocation{ResolveLocation: v}
+			}
+			iNdEx = postIndex
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateObjectLocation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_UpdateObjectLocation); ok {
+				if err := oneof.UpdateObjectLocation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UpdateObjectLocationResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_UpdateObjectLocation{UpdateObjectLocation: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -39,7 +39,10 @@ type Object struct {
 	UserMetadata   map[string]string `protobuf:"bytes,9,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Tags           []*Tag            `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty"`
 	// 0 unless the object was completed from a multipart upload.
-	PartCount     int32 `protobuf:"varint,11,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartCount int32 `protobuf:"varint,11,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Identifies the write that created this version among all writes of its key,
+	// also in an unversioned bucket. Tagging and UpdateObjectLocation keep it.
+	WriteId       int64 `protobuf:"varint,12,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +150,13 @@ func (x *Object) GetTags() []*Tag {
 func (x *Object) GetPartCount() int32 {
 	if x != nil {
 		return x.PartCount
+	}
+	return 0
+}
+
+func (x *Object) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
 	}
 	return 0
 }
@@ -410,8 +420,10 @@ type ObjectSummary struct {
 	StorageClass   string                 `protobuf:"bytes,6,opt,name=storage_class,json=storageClass,proto3" json:"storage_class,omitempty"`
 	Owner          string                 `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Only ListObjectVersions sets these two.
-	IsLatest      bool `protobuf:"varint,8,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
-	DeleteMarker  bool `protobuf:"varint,9,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
+	IsLatest     bool `protobuf:"varint,8,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	DeleteMarker bool `protobuf:"varint,9,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
+	// As in Object.
+	WriteId       int64 `protobuf:"varint,10,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +521,13 @@ func (x *ObjectSummary) GetDeleteMarker() bool {
 	return false
 }
 
+func (x *ObjectSummary) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
+}
+
 type PutObjectRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -519,8 +538,8 @@ type PutObjectRequest struct {
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	Size           int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	Etag           string                 `protobuf:"bytes,8,opt,name=etag,proto3" json:"etag,omitempty"`
-	// Each location may be offered under one request_id only. If the cell rejects
-	// the write, it records the location as garbage.
+	// A location belongs to one key. If the cell rejects the write, the location
+	// becomes garbage, unless the key already references it.
 	Location []byte `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
 	// An ETag or "*". At most one of the two may be set.
 	IfMatch        string          `protobuf:"bytes,10,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
@@ -673,8 +692,10 @@ type PutObjectResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	VersionId      string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	LastModifiedMs int64                  `protobuf:"varint,2,opt,name=last_modified_ms,json=lastModifiedMs,proto3" json:"last_modified_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Object.
+	WriteId       int64 `protobuf:"varint,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutObjectResponse) Reset() {
@@ -717,6 +738,13 @@ func (x *PutObjectResponse) GetVersionId() string {
 func (x *PutObjectResponse) GetLastModifiedMs() int64 {
 	if x != nil {
 		return x.LastModifiedMs
+	}
+	return 0
+}
+
+func (x *PutObjectResponse) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
 	}
 	return 0
 }
@@ -942,9 +970,13 @@ type DeleteObjectRequest struct {
 	VersionId string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// An ETag or "*", compared with version_id's version if that is set and with
 	// the current version otherwise.
-	IfMatch       string `protobuf:"bytes,8,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IfMatch string `protobuf:"bytes,8,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	// These are compared with the same version as if_match. All that are set must match.
+	IfMatchSize           *int64 `protobuf:"varint,9,opt,name=if_match_size,json=ifMatchSize,proto3,oneof" json:"if_match_size,omitempty"`
+	IfMatchLastModifiedMs *int64 `protobuf:"varint,10,opt,name=if_match_last_modified_ms,json=ifMatchLastModifiedMs,proto3,oneof" json:"if_match_last_modified_ms,omitempty"`
+	IfMatchWriteId        *int64 `protobuf:"varint,11,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DeleteObjectRequest) Reset() {
@@ -1031,6 +1063,27 @@ func (x *DeleteObjectRequest) GetIfMatch() string {
 		return x.IfMatch
 	}
 	return ""
+}
+
+func (x *DeleteObjectRequest) GetIfMatchSize() int64 {
+	if x != nil && x.IfMatchSize != nil {
+		return *x.IfMatchSize
+	}
+	return 0
+}
+
+func (x *DeleteObjectRequest) GetIfMatchLastModifiedMs() int64 {
+	if x != nil && x.IfMatchLastModifiedMs != nil {
+		return *x.IfMatchLastModifiedMs
+	}
+	return 0
+}
+
+func (x *DeleteObjectRequest) GetIfMatchWriteId() int64 {
+	if x != nil && x.IfMatchWriteId != nil {
+		return *x.IfMatchWriteId
+	}
+	return 0
 }
 
 type DeleteObjectResponse struct {
@@ -1182,12 +1235,16 @@ func (x *DeleteObjectsRequest) GetQuiet() bool {
 }
 
 type ObjectIdentifier struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	VersionId     string                 `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	IfMatch       string                 `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	VersionId string                 `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// As in DeleteObjectRequest.
+	IfMatch               string `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfMatchSize           *int64 `protobuf:"varint,4,opt,name=if_match_size,json=ifMatchSize,proto3,oneof" json:"if_match_size,omitempty"`
+	IfMatchLastModifiedMs *int64 `protobuf:"varint,5,opt,name=if_match_last_modified_ms,json=ifMatchLastModifiedMs,proto3,oneof" json:"if_match_last_modified_ms,omitempty"`
+	IfMatchWriteId        *int64 `protobuf:"varint,6,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ObjectIdentifier) Reset() {
@@ -1239,6 +1296,27 @@ func (x *ObjectIdentifier) GetIfMatch() string {
 		return x.IfMatch
 	}
 	return ""
+}
+
+func (x *ObjectIdentifier) GetIfMatchSize() int64 {
+	if x != nil && x.IfMatchSize != nil {
+		return *x.IfMatchSize
+	}
+	return 0
+}
+
+func (x *ObjectIdentifier) GetIfMatchLastModifiedMs() int64 {
+	if x != nil && x.IfMatchLastModifiedMs != nil {
+		return *x.IfMatchLastModifiedMs
+	}
+	return 0
+}
+
+func (x *ObjectIdentifier) GetIfMatchWriteId() int64 {
+	if x != nil && x.IfMatchWriteId != nil {
+		return *x.IfMatchWriteId
+	}
+	return 0
 }
 
 type DeleteObjectsResponse struct {
@@ -1630,6 +1708,181 @@ func (x *GetObjectTaggingResponse) GetTags() []*Tag {
 	return nil
 }
 
+type UpdateObjectLocationRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty selects the current version.
+	VersionId string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The call fails with PRECONDITION_FAILED unless the version, or a part of a
+	// multipart version, has this location. It then becomes garbage.
+	ExpectedLocation []byte `protobuf:"bytes,8,opt,name=expected_location,json=expectedLocation,proto3" json:"expected_location,omitempty"`
+	// As in PutObjectRequest. It may equal expected_location.
+	Location []byte `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
+	// If set, replaces the storage class of the whole version.
+	StorageClass string `protobuf:"bytes,10,opt,name=storage_class,json=storageClass,proto3" json:"storage_class,omitempty"`
+	// The Part.part_number of the part to update. 0 selects the first part that
+	// has expected_location, which costs a scan of the parts.
+	PartNumber    int32 `protobuf:"varint,11,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateObjectLocationRequest) Reset() {
+	*x = UpdateObjectLocationRequest{}
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateObjectLocationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateObjectLocationRequest) ProtoMessage() {}
+
+func (x *UpdateObjectLocationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateObjectLocationRequest.ProtoReflect.Descriptor instead.
+func (*UpdateObjectLocationRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *UpdateObjectLocationRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *UpdateObjectLocationRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *UpdateObjectLocationRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UpdateObjectLocationRequest) GetCommitDeadline() int64 {
+	if x != nil {
+		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *UpdateObjectLocationRequest) GetBucketId() string {
+	if x != nil {
+		return x.BucketId
+	}
+	return ""
+}
+
+func (x *UpdateObjectLocationRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *UpdateObjectLocationRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *UpdateObjectLocationRequest) GetExpectedLocation() []byte {
+	if x != nil {
+		return x.ExpectedLocation
+	}
+	return nil
+}
+
+func (x *UpdateObjectLocationRequest) GetLocation() []byte {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *UpdateObjectLocationRequest) GetStorageClass() string {
+	if x != nil {
+		return x.StorageClass
+	}
+	return ""
+}
+
+func (x *UpdateObjectLocationRequest) GetPartNumber() int32 {
+	if x != nil {
+		return x.PartNumber
+	}
+	return 0
+}
+
+type UpdateObjectLocationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateObjectLocationResponse) Reset() {
+	*x = UpdateObjectLocationResponse{}
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateObjectLocationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateObjectLocationResponse) ProtoMessage() {}
+
+func (x *UpdateObjectLocationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateObjectLocationResponse.ProtoReflect.Descriptor instead.
+func (*UpdateObjectLocationResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UpdateObjectLocationResponse) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
 type ListObjectsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Account   string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1648,7 +1901,7 @@ type ListObjectsRequest struct {
 
 func (x *ListObjectsRequest) Reset() {
 	*x = ListObjectsRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1913,7 @@ func (x *ListObjectsRequest) String() string {
 func (*ListObjectsRequest) ProtoMessage() {}
 
 func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1926,7 @@ func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{20}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListObjectsRequest) GetAccount() string {
@@ -1741,7 +1994,7 @@ type ListObjectsResponse struct {
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +2006,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +2019,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{21}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListObjectsResponse) GetObjects() []*ObjectSummary {
@@ -1820,7 +2073,7 @@ type ListObjectVersionsRequest struct {
 
 func (x *ListObjectVersionsRequest) Reset() {
 	*x = ListObjectVersionsRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2085,7 @@ func (x *ListObjectVersionsRequest) String() string {
 func (*ListObjectVersionsRequest) ProtoMessage() {}
 
 func (x *ListObjectVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2098,7 @@ func (x *ListObjectVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{22}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListObjectVersionsRequest) GetAccount() string {
@@ -1911,7 +2164,7 @@ type ListObjectVersionsResponse struct {
 
 func (x *ListObjectVersionsResponse) Reset() {
 	*x = ListObjectVersionsResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2176,7 @@ func (x *ListObjectVersionsResponse) String() string {
 func (*ListObjectVersionsResponse) ProtoMessage() {}
 
 func (x *ListObjectVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2189,7 @@ func (x *ListObjectVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{23}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListObjectVersionsResponse) GetVersions() []*ObjectSummary {
@@ -1978,7 +2231,7 @@ var File_api_cellindex_v1_object_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/object.proto\x12\fcellindex.v1\x1a\x1capi/cellindex/v1/error.proto\"\xe5\x03\n" +
+	"\x1dapi/cellindex/v1/object.proto\x12\fcellindex.v1\x1a\x1capi/cellindex/v1/error.proto\"\x80\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -1993,7 +2246,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x04tags\x18\n" +
 	" \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\v \x01(\x05R\tpartCount\x1a?\n" +
+	"part_count\x18\v \x01(\x05R\tpartCount\x12\x19\n" +
+	"\bwrite_id\x18\f \x01(\x03R\awriteId\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x02\n" +
@@ -2017,7 +2271,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\blocation\x18\x04 \x01(\fR\blocation\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\tR\bchecksum\x12(\n" +
 	"\x10last_modified_ms\x18\x06 \x01(\x03R\x0elastModifiedMs\x12\x16\n" +
-	"\x06offset\x18\a \x01(\x03R\x06offset\"\x8f\x02\n" +
+	"\x06offset\x18\a \x01(\x03R\x06offset\"\xaa\x02\n" +
 	"\rObjectSummary\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2028,7 +2282,9 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\rstorage_class\x18\x06 \x01(\tR\fstorageClass\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12\x1b\n" +
 	"\tis_latest\x18\b \x01(\bR\bisLatest\x12#\n" +
-	"\rdelete_marker\x18\t \x01(\bR\fdeleteMarker\"\xe7\x04\n" +
+	"\rdelete_marker\x18\t \x01(\bR\fdeleteMarker\x12\x19\n" +
+	"\bwrite_id\x18\n" +
+	" \x01(\x03R\awriteId\"\xe7\x04\n" +
 	"\x10PutObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2049,11 +2305,12 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x04tags\x18\x0f \x03(\v2\x11.cellindex.v1.TagR\x04tags\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\\\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
 	"\x11PutObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12(\n" +
-	"\x10last_modified_ms\x18\x02 \x01(\x03R\x0elastModifiedMs\";\n" +
+	"\x10last_modified_ms\x18\x02 \x01(\x03R\x0elastModifiedMs\x12\x19\n" +
+	"\bwrite_id\x18\x03 \x01(\x03R\awriteId\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"\x84\x02\n" +
@@ -2070,7 +2327,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x05range\x18\b \x01(\v2\x17.cellindex.v1.ByteRangeR\x05range\"k\n" +
 	"\x11GetObjectResponse\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.cellindex.v1.ObjectR\x06object\x12(\n" +
-	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\"\xf8\x01\n" +
+	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\"\xd6\x03\n" +
 	"\x13DeleteObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2081,7 +2338,14 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\a \x01(\tR\tversionId\x12\x19\n" +
-	"\bif_match\x18\b \x01(\tR\aifMatch\"Z\n" +
+	"\bif_match\x18\b \x01(\tR\aifMatch\x12'\n" +
+	"\rif_match_size\x18\t \x01(\x03H\x00R\vifMatchSize\x88\x01\x01\x12=\n" +
+	"\x19if_match_last_modified_ms\x18\n" +
+	" \x01(\x03H\x01R\x15ifMatchLastModifiedMs\x88\x01\x01\x12.\n" +
+	"\x11if_match_write_id\x18\v \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01B\x10\n" +
+	"\x0e_if_match_sizeB\x1c\n" +
+	"\x1a_if_match_last_modified_msB\x14\n" +
+	"\x12_if_match_write_id\"Z\n" +
 	"\x14DeleteObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12#\n" +
@@ -2094,12 +2358,18 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x128\n" +
 	"\aobjects\x18\x06 \x03(\v2\x1e.cellindex.v1.ObjectIdentifierR\aobjects\x12\x14\n" +
-	"\x05quiet\x18\a \x01(\bR\x05quiet\"^\n" +
+	"\x05quiet\x18\a \x01(\bR\x05quiet\"\xbc\x02\n" +
 	"\x10ObjectIdentifier\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12\x19\n" +
-	"\bif_match\x18\x03 \x01(\tR\aifMatch\"M\n" +
+	"\bif_match\x18\x03 \x01(\tR\aifMatch\x12'\n" +
+	"\rif_match_size\x18\x04 \x01(\x03H\x00R\vifMatchSize\x88\x01\x01\x12=\n" +
+	"\x19if_match_last_modified_ms\x18\x05 \x01(\x03H\x01R\x15ifMatchLastModifiedMs\x88\x01\x01\x12.\n" +
+	"\x11if_match_write_id\x18\x06 \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01B\x10\n" +
+	"\x0e_if_match_sizeB\x1c\n" +
+	"\x1a_if_match_last_modified_msB\x14\n" +
+	"\x12_if_match_write_id\"M\n" +
 	"\x15DeleteObjectsResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.DeleteResultR\aresults\"\xc8\x01\n" +
 	"\fDeleteResult\x12\x10\n" +
@@ -2132,7 +2402,26 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x18GetObjectTaggingResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12%\n" +
-	"\x04tags\x18\x02 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"\xf9\x01\n" +
+	"\x04tags\x18\x02 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"\xf4\x02\n" +
+	"\x1bUpdateObjectLocationRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\a \x01(\tR\tversionId\x12+\n" +
+	"\x11expected_location\x18\b \x01(\fR\x10expectedLocation\x12\x1a\n" +
+	"\blocation\x18\t \x01(\fR\blocation\x12#\n" +
+	"\rstorage_class\x18\n" +
+	" \x01(\tR\fstorageClass\x12\x1f\n" +
+	"\vpart_number\x18\v \x01(\x05R\n" +
+	"partNumber\"=\n" +
+	"\x1cUpdateObjectLocationResponse\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\"\xf9\x01\n" +
 	"\x12ListObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
@@ -2179,49 +2468,51 @@ func file_api_cellindex_v1_object_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_object_proto_rawDescData
 }
 
-var file_api_cellindex_v1_object_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_cellindex_v1_object_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_cellindex_v1_object_proto_goTypes = []any{
-	(*Object)(nil),                     // 0: cellindex.v1.Object
-	(*SystemMetadata)(nil),             // 1: cellindex.v1.SystemMetadata
-	(*Tag)(nil),                        // 2: cellindex.v1.Tag
-	(*Part)(nil),                       // 3: cellindex.v1.Part
-	(*ObjectSummary)(nil),              // 4: cellindex.v1.ObjectSummary
-	(*PutObjectRequest)(nil),           // 5: cellindex.v1.PutObjectRequest
-	(*PutObjectResponse)(nil),          // 6: cellindex.v1.PutObjectResponse
-	(*ByteRange)(nil),                  // 7: cellindex.v1.ByteRange
-	(*GetObjectRequest)(nil),           // 8: cellindex.v1.GetObjectRequest
-	(*GetObjectResponse)(nil),          // 9: cellindex.v1.GetObjectResponse
-	(*DeleteObjectRequest)(nil),        // 10: cellindex.v1.DeleteObjectRequest
-	(*DeleteObjectResponse)(nil),       // 11: cellindex.v1.DeleteObjectResponse
-	(*DeleteObjectsRequest)(nil),       // 12: cellindex.v1.DeleteObjectsRequest
-	(*ObjectIdentifier)(nil),           // 13: cellindex.v1.ObjectIdentifier
-	(*DeleteObjectsResponse)(nil),      // 14: cellindex.v1.DeleteObjectsResponse
-	(*DeleteResult)(nil),               // 15: cellindex.v1.DeleteResult
-	(*PutObjectTaggingRequest)(nil),    // 16: cellindex.v1.PutObjectTaggingRequest
-	(*PutObjectTaggingResponse)(nil),   // 17: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingRequest)(nil),    // 18: cellindex.v1.GetObjectTaggingRequest
-	(*GetObjectTaggingResponse)(nil),   // 19: cellindex.v1.GetObjectTaggingResponse
-	(*ListObjectsRequest)(nil),         // 20: cellindex.v1.ListObjectsRequest
-	(*ListObjectsResponse)(nil),        // 21: cellindex.v1.ListObjectsResponse
-	(*ListObjectVersionsRequest)(nil),  // 22: cellindex.v1.ListObjectVersionsRequest
-	(*ListObjectVersionsResponse)(nil), // 23: cellindex.v1.ListObjectVersionsResponse
-	nil,                                // 24: cellindex.v1.Object.UserMetadataEntry
-	nil,                                // 25: cellindex.v1.PutObjectRequest.UserMetadataEntry
-	(*Error)(nil),                      // 26: cellindex.v1.Error
+	(*Object)(nil),                       // 0: cellindex.v1.Object
+	(*SystemMetadata)(nil),               // 1: cellindex.v1.SystemMetadata
+	(*Tag)(nil),                          // 2: cellindex.v1.Tag
+	(*Part)(nil),                         // 3: cellindex.v1.Part
+	(*ObjectSummary)(nil),                // 4: cellindex.v1.ObjectSummary
+	(*PutObjectRequest)(nil),             // 5: cellindex.v1.PutObjectRequest
+	(*PutObjectResponse)(nil),            // 6: cellindex.v1.PutObjectResponse
+	(*ByteRange)(nil),                    // 7: cellindex.v1.ByteRange
+	(*GetObjectRequest)(nil),             // 8: cellindex.v1.GetObjectRequest
+	(*GetObjectResponse)(nil),            // 9: cellindex.v1.GetObjectResponse
+	(*DeleteObjectRequest)(nil),          // 10: cellindex.v1.DeleteObjectRequest
+	(*DeleteObjectResponse)(nil),         // 11: cellindex.v1.DeleteObjectResponse
+	(*DeleteObjectsRequest)(nil),         // 12: cellindex.v1.DeleteObjectsRequest
+	(*ObjectIdentifier)(nil),             // 13: cellindex.v1.ObjectIdentifier
+	(*DeleteObjectsResponse)(nil),        // 14: cellindex.v1.DeleteObjectsResponse
+	(*DeleteResult)(nil),                 // 15: cellindex.v1.DeleteResult
+	(*PutObjectTaggingRequest)(nil),      // 16: cellindex.v1.PutObjectTaggingRequest
+	(*PutObjectTaggingResponse)(nil),     // 17: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingRequest)(nil),      // 18: cellindex.v1.GetObjectTaggingRequest
+	(*GetObjectTaggingResponse)(nil),     // 19: cellindex.v1.GetObjectTaggingResponse
+	(*UpdateObjectLocationRequest)(nil),  // 20: cellindex.v1.UpdateObjectLocationRequest
+	(*UpdateObjectLocationResponse)(nil), // 21: cellindex.v1.UpdateObjectLocationResponse
+	(*ListObjectsRequest)(nil),           // 22: cellindex.v1.ListObjectsRequest
+	(*ListObjectsResponse)(nil),          // 23: cellindex.v1.ListObjectsResponse
+	(*ListObjectVersionsRequest)(nil),    // 24: cellindex.v1.ListObjectVersionsRequest
+	(*ListObjectVersionsResponse)(nil),   // 25: cellindex.v1.ListObjectVersionsResponse
+	nil,                                  // 26: cellindex.v1.Object.UserMetadataEntry
+	nil,                                  // 27: cellindex.v1.PutObjectRequest.UserMetadataEntry
+	(*Error)(nil),                        // 28: cellindex.v1.Error
 }
 var file_api_cellindex_v1_object_proto_depIdxs = []int32{
 	1,  // 0: cellindex.v1.Object.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	24, // 1: cellindex.v1.Object.user_metadata:type_name -> cellindex.v1.Object.UserMetadataEntry
+	26, // 1: cellindex.v1.Object.user_metadata:type_name -> cellindex.v1.Object.UserMetadataEntry
 	2,  // 2: cellindex.v1.Object.tags:type_name -> cellindex.v1.Tag
 	1,  // 3: cellindex.v1.PutObjectRequest.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	25, // 4: cellindex.v1.PutObjectRequest.user_metadata:type_name -> cellindex.v1.PutObjectRequest.UserMetadataEntry
+	27, // 4: cellindex.v1.PutObjectRequest.user_metadata:type_name -> cellindex.v1.PutObjectRequest.UserMetadataEntry
 	2,  // 5: cellindex.v1.PutObjectRequest.tags:type_name -> cellindex.v1.Tag
 	7,  // 6: cellindex.v1.GetObjectRequest.range:type_name -> cellindex.v1.ByteRange
 	0,  // 7: cellindex.v1.GetObjectResponse.object:type_name -> cellindex.v1.Object
 	3,  // 8: cellindex.v1.GetObjectResponse.parts:type_name -> cellindex.v1.Part
 	13, // 9: cellindex.v1.DeleteObjectsRequest.objects:type_name -> cellindex.v1.ObjectIdentifier
 	15, // 10: cellindex.v1.DeleteObjectsResponse.results:type_name -> cellindex.v1.DeleteResult
-	26, // 11: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
+	28, // 11: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
 	2,  // 12: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
 	2,  // 13: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
 	4,  // 14: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
@@ -2239,15 +2530,17 @@ func file_api_cellindex_v1_object_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_error_proto_init()
-	file_api_cellindex_v1_object_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_cellindex_v1_object_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_object_proto_rawDesc), len(file_api_cellindex_v1_object_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

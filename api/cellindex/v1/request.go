@@ -36,6 +36,11 @@ func (r *Request) header() header {
 		return header{"PutObjectTagging", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_GetObjectTagging:
 		return header{method: "GetObjectTagging", account: body.GetObjectTagging.Account, bucket: body.GetObjectTagging.Bucket}
+	case *Request_UpdateObjectLocation:
+		m := body.UpdateObjectLocation
+		return header{
+			"UpdateObjectLocation", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+		}
 	case *Request_CreateBucket:
 		m := body.CreateBucket
 		return header{"CreateBucket", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}

@@ -7,6 +7,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // deletionSlotCount is how many slots expire between two range deletions. A
@@ -17,9 +18,7 @@ const deletionSlotCount = slot(30 * time.Second / slotDuration)
 // entries, so it is valid for one term. It is not safe for concurrent use.
 type Results struct {
 	table table
-	// count is the sum of slotCounts, which has the size of each unexpired slot.
-	count      int
-	slotCounts map[slot]int
+	quota quota
 	// deletionSlot is when expired pages are next deleted, or 0 if there are none.
 	deletionSlot slot
 	// firstStoredSlot is where the next deletion starts. Overlapping ones cost more.
@@ -40,7 +39,11 @@ type pendingPage struct {
 // Load indexes the results that have not expired at now.
 func Load(reader kv.Reader, now time.Duration) (*Results, error) {
 	firstSlot := getSlot(now)
-	r := &Results{table: table{seed: maphash.MakeSeed(), firstSlot: firstSlot}, slotCounts: map[slot]int{}, deletionSlot: firstSlot + deletionSlotCount}
+	r := &Results{
+		table:        table{seed: maphash.MakeSeed(), firstSlot: firstSlot},
+		quota:        newQuota(maxResultCount),
+		deletionSlot: firstSlot + deletionSlotCount,
+	}
 	unexpired := kv.Range{Start: pageID{slot: firstSlot}.appendKey(nil), End: []byte{Keyspace + 1}}
 	err := kv.Scan(reader, unexpired, func(key, page []byte) error {
 		id, err := parsePageKey(key)
@@ -54,7 +57,13 @@ func Load(reader kv.Reader, now time.Duration) (*Results, error) {
 }
 
 // Count returns the number of unexpired results.
-func (r *Results) Count() int { return r.count }
+func (r *Results) Count() int { return r.quota.totalCount }
+
+// CheckCapacity returns the refusal of a new mutation with routing key key, or nil
+// if its result can be retained.
+func (r *Results) CheckCapacity(key routing.Key) *cellindexv1.Error {
+	return r.quota.checkCapacity(key)
+}
 
 // BeginEntry starts the log entry with the given sequence, whose time is now.
 func (r *Results) BeginEntry(sequence uint64, now time.Duration) {
@@ -64,17 +73,11 @@ func (r *Results) BeginEntry(sequence uint64, now time.Duration) {
 		return
 	}
 	r.table.firstSlot = current
-	for counted, count := range r.slotCounts {
-		if counted >= current {
-			continue
-		}
-		r.count -= count
-		delete(r.slotCounts, counted)
-		if r.deletionSlot == 0 {
-			r.deletionSlot = current + deletionSlotCount
-		}
+	expiredCount := r.quota.expireBefore(current)
+	if expiredCount > 0 && r.deletionSlot == 0 {
+		r.deletionSlot = current + deletionSlotCount
 	}
-	r.table.shrink(r.count)
+	r.table.shrink(r.Count())
 }
 
 // Find returns the retained result of a mutation, and whether there is one. If
@@ -93,8 +96,7 @@ func (r *Results) Add(identity Identity, result Result, expiryTime time.Duration
 	page := r.getPendingPage(getSlot(expiryTime))
 	page.items, err = appendItem(page.items, identity, result)
 	r.table.insert(identity.requestHash, pageID{page.slot, r.sequence})
-	r.slotCounts[page.slot]++
-	r.count++
+	r.quota.addResult(identity.key, page.slot)
 	return err
 }
 
@@ -133,14 +135,10 @@ func (r *Results) Flush(writer kv.Writer) {
 }
 
 func (r *Results) indexPage(id pageID, page []byte, add func([2]uint64, pageID)) error {
-	itemCount := 0
-	err := scanPage(page, func(result item) {
+	return scanPage(page, func(result item) {
 		add(result.requestHash(), id)
-		itemCount++
+		r.quota.addResult(result.routingKey(), id.slot)
 	})
-	r.slotCounts[id.slot] += itemCount
-	r.count += itemCount
-	return err
 }
 
 func (r *Results) getPendingPage(pageSlot slot) *pendingPage {

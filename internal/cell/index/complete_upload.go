@@ -52,7 +52,7 @@ func (b *bucketWriter) completeMultipartUpload(request *cellindexv1.CompleteMult
 	b.writer.Set(encodePartKey(b.routingKey, upload.sequence, manifestPartNumber), assembled.manifest)
 	for _, part := range assembled.unlisted {
 		b.writer.Delete(encodePartKey(b.routingKey, upload.sequence, part.number))
-		b.discardLocation(b.generation, part.location, part.size)
+		b.discardLocation(request.Key, part.location, part.size)
 	}
 	response := &cellindexv1.CompleteMultipartUploadResponse{VersionId: next.formatID(), Etag: assembled.etag, Size: assembled.size}
 	if err := b.recordCompletion(upload.sequence, request, response); err != nil {

@@ -6,8 +6,23 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
+// deletion is a DeleteObjectRequest, or one entry of a DeleteObjectsRequest.
+type deletion struct {
+	key, versionID, ifMatch string
+	// Each of these conditions is nil unless the request sets it.
+	ifSize, ifLastModifiedMs, ifWriteID *int64
+}
+
+func convertDeleteRequest(m *cellindexv1.DeleteObjectRequest) deletion {
+	return deletion{m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId}
+}
+
+func convertDeleteEntry(m *cellindexv1.ObjectIdentifier) deletion {
+	return deletion{m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId}
+}
+
 func (b *bucketWriter) deleteObject(request *cellindexv1.DeleteObjectRequest) (*cellindexv1.Response, error) {
-	markerID, err := b.applyDeletion(request.Key, request.VersionId, request.IfMatch)
+	markerID, err := b.applyDeletion(convertDeleteRequest(request))
 	if err != nil {
 		return nil, err
 	}
@@ -21,7 +36,7 @@ func (b *bucketWriter) deleteObject(request *cellindexv1.DeleteObjectRequest) (*
 func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.Response, error) {
 	response := &cellindexv1.DeleteObjectsResponse{}
 	for _, object := range request.Objects {
-		markerID, err := b.applyDeletion(object.Key, object.VersionId, object.IfMatch)
+		markerID, err := b.applyDeletion(convertDeleteEntry(object))
 		rejection, rejected := errors.AsType[*cellindexv1.Error](err)
 		if err != nil && !rejected {
 			return nil, err
@@ -40,7 +55,8 @@ func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) 
 }
 
 // applyDeletion returns the ID of the delete marker that it added or removed, if any.
-func (b *bucketWriter) applyDeletion(key, versionID, ifMatch string) (markerID string, err error) {
+func (b *bucketWriter) applyDeletion(requested deletion) (markerID string, err error) {
+	key, versionID := requested.key, requested.versionID
 	isVersioned := b.versioning != cellindexv1.Bucket_UNVERSIONED
 	if !isVersioned && versionID != "" && versionID != nullVersionID {
 		return "", newInvalidArgument(`version_id is %s, expected "null" because bucket %q is unversioned`, quoteValue(versionID), b.name)
@@ -49,7 +65,7 @@ func (b *bucketWriter) applyDeletion(key, versionID, ifMatch string) (markerID s
 	if err != nil {
 		return "", err
 	}
-	if err := target.checkIfMatch(key, versionID, ifMatch); err != nil {
+	if err := target.checkDeleteConditions(&requested); err != nil {
 		return "", err
 	}
 	if isVersioned && versionID == "" {

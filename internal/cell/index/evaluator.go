@@ -32,17 +32,22 @@ type Evaluator struct {
 // batch's writes and call Reset.
 func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if acknowledgement := request.GetAcknowledgeGarbage(); acknowledgement != nil {
-		return e.acknowledgeGarbage(transaction, scope.Span, acknowledgement)
+		return e.acknowledgeGarbage(transaction, scope, acknowledgement)
 	}
 	bucket, err := e.loadBucket(transaction, scope.Key)
 	if err != nil {
 		return nil, err
 	}
+	offered := findOffer(request)
+	if err := scope.Deliveries.checkOffer(&bucket.bucketReader, offered); err != nil {
+		return nil, err
+	}
+	bucket.omitsGarbageKeys, bucket.lookahead = scope.OmitsGarbageKeys, scope.Lookahead
 	bucket.spanTime, bucket.wallTimeMs, bucket.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
 	previousGarbageSize := len(bucket.pendingGarbage)
 	response, err := bucket.evaluate(request)
 	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
-		bucket.discardOfferedLocation(request)
+		bucket.discardOffer(offered, request.BucketID())
 	}
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
 	return response, err
@@ -100,13 +105,16 @@ type bucketWriter struct {
 	bucketReader
 	writer kv.Writer
 	// These are from the Scope of the mutation being evaluated.
-	spanTime      time.Duration
-	wallTimeMs    int64
-	minIdentifier uint64
+	spanTime         time.Duration
+	wallTimeMs       int64
+	minIdentifier    uint64
+	omitsGarbageKeys bool
+	lookahead        Lookahead
 
 	// modified is set if the bucketRecord may differ from the stored one.
 	modified bool
-	// pendingGarbage holds the encoded items of the next garbage chunk.
+	// pendingGarbage holds the encoded items of the garbage chunk with the sequence pendingChunk.
+	pendingChunk        sequence
 	pendingGarbage      []byte
 	pendingGarbageCount int
 	// valueBuffer is empty. Values are encoded into its capacity and passed to set.
@@ -138,6 +146,8 @@ func (b *bucketWriter) evaluate(request *cellindexv1.Request) (*cellindexv1.Resp
 		return b.deleteObjects(body.DeleteObjects)
 	case *cellindexv1.Request_PutObjectTagging:
 		return b.putObjectTagging(body.PutObjectTagging)
+	case *cellindexv1.Request_UpdateObjectLocation:
+		return b.updateObjectLocation(body.UpdateObjectLocation)
 	case *cellindexv1.Request_CreateBucket:
 		return b.createBucket()
 	case *cellindexv1.Request_DeleteBucket:

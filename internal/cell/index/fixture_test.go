@@ -35,13 +35,19 @@ type fixture struct {
 	evaluator  Evaluator
 	scope      Scope
 	bucketID   string
+	isOverdue  bool
 }
 
 func newEmptyFixture(t require.TestingT) *fixture {
 	return &fixture{
 		t:     t,
 		store: kvtest.NewStore(),
-		scope: Scope{Span: routing.FullSpan, Time: time.Minute, WallTime: time.UnixMilli(1_800_000_000_000)},
+		scope: Scope{
+			Span:       routing.FullSpan,
+			Time:       time.Minute,
+			WallTime:   time.UnixMilli(1_800_000_000_000),
+			Deliveries: new(Deliveries),
+		},
 	}
 }
 
@@ -81,8 +87,20 @@ func (f *fixture) tryInScope(scope Scope, request *pb.Request) (*pb.Response, er
 		return f.evaluator.Evaluate(f.store, scope, request)
 	}
 	f.evaluator.Flush(f.store)
-	response, err := f.reader.Read(f.store, scope, request)
+	response, err := f.read(f.store, scope, request)
 	return indextest.ReceiveResponse(response), err
+}
+
+// read acknowledges the obsolete records of a FetchGarbage, as a cell does.
+func (f *fixture) read(view kv.Reader, scope Scope, request *pb.Request) (*pb.Response, error) {
+	if request.GetFetchGarbage() == nil {
+		return f.reader.Read(view, scope, request)
+	}
+	page, err := FetchGarbage(view, scope, request.GetFetchGarbage(), func() bool { return f.isOverdue })
+	if len(page.ObsoleteIDs) > 0 {
+		f.execute(&pb.AcknowledgeGarbageRequest{RecordIds: page.ObsoleteIDs})
+	}
+	return page.Response.Envelope(), err
 }
 
 func (f *fixture) try(body pb.RequestBody) (*pb.Response, error) {

@@ -15,9 +15,10 @@ const maxChunkItemCount = 256
 // garbageChunk holds the garbage that one batch created under a routing key.
 // Chunks sort by sequence, and therefore by spanTime.
 //
-// Invariant: every location that Evaluate has been offered is in exactly one
+// Invariant: every location that Evaluate has been offered is in at least one
 // version, open upload or chunk until it is acknowledged. Each function that
-// removes a reference calls one of the discard methods.
+// removes a reference calls one of the discard methods. Those read nothing, so
+// FetchGarbage decides whether the reference was the key's last.
 type garbageChunk struct {
 	// The times of the chunk's last mutation.
 	spanTime   time.Duration
@@ -34,6 +35,8 @@ type garbageItem struct {
 	records    tally
 	upload     sequence
 	location   []byte
+	// key is the object key that held the reference. It is empty in format version 1.
+	key []byte
 }
 
 func (c *garbageChunk) encode(buffer []byte) []byte {
@@ -44,23 +47,35 @@ func (c *garbageChunk) encode(buffer []byte) []byte {
 	return buffer
 }
 
+// keyMarker precedes the key of an item. The record count that otherwise has its position is never 0.
+const keyMarker = 0
+
 func (i *garbageItem) encode(buffer []byte) []byte {
-	buffer = i.records.encode(appendInteger(append(buffer, i.ordinal), i.generation))
-	return appendField(appendInteger(buffer, i.upload), i.location)
+	buffer = appendInteger(append(buffer, i.ordinal), i.generation)
+	if i.hasKey() {
+		buffer = appendField(append(buffer, keyMarker), i.key)
+	}
+	return appendField(appendInteger(i.records.encode(buffer), i.upload), i.location)
 }
+
+func (d *decoder) readGarbageItem() garbageItem {
+	item := garbageItem{ordinal: d.readByte(), generation: d.readUnsigned()}
+	item.records.count = d.readInteger()
+	if item.records.count == keyMarker {
+		item.key, item.records.count = d.readField(), d.readInteger()
+	}
+	item.records.bytes, item.upload, item.location = d.readInteger(), d.readSequence(), d.readField()
+	return item
+}
+
+func (i *garbageItem) hasKey() bool { return len(i.key) > 0 }
 
 // decode overwrites c and reuses its items. Locations alias encoded.
 func (c *garbageChunk) decode(encoded []byte) error {
 	d := decoder{remaining: encoded}
 	*c = garbageChunk{spanTime: time.Duration(d.readInteger()), wallTimeMs: d.readInteger(), items: c.items[:0]}
 	for d.hasMore() {
-		c.items = append(c.items, garbageItem{
-			ordinal:    d.readByte(),
-			generation: d.readUnsigned(),
-			records:    d.readTally(),
-			upload:     d.readSequence(),
-			location:   d.readField(),
-		})
+		c.items = append(c.items, d.readGarbageItem())
 	}
 	return d.finish("garbage chunk", encoded)
 }
@@ -94,48 +109,72 @@ func parseRecordID(field string, encoded []byte) (recordID, error) {
 	return id, nil
 }
 
-// discardOfferedLocation records the location of a rejected request.
-func (b *bucketWriter) discardOfferedLocation(request *cellindexv1.Request) {
-	generation := b.generation
-	if label := request.BucketID(); label != "" {
-		if id, err := parseBucketID(label); err == nil && id.routingKey == b.routingKey {
-			generation = id.generation
-		}
-	}
+// offer is the location that a request asks the index to reference, if any.
+type offer struct {
+	key      string
+	location []byte
+	size     int64
+}
+
+func findOffer(request *cellindexv1.Request) offer {
 	switch body := request.GetBody().(type) {
 	case *cellindexv1.Request_PutObject:
-		b.discardLocation(generation, body.PutObject.Location, body.PutObject.Size)
+		return offer{body.PutObject.Key, body.PutObject.Location, body.PutObject.Size}
 	case *cellindexv1.Request_UploadPart:
-		b.discardLocation(generation, body.UploadPart.Location, body.UploadPart.Size)
+		return offer{body.UploadPart.Key, body.UploadPart.Location, body.UploadPart.Size}
+	case *cellindexv1.Request_UpdateObjectLocation:
+		return offer{key: body.UpdateObjectLocation.Key, location: body.UpdateObjectLocation.Location}
+	default:
+		return offer{}
 	}
 }
 
-func (b *bucketWriter) discardVersion(removed *version) {
+// discardOffer records the location of a rejected request, whose bucket_id is requestedID.
+func (b *bucketWriter) discardOffer(rejected offer, requestedID string) {
+	if len(rejected.location) == 0 {
+		return
+	}
+	item := garbageItem{generation: b.generation, records: tally{1, rejected.size}, location: rejected.location}
+	if id, err := parseBucketID(requestedID); err == nil && id.routingKey == b.routingKey {
+		item.generation = id.generation
+	}
+	b.addGarbage(rejected.key, item)
+}
+
+func (b *bucketWriter) discardVersion(key string, removed *version) {
 	if removed.partCount == 0 {
-		b.discardLocation(b.generation, removed.location, removed.size)
+		b.discardLocation(key, removed.location, removed.size)
 		return
 	}
 	b.writer.Delete(encodePartKey(b.routingKey, removed.upload, manifestPartNumber))
-	b.discardParts(removed.upload, tally{removed.partCount, removed.size})
+	b.discardParts(key, removed.upload, tally{removed.partCount, removed.size})
 }
 
-func (b *bucketWriter) discardLocation(generation uint64, location []byte, size int64) {
+func (b *bucketWriter) discardLocation(key string, location []byte, size int64) {
 	if len(location) > 0 {
-		b.addGarbage(garbageItem{generation: generation, records: tally{1, size}, location: location})
+		b.addGarbage(key, garbageItem{generation: b.generation, records: tally{1, size}, location: location})
 	}
 }
 
-func (b *bucketWriter) discardParts(upload sequence, parts tally) {
+func (b *bucketWriter) discardParts(key string, upload sequence, parts tally) {
 	if parts.count > 0 {
-		b.addGarbage(garbageItem{generation: b.generation, records: parts, upload: upload})
+		b.addGarbage(key, garbageItem{generation: b.generation, records: parts, upload: upload})
 	}
 }
 
-func (b *bucketWriter) addGarbage(item garbageItem) {
+func (b *bucketWriter) addGarbage(key string, item garbageItem) {
+	if b.pendingGarbageCount == 0 {
+		b.pendingChunk = b.allocateSequence()
+	}
 	item.ordinal = byte(b.pendingGarbageCount)
+	if !b.omitsGarbageKeys {
+		item.key = []byte(key)
+		b.writer.Set(encodeReleaseKey(b.routingKey, b.pendingChunk, &item), nil)
+	}
 	b.pendingGarbage = item.encode(b.pendingGarbage)
 	b.usage.garbage.add(item.records)
-	if b.pendingGarbageCount++; b.pendingGarbageCount == maxChunkItemCount {
+	b.pendingGarbageCount++
+	if b.pendingGarbageCount == maxChunkItemCount {
 		b.flushGarbage()
 	}
 }
@@ -145,7 +184,7 @@ func (b *bucketWriter) flushGarbage() {
 		return
 	}
 	header := garbageChunk{spanTime: b.spanTime, wallTimeMs: b.wallTimeMs}
-	storageKey := encodeSequenceKey(garbageKeyspace, b.routingKey, b.allocateSequence())
+	storageKey := encodeSequenceKey(garbageKeyspace, b.routingKey, b.pendingChunk)
 	b.set(storageKey, append(header.encode(b.valueBuffer), b.pendingGarbage...))
 	b.pendingGarbage, b.pendingGarbageCount = b.pendingGarbage[:0], 0
 }

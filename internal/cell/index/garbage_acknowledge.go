@@ -6,21 +6,23 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // maxRewrittenChunkSize bounds the effects of one acknowledgement. Each of its IDs
-// can leave a different chunk of 256 KiB to be written again.
+// can leave a different chunk of 512 KiB to be written again.
 const maxRewrittenChunkSize = 8 << 20
 
 // acknowledgeGarbage processes the leading record IDs that lie in span. It
 // rewrites each chunk once, whatever the order of the IDs.
-func (e *Evaluator) acknowledgeGarbage(transaction kv.Transaction, span routing.Span, request *cellindexv1.AcknowledgeGarbageRequest) (*cellindexv1.Response, error) {
+func (e *Evaluator) acknowledgeGarbage(
+	transaction kv.Transaction, scope Scope, request *cellindexv1.AcknowledgeGarbageRequest,
+) (*cellindexv1.Response, error) {
 	ids, err := parseRecordIDs(request.RecordIds)
 	if err != nil {
 		return nil, err
 	}
-	if outside := slices.IndexFunc(ids, func(id recordID) bool { return !span.Contains(id.routingKey) }); outside >= 0 {
+	outside := slices.IndexFunc(ids, func(id recordID) bool { return !scope.Span.Contains(id.routingKey) })
+	if outside >= 0 {
 		ids = ids[:outside]
 	}
 	processedCount, rewrittenSize := len(ids), 0
@@ -34,13 +36,23 @@ func (e *Evaluator) acknowledgeGarbage(transaction kv.Transaction, span routing.
 		if err != nil {
 			return nil, err
 		}
-		writtenSize, err := bucket.removeRecords(group.ids)
+		writtenSize, err := bucket.removeRecords(group.ids, scope.Deliveries)
 		if err != nil {
 			return nil, err
 		}
 		rewrittenSize += writtenSize
 	}
 	return (&cellindexv1.AcknowledgeGarbageResponse{ProcessedCount: int32(processedCount)}).Envelope(), nil
+}
+
+// prefetchChunks reads what acknowledgeGarbage rewrites.
+func prefetchChunks(reader kv.Reader, request *cellindexv1.AcknowledgeGarbageRequest) {
+	ids, _ := parseRecordIDs(request.RecordIds)
+	for _, group := range groupByChunk(ids) {
+		first := group.ids[0]
+		_, _, _ = reader.Get(encodeBucketKey(first.routingKey))
+		_, _, _ = reader.Get(encodeSequenceKey(garbageKeyspace, first.routingKey, first.chunk))
+	}
 }
 
 // chunkGroup holds a request's IDs of one chunk, and the index of the first in the request.
@@ -76,7 +88,7 @@ func parseRecordIDs(encoded [][]byte) (ids []recordID, err error) {
 
 // removeRecords removes records of one chunk, and the chunk with its last record.
 // It returns the size of the value that it wrote, if any.
-func (b *bucketWriter) removeRecords(ids []recordID) (writtenSize int, _ error) {
+func (b *bucketWriter) removeRecords(ids []recordID, deliveries *Deliveries) (writtenSize int, _ error) {
 	storageKey := encodeSequenceKey(garbageKeyspace, b.routingKey, ids[0].chunk)
 	encoded, found, err := b.reader.Get(storageKey)
 	if err != nil || !found {
@@ -93,7 +105,7 @@ func (b *bucketWriter) removeRecords(ids []recordID) (writtenSize int, _ error) 
 		if !found {
 			continue
 		}
-		if err := b.removeRecord(&chunk.items[itemIndex], id.partNumber); err != nil {
+		if err := b.removeRecord(&chunk.items[itemIndex], id, deliveries); err != nil {
 			return 0, err
 		}
 	}
@@ -110,21 +122,25 @@ func (b *bucketWriter) removeRecords(ids []recordID) (writtenSize int, _ error) 
 	return len(remaining), nil
 }
 
-func (b *bucketWriter) removeRecord(item *garbageItem, partNumber int32) error {
-	if (item.upload == 0) != (partNumber == 0) {
+func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *Deliveries) error {
+	if (item.upload == 0) != (id.partNumber == 0) || item.records.count == 0 {
 		return nil // No record has this ID.
 	}
-	removed := item.records
+	removed, location := item.records, item.location
 	if item.upload != 0 {
 		parts := b.openParts(item.upload)
-		part, found, err := parts.find(partNumber)
+		part, found, err := parts.find(id.partNumber)
 		if err != nil || !found {
 			return err
 		}
-		b.writer.Delete(parts.encodeKey(partNumber))
-		removed = tally{1, part.size}
+		b.writer.Delete(parts.encodeKey(id.partNumber))
+		removed, location = tally{1, part.size}, part.location
 	}
 	item.records.subtract(removed)
+	if item.records.count == 0 && item.hasKey() {
+		b.writer.Delete(encodeReleaseKey(b.routingKey, id.chunk, item))
+	}
+	deliveries.remove(id, item.key, location)
 	b.usage.garbage.subtract(removed)
 	b.modified = true
 	return nil

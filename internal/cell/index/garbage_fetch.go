@@ -15,20 +15,44 @@ import (
 // within its grace period.
 const maxSkippedBucketCount = 4096
 
-// garbageFetch collects one page of garbage records.
+// GarbagePage is the result of FetchGarbage.
+type GarbagePage struct {
+	Response *cellindexv1.FetchGarbageResponse
+	// ObsoleteIDs are the records that Response omits, because their key references
+	// the location again or has a newer record of it. Each stays obsolete, since the
+	// removal of that reference writes a new record. The caller must acknowledge them
+	// before it sends Response, or they could outlive the newer record and repeat it.
+	ObsoleteIDs [][]byte
+}
+
+// dueRecord is a record whose grace period has ended.
+type dueRecord struct {
+	id         recordID
+	key        string
+	message    *cellindexv1.GarbageRecord
+	isObsolete bool
+}
+
+// garbageFetch collects one page of due records.
 type garbageFetch struct {
 	view  kv.Reader
 	start recordID
 	limit int
 	// Chunks up to dueTime have passed their grace period.
-	dueTime  time.Duration
-	response cellindexv1.FetchGarbageResponse
+	dueTime    time.Duration
+	records    []*dueRecord
+	nextCursor []byte
 }
 
-func fetchGarbage(view kv.Reader, scope Scope, request *cellindexv1.FetchGarbageRequest) (*cellindexv1.Response, error) {
+// FetchGarbage answers a valid request from view, which must be a consistent
+// snapshot. It reads the references of each record's key, so it ends the page
+// early once isOverdue returns true.
+func FetchGarbage(
+	view kv.Reader, scope Scope, request *cellindexv1.FetchGarbageRequest, isOverdue func() bool,
+) (GarbagePage, error) {
 	requested, start, err := parseGarbagePosition(request)
 	if err != nil {
-		return nil, err
+		return GarbagePage{}, err
 	}
 	fetch := garbageFetch{
 		view:    view,
@@ -39,15 +63,80 @@ func fetchGarbage(view kv.Reader, scope Scope, request *cellindexv1.FetchGarbage
 	owned, _ := requested.Intersect(scope.Span)
 	chunks, err := view.NewIterator(encodeSpanRange(garbageKeyspace, owned))
 	if err != nil {
-		return nil, err
+		return GarbagePage{}, err
 	}
 	if err := cmp.Or(fetch.scanChunks(chunks), chunks.Close()); err != nil {
-		return nil, err
+		return GarbagePage{}, err
 	}
 	if !fetch.hasEnded() && owned.Last != requested.Last {
 		fetch.endBefore(recordID{routingKey: owned.Last.Next()})
 	}
-	return fetch.response.Envelope(), nil
+	if err := fetch.markObsoleteRecords(isOverdue); err != nil {
+		return GarbagePage{}, err
+	}
+	return fetch.buildPage(scope.Deliveries), nil
+}
+
+// markObsoleteRecords reads each key once, however many records it has in the page.
+func (f *garbageFetch) markObsoleteRecords(isOverdue func() bool) error {
+	type objectAddress struct {
+		routingKey routing.Key
+		key        string
+	}
+	unchecked := map[objectAddress][]*dueRecord{}
+	for _, record := range f.records {
+		address := objectAddress{record.id.routingKey, record.key}
+		unchecked[address] = append(unchecked[address], record)
+	}
+	var bucket bucketReader
+	for i, record := range f.records {
+		address := objectAddress{record.id.routingKey, record.key}
+		if record.key == "" || unchecked[address] == nil {
+			continue
+		}
+		if i > 0 && isOverdue() {
+			f.records = f.records[:i]
+			f.endBefore(record.id)
+			return nil
+		}
+		if !bucket.isStored() || bucket.routingKey != address.routingKey {
+			if err := bucket.load(f.view, address.routingKey); err != nil {
+				return err
+			}
+		}
+		if err := bucket.markObsoleteRecords(record.key, unchecked[address]); err != nil {
+			return err
+		}
+		delete(unchecked, address)
+	}
+	return nil
+}
+
+// markObsoleteRecords checks records, which all belong to key.
+func (b *bucketReader) markObsoleteRecords(key string, records []*dueRecord) error {
+	states := locationStates{}
+	for _, record := range records {
+		states.track(record.message.Location)
+	}
+	err := cmp.Or(b.findReferences(key, states), b.findReleases(key, states))
+	for _, record := range records {
+		state := states[string(record.message.Location)]
+		record.isObsolete = state.isReferenced || state.lastRelease.isAfter(record.id.position())
+	}
+	return err
+}
+
+func (f *garbageFetch) buildPage(deliveries *Deliveries) GarbagePage {
+	page := GarbagePage{Response: &cellindexv1.FetchGarbageResponse{NextCursor: f.nextCursor}}
+	for _, record := range f.records {
+		if record.isObsolete {
+			page.ObsoleteIDs = append(page.ObsoleteIDs, record.message.RecordId)
+			continue
+		}
+		page.Response.Records = append(page.Response.Records, record.message)
+		deliveries.add(record.id, record.key, record.message.Location)
+	}
+	return page
 }
 
 func parseGarbagePosition(request *cellindexv1.FetchGarbageRequest) (routing.Span, recordID, error) {
@@ -62,9 +151,9 @@ func parseGarbagePosition(request *cellindexv1.FetchGarbageRequest) (routing.Spa
 	return span, start, err
 }
 
-func (f *garbageFetch) endBefore(next recordID) { f.response.NextCursor = next.encode() }
+func (f *garbageFetch) endBefore(next recordID) { f.nextCursor = next.encode() }
 
-func (f *garbageFetch) hasEnded() bool { return f.response.NextCursor != nil }
+func (f *garbageFetch) hasEnded() bool { return f.nextCursor != nil }
 
 func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 	var chunk garbageChunk
@@ -100,16 +189,20 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 		if item.ordinal < first.ordinal || f.hasEnded() {
 			continue
 		}
-		owner := bucketID{first.routingKey, item.generation}.String()
+		owner, key := bucketID{first.routingKey, item.generation}.String(), string(item.key)
 		addRecord := func(partNumber int32, location []byte, size int64) {
 			id := recordID{first.routingKey, first.chunk, item.ordinal, partNumber}
-			if len(f.response.Records) == f.limit {
+			if len(f.records) == f.limit {
 				f.endBefore(id)
 				return
 			}
-			f.response.Records = append(f.response.Records, &cellindexv1.GarbageRecord{
-				RecordId: id.encode(), BucketId: owner, Location: bytes.Clone(location), Size: size, CreationTimeMs: chunk.wallTimeMs,
-			})
+			f.records = append(f.records, &dueRecord{id: id, key: key, message: &cellindexv1.GarbageRecord{
+				RecordId:       id.encode(),
+				BucketId:       owner,
+				Location:       bytes.Clone(location),
+				Size:           size,
+				CreationTimeMs: chunk.wallTimeMs,
+			}})
 		}
 		if item.upload == 0 {
 			addRecord(0, item.location, item.records.bytes)
@@ -120,7 +213,8 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 			firstPart = max(firstPart, first.partNumber)
 		}
 		err := partSet{f.view, first.routingKey, item.upload}.scan(firstPart, func(part *partRecord) error {
-			if addRecord(part.number, part.location, part.size); f.hasEnded() {
+			addRecord(part.number, part.location, part.size)
+			if f.hasEnded() {
 				return kv.ErrStopScan
 			}
 			return nil

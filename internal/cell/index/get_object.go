@@ -56,12 +56,16 @@ func (r *Reader) findRequestedEntry(view kv.Reader, routingKey routing.Key, requ
 	return bucket.findEntry(request.Key, request.VersionId)
 }
 
-func (e *entry) checkReadConditions(request *cellindexv1.GetObjectRequest) error {
-	markerReason := cellindexv1.Error_NO_SUCH_KEY
-	if request.VersionId != "" {
-		markerReason = cellindexv1.Error_METHOD_NOT_ALLOWED
+// checkIsReadable returns S3's error for a GET of a missing entry or a delete marker.
+func (e *entry) checkIsReadable(key, versionID string) error {
+	if versionID != "" {
+		return e.checkIsObject(key, versionID, cellindexv1.Error_METHOD_NOT_ALLOWED)
 	}
-	if err := e.checkIsObject(request.Key, request.VersionId, markerReason); err != nil {
+	return e.checkIsObject(key, versionID, cellindexv1.Error_NO_SUCH_KEY)
+}
+
+func (e *entry) checkReadConditions(request *cellindexv1.GetObjectRequest) error {
+	if err := e.checkIsReadable(request.Key, request.VersionId); err != nil {
 		return err
 	}
 	if err := e.checkIfMatch(request.Key, request.VersionId, request.IfMatch); err != nil {
@@ -80,6 +84,7 @@ func (v *version) describe(key string, object *cellindexv1.Object) error {
 	object.Location = v.location
 	object.LastModifiedMs = v.lastModifiedMs
 	object.PartCount = int32(v.partCount)
+	object.WriteId = int64(v.writeID())
 	object.ContentType = decoded.contentType
 	object.SystemMetadata = decoded.system
 	object.UserMetadata = decoded.user

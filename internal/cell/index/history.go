@@ -1,6 +1,8 @@
 package index
 
 import (
+	"bytes"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 )
@@ -139,7 +141,10 @@ func (b *bucketWriter) deleteEntry(key string, deleted *entry) {
 func (b *bucketWriter) addVersion(key string, latest entry, next *version) error {
 	next.lastModifiedMs = b.wallTimeMs
 	next.isNull = b.versioning != cellindexv1.Bucket_ENABLED
-	if b.versioning != cellindexv1.Bucket_UNVERSIONED {
+	if latest.found {
+		b.reserveWriteID(&latest.version)
+	}
+	if b.versioning != cellindexv1.Bucket_UNVERSIONED || next.writeID() <= b.lastSequence {
 		next.sequence = b.allocateSequence()
 	}
 	if latest.found {
@@ -151,6 +156,12 @@ func (b *bucketWriter) addVersion(key string, latest entry, next *version) error
 	return nil
 }
 
+// reserveWriteID gives every later write a higher ID than replaced, also within
+// the same millisecond or after the wall clock has gone back.
+func (b *bucketWriter) reserveWriteID(replaced *version) {
+	b.lastSequence = max(b.lastSequence, replaced.writeID())
+}
+
 // supersedeLatest moves latest into the history, and removes the null entry if next replaces it.
 func (b *bucketWriter) supersedeLatest(key string, latest entry, next *version) error {
 	if latest.isDeleteMarker == next.isDeleteMarker {
@@ -159,7 +170,9 @@ func (b *bucketWriter) supersedeLatest(key string, latest entry, next *version) 
 		b.deleteEntry(key, &latest)
 	}
 	if next.isNull && latest.isNull {
-		b.discardVersion(&latest.version)
+		if latest.partCount > 0 || !bytes.Equal(latest.location, next.location) {
+			b.discardVersion(key, &latest.version)
+		}
 		return nil
 	}
 	latest.isLatest = false
@@ -178,17 +191,12 @@ func (b *bucketWriter) supersedeLatest(key string, latest entry, next *version) 
 // older entry takes its role.
 func (b *bucketWriter) removeVersion(key string, removed *entry) error {
 	b.deleteEntry(key, removed)
-	b.discardVersion(&removed.version)
-	if !removed.isLatest || removed.sequence == 0 {
+	b.reserveWriteID(&removed.version)
+	b.discardVersion(key, &removed.version)
+	if !removed.isLatest {
 		return nil
 	}
-	// Starting at the removed sequence skips the tombstones of newer entries, so
-	// that deleting a long history newest first takes linear time.
-	var promoted entry
-	err := b.scanHistory(key, removed.sequence, func(older *version) error {
-		promoted = entry{version: older.clone(), found: true}
-		return kv.ErrStopScan
-	})
+	promoted, err := b.findOlderEntry(key, removed.sequence, b.lookahead)
 	if err != nil || !promoted.found {
 		return err
 	}

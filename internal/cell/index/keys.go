@@ -19,6 +19,7 @@ import (
 //	part        upload sequence, part number    partRecord; manifest at number 0
 //	completion  upload sequence                 completionRecord
 //	garbage     sequence                        garbageChunk
+//	release     see release.go                  none
 //
 // Integers are big-endian. A shifted key has 1 added to each byte, which frees
 // 0x00 as a terminator and preserves the order. UTF-8 has no byte above 0xf4,
@@ -33,6 +34,7 @@ const (
 	partKeyspace
 	completionKeyspace
 	garbageKeyspace
+	releaseKeyspace
 )
 
 const (
@@ -65,7 +67,10 @@ const manifestPartNumber = 0
 // Keyspaces returns the first byte of every storage key of the index. A routing
 // key follows it, so the data of a span is one range in each keyspace.
 func Keyspaces() []byte {
-	return []byte{bucketKeyspace, currentKeyspace, historyKeyspace, uploadKeyspace, partKeyspace, completionKeyspace, garbageKeyspace}
+	return []byte{
+		bucketKeyspace, currentKeyspace, historyKeyspace, uploadKeyspace,
+		partKeyspace, completionKeyspace, garbageKeyspace, releaseKeyspace,
+	}
 }
 
 type text interface{ string | []byte }

@@ -28,4 +28,6 @@ const (
 	// maxUploadsAbortedByDeletion bounds the time for which DeleteBucket delays
 	// the other mutations of its cell.
 	maxUploadsAbortedByDeletion = 100_000
+	// maxAbortedKeysSize bounds the log entry of DeleteBucket, whose garbage items hold the keys.
+	maxAbortedKeysSize = 16 << 20
 )

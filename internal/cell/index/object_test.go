@@ -31,21 +31,24 @@ func TestVersionKeepsEveryAttributeAndInheritsNone(t *testing.T) {
 		Expires: "0", Checksum: "crc32:AAAA", StorageClass: "COLD", Owner: "alice",
 	}
 	tags := []*pb.Tag{{Key: "z", Value: "1"}, {Key: "a"}}
-	f.execute(&pb.PutObjectRequest{
+	writeID := f.execute(&pb.PutObjectRequest{
 		Key: "k", Size: 7, Etag: "e", Location: []byte{0, 1}, ContentType: "application/x-rare",
 		SystemMetadata: system, UserMetadata: map[string]string{"Color": "Red", "empty": ""}, Tags: tags,
-	})
+	}).GetPutObject().WriteId
 	now := f.scope.WallTime.UnixMilli()
 	requireEqualMessages(t, &pb.Object{
 		Key: "k", VersionId: "null", Size: 7, Etag: "e", Location: []byte{0, 1}, LastModifiedMs: now, ContentType: "application/x-rare",
 		SystemMetadata: system, UserMetadata: map[string]string{"color": "Red", "empty": ""}, Tags: tags,
+		WriteId: writeID,
 	}, f.getObject("k", ""))
-	requireEqualMessages(t,
-		&pb.ObjectSummary{Key: "k", VersionId: "null", Size: 7, Etag: "e", LastModifiedMs: now, StorageClass: "COLD", Owner: "alice"},
-		f.execute(&pb.ListObjectsRequest{}).GetListObjects().Objects[0])
+	requireEqualMessages(t, &pb.ObjectSummary{
+		Key: "k", VersionId: "null", Size: 7, Etag: "e", LastModifiedMs: now, StorageClass: "COLD", Owner: "alice",
+		WriteId: writeID,
+	}, f.execute(&pb.ListObjectsRequest{}).GetListObjects().Objects[0])
 
 	f.execute(&pb.PutObjectRequest{Key: "k"})
-	requireEqualMessages(t, &pb.Object{Key: "k", VersionId: "null", LastModifiedMs: now}, f.getObject("k", ""))
+	expected := &pb.Object{Key: "k", VersionId: "null", LastModifiedMs: now, WriteId: writeID + 1}
+	requireEqualMessages(t, expected, f.getObject("k", ""))
 }
 
 func TestETagIsReturnedAsWrittenAndComparedWithoutQuotes(t *testing.T) {

@@ -1,6 +1,10 @@
 package index
 
-import cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+import (
+	"cmp"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
 
 // matchesCondition reports whether e is an object that has the ETag condition,
 // which may be the wildcard.
@@ -46,4 +50,23 @@ func (e *entry) checkWriteConditions(key, ifMatch, ifNoneMatch string) error {
 		return err
 	}
 	return e.checkIfNoneMatch(key, ifNoneMatch, cellindexv1.Error_PRECONDITION_FAILED)
+}
+
+func (e *entry) checkDeleteConditions(requested *deletion) error {
+	checkAttribute := func(name string, expected *int64, actual int64) error {
+		if expected == nil {
+			return nil
+		}
+		err := e.checkIsObject(requested.key, requested.versionID, cellindexv1.Error_NO_SUCH_KEY)
+		if err != nil || actual == *expected {
+			return err
+		}
+		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"key %s has %s %d, but if_match_%s is %d", quoteValue(requested.key), name, actual, name, *expected)
+	}
+	return cmp.Or(
+		e.checkIfMatch(requested.key, requested.versionID, requested.ifMatch),
+		checkAttribute("size", requested.ifSize, e.size),
+		checkAttribute("last_modified_ms", requested.ifLastModifiedMs, e.lastModifiedMs),
+		checkAttribute("write_id", requested.ifWriteID, int64(e.writeID())))
 }

@@ -33,6 +33,10 @@ type Prefetcher struct {
 // mutation, so that they are cached by the time of the ordered step. It ignores
 // errors, which Evaluate meets again.
 func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request) {
+	if acknowledgement := request.GetAcknowledgeGarbage(); acknowledgement != nil {
+		prefetchChunks(reader, acknowledgement)
+		return
+	}
 	var bucket bucketReader
 	if !p.openBucket(&bucket, reader, routingKey) {
 		return
@@ -48,6 +52,8 @@ func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request 
 		}
 	case *cellindexv1.Request_PutObjectTagging:
 		bucket.prefetchEntry(body.PutObjectTagging.Key, body.PutObjectTagging.VersionId)
+	case *cellindexv1.Request_UpdateObjectLocation:
+		_, _, _ = bucket.findExpectedLocation(body.UpdateObjectLocation)
 	case *cellindexv1.Request_UploadPart:
 		if upload, err := bucket.findUpload(body.UploadPart.Key, body.UploadPart.UploadId); err == nil {
 			_, _, _ = bucket.openParts(upload.sequence).find(body.UploadPart.PartNumber)

@@ -21,15 +21,7 @@ func TestIndexMatchesModel(t *testing.T) {
 		c := &comparison{fixture: newFixture(t), model: newModel()}
 		c.keys = rapid.SliceOfN(generateText(1, 4), 1, 6).Draw(t, "keys")
 		t.Repeat(map[string]func(*rapid.T){
-			"mutate": func(t *rapid.T) {
-				mutations := []func(*rapid.T){
-					c.comparePut, c.compareDelete, c.comparePut, c.changeVersioning, c.comparePut, c.compareDelete,
-					c.compareTagging, c.compareUploadPart, c.compareUploadPart, c.compareCompletion, c.compareAbort,
-				}
-				for range rapid.IntRange(1, 8).Draw(t, "batch size") {
-					mutations[rapid.IntRange(0, len(mutations)-1).Draw(t, "mutation")](t)
-				}
-			},
+			"mutate":        c.compareMutations,
 			"get":           c.compareGet,
 			"list objects":  c.compareListObjects,
 			"list versions": c.compareListVersions,
@@ -46,6 +38,26 @@ type comparison struct {
 	*model
 	keys          []string
 	locationCount int
+	// reusedLocationCount, unless it is 0, is the number of locations that each key uses.
+	reusedLocationCount int
+}
+
+// compareMutations evaluates a batch, sometimes with a Lookahead that has been kept since an earlier one.
+func (c *comparison) compareMutations(t *rapid.T) {
+	if rapid.Bool().Draw(t, "look ahead") {
+		c.evaluator.Flush(c.store)
+		request := addressRequest(&pb.DeleteObjectRequest{Key: c.drawKey(t), VersionId: "null"})
+		lookahead, err := LookAhead(c.store, c.buildScope(request).Key, request)
+		require.NoError(t, err)
+		c.scope.Lookahead = lookahead
+	}
+	mutations := []func(*rapid.T){
+		c.comparePut, c.compareDelete, c.comparePut, c.changeVersioning, c.comparePut, c.compareDelete,
+		c.compareTagging, c.compareUploadPart, c.compareUploadPart, c.compareCompletion, c.compareAbort,
+	}
+	for range rapid.IntRange(1, 8).Draw(t, "batch size") {
+		mutations[rapid.IntRange(0, len(mutations)-1).Draw(t, "mutation")](t)
+	}
 }
 
 // generateText uses few characters, so that keys, prefixes and delimiters overlap.
@@ -70,7 +82,10 @@ func drawCondition(t *rapid.T) string {
 	return rapid.SampledFrom(append([]string{"", "", "", "", "*"}, modelETags...)).Draw(t, "condition")
 }
 
-func (c *comparison) allocateExtent() extent {
+func (c *comparison) drawExtent(t *rapid.T, key string) extent {
+	if c.reusedLocationCount > 0 {
+		return extent{fmt.Sprint(key, rapid.IntRange(1, c.reusedLocationCount).Draw(t, "location")), minPartSize}
+	}
 	c.locationCount++
 	return extent{fmt.Sprint("location-", c.locationCount), minPartSize + int64(c.locationCount)}
 }
@@ -95,9 +110,10 @@ func (c *comparison) changeVersioning(t *rapid.T) {
 }
 
 func (c *comparison) comparePut(t *rapid.T) {
-	offered := c.allocateExtent()
+	key := c.drawKey(t)
+	offered := c.drawExtent(t, key)
 	request := &pb.PutObjectRequest{
-		Key: c.drawKey(t), Etag: rapid.SampledFrom(modelETags).Draw(t, "ETag"),
+		Key: key, Etag: rapid.SampledFrom(modelETags).Draw(t, "ETag"),
 		Size: offered.size, Location: []byte(offered.location), IfMatch: drawCondition(t),
 	}
 	if rapid.Bool().Draw(t, "negated") {
@@ -155,7 +171,8 @@ func (c *comparison) drawUpload(t *rapid.T) *modelEntry {
 }
 
 func (c *comparison) compareUploadPart(t *rapid.T) {
-	upload, number, offered := c.drawUpload(t), rapid.Int32Range(1, 3).Draw(t, "part number"), c.allocateExtent()
+	upload, number := c.drawUpload(t), rapid.Int32Range(1, 3).Draw(t, "part number")
+	offered := c.drawExtent(t, upload.key)
 	request := newPart(upload.id, number, offered.location)
 	request.Key, request.Size = upload.key, offered.size
 	c.execute(request)
@@ -204,6 +221,7 @@ func (c *comparison) compareGet(t *rapid.T) {
 	}
 	requireEqualMessages(t, &pb.Object{
 		Key: key, VersionId: target.id, Etag: target.etag, Size: target.sumSizes(), Tags: target.tags,
+		WriteId:  actual.Object.WriteId,
 		Location: []byte(target.extents[0].location), PartCount: int32(len(actual.Parts)), LastModifiedMs: c.scope.WallTime.UnixMilli(),
 	}, actual.Object)
 	if _, isSingle := target.extents[0]; !isSingle {
@@ -269,7 +287,7 @@ func (c *comparison) compareListVersions(t *rapid.T) {
 	for _, listed := range actual.Versions {
 		source := c.findEntry(listed.Key, listed.VersionId)
 		requireEqualMessages(t, &pb.ObjectSummary{
-			Key: source.key, VersionId: source.id, Etag: source.etag, Size: source.sumSizes(),
+			Key: source.key, VersionId: source.id, Etag: source.etag, Size: source.sumSizes(), WriteId: listed.WriteId,
 			IsLatest: c.isLatest(source), DeleteMarker: source.isDeleteMarker, LastModifiedMs: c.scope.WallTime.UnixMilli(),
 		}, listed)
 	}

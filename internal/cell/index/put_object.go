@@ -30,5 +30,6 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 	reply := new(putObjectReply)
 	reply.envelope.Body, reply.body.PutObject = &reply.body, &reply.response
 	reply.response.VersionId, reply.response.LastModifiedMs = next.formatID(), next.lastModifiedMs
+	reply.response.WriteId = int64(next.writeID())
 	return &reply.envelope, nil
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-// Reader answers the requests that are not mutations. The zero Reader is ready
-// for concurrent use.
+// Reader answers the requests other than mutations and FetchGarbage. The zero
+// Reader is ready for concurrent use.
 type Reader struct {
 	names nameCache
 }
@@ -25,8 +25,6 @@ func (r *Reader) Read(view kv.Reader, scope Scope, request *cellindexv1.Request)
 		return r.listObjects(view, scope.Key, body.ListObjects)
 	case *cellindexv1.Request_ListBuckets:
 		return listBuckets(view, scope, body.ListBuckets)
-	case *cellindexv1.Request_FetchGarbage:
-		return fetchGarbage(view, scope, body.FetchGarbage)
 	case *cellindexv1.Request_ResolveLocation:
 		return resolveLocation(view, scope, body.ResolveLocation)
 	}

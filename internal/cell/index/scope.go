@@ -27,6 +27,13 @@ type Scope struct {
 	MinIdentifier uint64
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
+	// OmitsGarbageKeys makes a mutation write garbage items in format version 1,
+	// because a member of the cell may not read a later one.
+	OmitsGarbageKeys bool
+	// Deliveries may be nil. FetchGarbage adds to it, and mutations consult it.
+	Deliveries *Deliveries
+	// Lookahead may be nil. It spares a deletion the scan of a key's history.
+	Lookahead Lookahead
 	// Only ListBuckets uses BucketCache, which may be nil, and the Revision of its kv.Reader.
 	BucketCache *BucketCache
 	Revision    Revision

@@ -82,7 +82,7 @@ func (f *fixture) executeOn(store *instrumentedStore, body pb.RequestBody) (err 
 		_, err = f.evaluator.Evaluate(store, f.buildScope(request), request)
 		f.evaluator.Flush(store)
 	} else {
-		_, err = f.reader.Read(store, f.buildScope(request), request)
+		_, err = f.read(store, f.buildScope(request), request)
 	}
 	return err
 }
@@ -96,7 +96,7 @@ func (f *fixture) measureCost(body pb.RequestBody) storageCost {
 func TestStorageCostOfCommonCalls(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, storageCost{getCount: 2, writeCount: 2}, f.measureCost(newPut("k", "A")))
-	require.Equal(t, storageCost{getCount: 2, writeCount: 3}, f.measureCost(newPut("k", "B")))
+	require.Equal(t, storageCost{getCount: 2, writeCount: 4}, f.measureCost(newPut("k", "B")))
 	require.Equal(t, storageCost{getCount: 2}, f.measureCost(&pb.GetObjectRequest{Key: "k"}))
 	require.Equal(t, storageCost{getCount: 1}, f.measureCost(&pb.GetObjectRequest{Key: "k"}))
 	f.enableVersioning()

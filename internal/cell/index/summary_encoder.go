@@ -25,6 +25,7 @@ const (
 	summaryOwnerField
 	summaryIsLatestField
 	summaryDeleteMarkerField
+	summaryWriteIDField
 )
 
 // summaryEncoder writes the summaries of a page in the wire format, straight from
@@ -71,7 +72,8 @@ func (e *summaryEncoder) addSummary(key []byte, source *version, isLatest bool) 
 	summary = appendTextField(summary, summaryStorageClassField, storageClass)
 	summary = appendTextField(summary, summaryOwnerField, owner)
 	summary = appendBoolField(summary, summaryIsLatestField, isLatest)
-	e.summary = appendBoolField(summary, summaryDeleteMarkerField, source.isDeleteMarker)
+	summary = appendBoolField(summary, summaryDeleteMarkerField, source.isDeleteMarker)
+	e.summary = appendIntegerField(summary, summaryWriteIDField, int64(source.writeID()))
 	e.encoded = appendTextField(e.encoded, summariesField, e.summary)
 }
 

@@ -1,6 +1,9 @@
 package index
 
 import (
+	"bytes"
+	"cmp"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -71,7 +74,9 @@ func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cell
 	growth := tally{1, request.Size}
 	if found {
 		growth.subtract(tally{1, replaced.size})
-		b.discardLocation(b.generation, replaced.location, replaced.size)
+	}
+	if !bytes.Equal(replaced.location, request.Location) {
+		b.discardLocation(request.Key, replaced.location, replaced.size)
 	}
 	part := partRecord{
 		size:           request.Size,
@@ -94,23 +99,31 @@ func (b *bucketWriter) abortMultipartUpload(request *cellindexv1.AbortMultipartU
 		return nil, err
 	}
 	b.closeUpload(request.Key, &upload)
-	b.discardParts(upload.sequence, upload.parts)
+	b.discardParts(request.Key, upload.sequence, upload.parts)
 	return (&cellindexv1.AbortMultipartUploadResponse{}).Envelope(), nil
 }
 
 func (b *bucketWriter) abortAllUploads() error {
 	bounds := encodeSpanRange(uploadKeyspace, routing.SingleKeySpan(b.routingKey))
-	var uploads []uploadRecord
-	err := kv.Scan(b.reader, bounds, func(_, value []byte) error {
+	var uploads []garbageItem
+	keysSize := 0
+	err := kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
+		key, _, keyErr := decodeShiftedKey(nil, storageKey)
 		upload, err := decodeUpload(value)
-		uploads = append(uploads, upload)
-		return err
+		uploads = append(uploads, garbageItem{key: key, upload: upload.sequence, records: upload.parts})
+		keysSize += len(key)
+		if keysSize > maxAbortedKeysSize {
+			return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
+				"the keys of the open uploads in bucket %q exceed the %d bytes that deletion aborts",
+				b.name, maxAbortedKeysSize)
+		}
+		return cmp.Or(keyErr, err)
 	})
 	if err != nil {
 		return err
 	}
-	for _, upload := range uploads {
-		b.discardParts(upload.sequence, upload.parts)
+	for _, aborted := range uploads {
+		b.discardParts(string(aborted.key), aborted.upload, aborted.records)
 	}
 	b.usage.uploadCount, b.usage.parts = 0, tally{}
 	return b.clearKeyspace(uploadKeyspace, int64(len(uploads)))

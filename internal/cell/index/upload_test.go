@@ -60,13 +60,13 @@ func TestUploadFixesAttributesAndIsOrderedByItsCompletion(t *testing.T) {
 	f.requireRejection(pb.Error_NO_SUCH_KEY, &pb.GetObjectRequest{Key: "k"})
 	require.Empty(t, f.execute(&pb.ListObjectVersionsRequest{}).GetListObjectVersions().Versions)
 
-	f.putObject("k", "B")
+	replaced := f.execute(newPut("k", "B")).GetPutObject()
 	completion := newCompletion(uploadID, map[int32]string{1: "b"})
 	completion.Checksum = "sum"
 	f.execute(completion)
 	requireEqualMessages(t, &pb.Object{
 		Key: "k", VersionId: "null", Size: minPartSize, Etag: "ecaff4cba345cf6ede5325370fefe713-1", PartCount: 1,
-		LastModifiedMs: f.scope.WallTime.UnixMilli(), ContentType: "video/mp4",
+		LastModifiedMs: f.scope.WallTime.UnixMilli(), ContentType: "video/mp4", WriteId: replaced.WriteId + 1,
 		UserMetadata: creation.UserMetadata, Tags: creation.Tags, SystemMetadata: &pb.SystemMetadata{Checksum: "sum"},
 	}, f.getObject("k", ""))
 	require.Equal(t, []string{"B"}, f.listGarbageLocations())
@@ -136,6 +136,7 @@ func TestCompletionCanBeRepeatedDuringItsRetention(t *testing.T) {
 
 	f.scope.Time += time.Nanosecond
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, completion)
+	parts[1] = "C"
 	f.execute(newCompletion(f.uploadParts(parts), parts))
 	f.deleteObject("k", "")
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
@@ -192,7 +193,7 @@ func TestObjectWithTheMaximumPartCount(t *testing.T) {
 	require.Equal(t, "9999 10000", formatLocations(f.readRange(9998*minPartSize, 0)))
 
 	cost := f.measureCost(&pb.DeleteObjectRequest{Key: "k"})
-	require.Equal(t, storageCost{getCount: 2, writeCount: 4}, cost)
+	require.Equal(t, storageCost{getCount: 2, writeCount: 5}, cost)
 	require.Equal(t, slices.Sorted(maps.Values(parts)), f.listGarbageLocations())
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
 	requireEqualMessages(t, &pb.GetBucketUsageResponse{}, f.getUsage())

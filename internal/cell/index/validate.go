@@ -83,6 +83,8 @@ func checkBucketRequest(request *cellindexv1.Request) error {
 		return cmp.Or(checkVersionAddress(m.Key, m.VersionId), checkTags(m.Tags))
 	case *cellindexv1.Request_GetObjectTagging:
 		return checkVersionAddress(body.GetObjectTagging.Key, body.GetObjectTagging.VersionId)
+	case *cellindexv1.Request_UpdateObjectLocation:
+		return checkUpdateObjectLocation(body.UpdateObjectLocation)
 	case *cellindexv1.Request_CreateMultipartUpload:
 		m := body.CreateMultipartUpload
 		return cmp.Or(checkKey(m.Key), checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}))
@@ -123,6 +125,15 @@ func checkGetObject(request *cellindexv1.GetObjectRequest) error {
 		checkRange("part_number", int64(request.PartNumber), 0, maxPartNumber),
 		checkNotNegative("range.offset", request.Range.GetOffset()),
 		checkNotNegative("range.length", request.Range.GetLength()))
+}
+
+func checkUpdateObjectLocation(request *cellindexv1.UpdateObjectLocationRequest) error {
+	return cmp.Or(
+		checkVersionAddress(request.Key, request.VersionId),
+		checkSize("expected_location", len(request.ExpectedLocation), 1, maxLocationSize),
+		checkSize("location", len(request.Location), 1, maxLocationSize),
+		checkText("storage_class", request.StorageClass, maxMetadataSize),
+		checkRange("part_number", int64(request.PartNumber), 0, maxPartNumber))
 }
 
 // checkDeleteObjects leaves the syntax of version IDs to the evaluation, which

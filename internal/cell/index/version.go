@@ -1,6 +1,9 @@
 package index
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+)
 
 // version is one entry in the history of a key: an object version or a delete
 // marker. Its slices alias the buffer from which it was decoded.
@@ -92,6 +95,13 @@ func (v *version) decode(encoded []byte) error {
 	}
 	v.attributes = d.readRemainder()
 	return d.finish("version", encoded)
+}
+
+// writeID identifies v among all writes of its key. A version without a sequence
+// derives it from its time, at no cost in storage. addVersion keeps that unique.
+func (v *version) writeID() sequence {
+	const microsecondsPerMillisecond = 1000
+	return cmp.Or(v.sequence, sequence(max(v.lastModifiedMs*microsecondsPerMillisecond, 1)))
 }
 
 // hasID reports whether id, as returned by parseVersionID, identifies v.

@@ -30,6 +30,7 @@ func (w *writer) writeFields(message proto.Message) bool {
 	case *cellindexv1.PutObjectResponse:
 		w.writeString("versionId", message.VersionId)
 		w.writeInt64("lastModifiedMs", message.LastModifiedMs)
+		w.writeInt64("writeId", message.WriteId)
 	case *cellindexv1.ObjectSummary:
 		w.writeSummary(message)
 	case *cellindexv1.ListObjectsResponse:
@@ -63,6 +64,7 @@ func (w *writer) writeObject(object *cellindexv1.Object) {
 	w.writeMap("userMetadata", object.UserMetadata)
 	writeMessages(w, "tags", object.Tags, w.writeTag)
 	w.writeInt32("partCount", object.PartCount)
+	w.writeInt64("writeId", object.WriteId)
 }
 
 func (w *writer) writeSystemMetadata(metadata *cellindexv1.SystemMetadata) {
@@ -107,6 +109,7 @@ func (w *writer) writeSummary(summary *cellindexv1.ObjectSummary) {
 	w.writeString("owner", summary.Owner)
 	w.writeBool("isLatest", summary.IsLatest)
 	w.writeBool("deleteMarker", summary.DeleteMarker)
+	w.writeInt64("writeId", summary.WriteId)
 }
 
 func (w *writer) writeUploadPage(page *cellindexv1.ListMultipartUploadsResponse) {

@@ -74,6 +74,13 @@ func (s *server) GetObjectTagging(ctx context.Context, request *cellindexv1.GetO
 	return response.GetGetObjectTagging(), err
 }
 
+func (s *server) UpdateObjectLocation(
+	ctx context.Context, request *cellindexv1.UpdateObjectLocationRequest,
+) (*cellindexv1.UpdateObjectLocationResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetUpdateObjectLocation(), err
+}
+
 func (s *server) CreateBucket(ctx context.Context, request *cellindexv1.CreateBucketRequest) (*cellindexv1.CreateBucketResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetCreateBucket(), err

@@ -1,0 +1,108 @@
+package index
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func TestReferencedLocationIsNeverDelivered(t *testing.T) {
+	for steps, expected := range map[string][]string{
+		"put:A put:A":                         nil,
+		"put:A delete put:A":                  nil,
+		"put:A put:B put:A":                   {"B"},
+		"put:A put:A delete put:A delete":     {"A"},
+		"enable put:A put:A put:B delete:v2":  nil,
+		"put:A enable put:A suspend delete":   nil,
+		"enable put:A delete:v1 put:A delete": nil,
+	} {
+		h := buildHistory(t, steps)
+		require.Equal(t, expected, h.listGarbageLocations(), steps)
+		require.EqualValues(t, len(expected), h.getUsage().GarbageRecordCount, steps)
+	}
+}
+
+// TestReusedLocationsMatchModel draws the locations of each key from a set of four.
+// A location must be delivered exactly once after its last reference is gone.
+func TestReusedLocationsMatchModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := &comparison{fixture: newFixture(t), model: newModel(), keys: []string{"j", "k"}, reusedLocationCount: 4}
+		t.Repeat(map[string]func(*rapid.T){
+			"mutate": c.compareMutations,
+			"collect": func(t *rapid.T) {
+				for _, holder := range append(c.listVersions(), c.uploads...) {
+					for _, referenced := range holder.extents {
+						delete(c.garbage, referenced.location)
+					}
+				}
+				c.isOverdue = rapid.Bool().Draw(t, "slow disk")
+				require.Equal(t, slices.Sorted(maps.Keys(c.garbage)), c.listGarbageLocations())
+				c.acknowledgeGarbage(c.fetchGarbage(rapid.Int32Range(0, 3).Draw(t, "page size"))...)
+				clear(c.garbage)
+				require.Zero(t, c.getUsage().GarbageRecordCount)
+			},
+		})
+	})
+}
+
+func TestGracePeriodStartsAtTheLastRelease(t *testing.T) {
+	h := buildHistory(t, "put:A delete")
+	h.scope.GarbageGracePeriod = time.Hour
+	require.Empty(t, h.listGarbageLocations())
+	h.scope.Time += time.Hour - 1
+	h.applySteps("put:A delete")
+	h.scope.Time++
+	require.Empty(t, h.listGarbageLocations())
+	h.scope.Time += time.Hour
+	require.Equal(t, []string{"A"}, h.listGarbageLocations())
+}
+
+func TestDeliveredLocationIsRejectedUntilItsAcknowledgement(t *testing.T) {
+	h := buildHistory(t, "put:A put:B")
+	delivered := h.fetchGarbage(0)
+	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("k", "A"))
+	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPart(h.createUpload("k"), 1, "A"))
+	h.requireRejection(pb.Error_LOCATION_COLLECTED, newUpdate("B", "A"))
+	require.EqualValues(t, 1, h.getUsage().GarbageRecordCount)
+
+	remembered := h.scope.Deliveries
+	h.scope.Deliveries = nil // Another cell takes the acknowledgement.
+	h.acknowledgeGarbage(delivered...)
+	h.scope.Deliveries = remembered
+	h.applySteps("put:A delete put:A")
+}
+
+func (f *fixture) newResolution(location string) *pb.ResolveLocationRequest {
+	return &pb.ResolveLocationRequest{BucketId: f.bucketID, Key: "k", Location: []byte(location), WriteDeadline: 1}
+}
+
+func TestGarbageOfFormatVersion1IsResolvedAndDelivered(t *testing.T) {
+	h := buildHistory(t, "")
+	h.scope.OmitsGarbageKeys = true
+	h.applySteps("put:A put:B")
+	h.scope.OmitsGarbageKeys = false
+	h.applySteps("delete")
+	for _, location := range []string{"A", "B"} {
+		actual := h.execute(h.newResolution(location)).GetResolveLocation()
+		require.Equal(t, pb.ResolveLocationResponse_GARBAGE, actual.State)
+	}
+	require.Equal(t, []string{"A", "B"}, h.listGarbageLocations())
+	h.acknowledgeGarbage(h.fetchGarbage(0)...)
+	require.Equal(t, 1, h.moveToNewStore())
+}
+
+func TestResolveLocationCostIgnoresOtherGarbage(t *testing.T) {
+	h := buildHistory(t, "put:A put:B")
+	expected := h.measureCost(h.newResolution("Z"))
+	for i := range 1000 {
+		h.putObject("k", fmt.Sprint(i))
+	}
+	require.Equal(t, expected, h.measureCost(h.newResolution("Z")))
+}

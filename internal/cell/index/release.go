@@ -1,0 +1,113 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// A release is the removal of a reference, which a garbage item records. The
+// release keyspace indexes those items by object key. It has one storage key per
+// item, written and deleted without a read, with one of these suffixes:
+//
+//	key hash, locationRelease, location hash,   ^chunk, ^ordinal
+//	key hash, uploadRelease,   upload sequence, ^chunk, ^ordinal
+//
+// A collision of both hashes could only keep a location from being freed.
+const (
+	locationRelease byte = iota
+	uploadRelease
+
+	releaseSuffixSize = 8 + 1 + 8 + 8 + 1
+)
+
+// recordPosition orders the garbage records of a routing key. The zero position precedes all records.
+type recordPosition struct {
+	chunk      sequence
+	ordinal    byte
+	partNumber int32
+}
+
+func (id recordID) position() recordPosition {
+	return recordPosition{id.chunk, id.ordinal, id.partNumber}
+}
+
+func (p recordPosition) isAfter(other recordPosition) bool {
+	return cmp.Or(
+		cmp.Compare(p.chunk, other.chunk),
+		cmp.Compare(p.ordinal, other.ordinal),
+		cmp.Compare(p.partNumber, other.partNumber)) > 0
+}
+
+func encodeReleasePrefix(routingKey routing.Key, keyHash uint64, kind byte) []byte {
+	prefix := encodeKeyPrefix(releaseKeyspace, routingKey, releaseSuffixSize)
+	return append(binary.BigEndian.AppendUint64(prefix, keyHash), kind)
+}
+
+func encodeReleaseKey(routingKey routing.Key, chunk sequence, item *garbageItem) []byte {
+	kind, subject := uploadRelease, uint64(item.upload)
+	if item.upload == 0 {
+		kind, subject = locationRelease, xxhash.Sum64(item.location)
+	}
+	encoded := binary.BigEndian.AppendUint64(encodeReleasePrefix(routingKey, xxhash.Sum64(item.key), kind), subject)
+	return append(binary.BigEndian.AppendUint64(encoded, ^uint64(chunk)), ^item.ordinal)
+}
+
+// scanReleases visits the releases below prefix. subject is the location hash or the upload sequence.
+func (b *bucketReader) scanReleases(prefix []byte, visit func(subject uint64, item recordPosition) error) error {
+	return kv.Scan(b.reader, kv.PrefixRange(prefix), func(storageKey, _ []byte) error {
+		if len(storageKey) != keyPrefixSize+releaseSuffixSize {
+			return newCorruptionError("release key", storageKey)
+		}
+		suffix := storageKey[keyPrefixSize+8+1:]
+		item := recordPosition{chunk: sequence(^binary.BigEndian.Uint64(suffix[8:])), ordinal: ^suffix[16]}
+		return visit(binary.BigEndian.Uint64(suffix), item)
+	})
+}
+
+// findReleases sets lastRelease in states from the garbage items of key.
+func (b *bucketReader) findReleases(key string, states locationStates) error {
+	keyHash := xxhash.Sum64String(key)
+	for location, state := range states {
+		prefix := encodeReleasePrefix(b.routingKey, keyHash, locationRelease)
+		prefix = binary.BigEndian.AppendUint64(prefix, xxhash.Sum64String(location))
+		err := b.scanReleases(prefix, func(_ uint64, newest recordPosition) error {
+			state.addRelease(newest)
+			return kv.ErrStopScan
+		})
+		if err != nil {
+			return err
+		}
+	}
+	prefix := encodeReleasePrefix(b.routingKey, keyHash, uploadRelease)
+	return b.scanReleases(prefix, func(upload uint64, item recordPosition) error {
+		return b.visitLocations(nil, sequence(upload), states.newReleaseVisitor(item))
+	})
+}
+
+// findReleasesWithoutKey is findReleases for the items of format version 1, which
+// have no index. They precede all other items, and are gone once they are collected.
+func (b *bucketReader) findReleasesWithoutKey(states locationStates) error {
+	var chunk garbageChunk
+	bounds := encodeSpanRange(garbageKeyspace, routing.SingleKeySpan(b.routingKey))
+	return kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
+		_, number, err := decodeSequenceKey(storageKey)
+		if err := cmp.Or(err, chunk.decode(value)); err != nil {
+			return err
+		}
+		for _, item := range chunk.items {
+			if item.hasKey() {
+				return kv.ErrStopScan
+			}
+			visit := states.newReleaseVisitor(recordPosition{chunk: number, ordinal: item.ordinal})
+			if err := b.visitLocations(item.location, item.upload, visit); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

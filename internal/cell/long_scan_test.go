@@ -1,0 +1,65 @@
+package cell_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
+)
+
+// tombstoneCount exceeds the limit of a foreground scan.
+const tombstoneCount = 5000
+
+func (f *fixture) execute(body cellindexv1.RequestBody) *cellindexv1.Response {
+	return f.requireSuccess(f.newCall(bucketKey, body.Envelope()))
+}
+
+func (f *fixture) deleteAll(objects []*cellindexv1.ObjectIdentifier) (results []*cellindexv1.DeleteResult) {
+	for batch := range slices.Chunk(objects, 1000) {
+		response := f.execute(&cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket, Objects: batch})
+		results = append(results, response.GetDeleteObjects().Results...)
+	}
+	return results
+}
+
+func TestListingCrossesALongRunOfDeletedKeys(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		puts := []*cell.Call{new(f.newPut(bucketKey, "0")), new(f.newPut(bucketKey, "z"))}
+		var deleted []*cellindexv1.ObjectIdentifier
+		for i := range tombstoneCount {
+			put, key := *puts[0], fmt.Sprint("deleted-", i)
+			put.Request = (&cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key}).Envelope()
+			put.Request.SetRequestID(key)
+			put.Request.SetCommitDeadline(puts[0].Request.CommitDeadline() + int64(time.Minute))
+			puts, deleted = append(puts, &put), append(deleted, &cellindexv1.ObjectIdentifier{Key: key})
+		}
+		f.countEntries(puts)
+		f.deleteAll(deleted)
+
+		actual := f.execute(&cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket}).GetListObjects()
+		require.Len(t, actual.Objects, 2)
+		require.False(t, actual.IsTruncated)
+	})
+}
+
+func TestPromotionAcrossPurgedHistoryScansOutsideTheLog(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		expectedID := f.requireSuccess(f.newPut(bucketKey, "k")).GetPutObject().VersionId
+		var markers []*cellindexv1.ObjectIdentifier
+		for _, added := range f.deleteAll(slices.Repeat([]*cellindexv1.ObjectIdentifier{{Key: "k"}}, tombstoneCount)) {
+			markers = append(markers, &cellindexv1.ObjectIdentifier{Key: "k", VersionId: added.DeleteMarkerVersionId})
+		}
+		f.deleteAll(markers[:tombstoneCount-10])
+
+		last := &cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket}
+		last.Objects = markers[tombstoneCount-10:]
+		entryCount := f.countEntries([]*cell.Call{new(f.newCall(bucketKey, last.Envelope()))})
+		require.GreaterOrEqual(t, entryCount, uint64(2), "the first evaluation stops at the scan limit")
+		require.Equal(t, expectedID, f.requireSuccess(f.newGet(bucketKey, "k")).GetGetObject().Object.VersionId)
+	})
+}

@@ -1,0 +1,79 @@
+package cell
+
+import (
+	"sync"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/fairqueue"
+)
+
+const (
+	// foregroundScanLimit is the number of stored keys, deleted ones included, that a
+	// call may step over while other calls wait for it. A full page needs up to half
+	// of that. A call that reaches it starts again in the scanQueue.
+	foregroundScanLimit = 4096
+
+	maxScanWorkerCount = 2
+	// Queued calls count as active in the node's admission control. These limits leave
+	// most of its capacity to other calls.
+	maxQueuedScansPerAccount = 32
+	maxQueuedScanCount       = 96
+)
+
+var errScanQueueFull = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
+	"the call needs a long scan, and too many such calls are queued in the cell")
+
+// scanQueue runs the long scans of a replica on goroutines that no other call waits
+// for. Accounts take turns, with one scan each at a time. It is safe for concurrent use.
+type scanQueue struct {
+	mutex       sync.Mutex
+	waiting     *fairqueue.Queue[*func()]
+	workerCount int
+}
+
+func newScanQueue() *scanQueue { return &scanQueue{waiting: fairqueue.New[*func()](1)} }
+
+// tryEnqueue returns false if the queue is full. It does not block.
+func (q *scanQueue) tryEnqueue(account string, scan func()) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	_, queuedCount := q.waiting.Peek(account)
+	if queuedCount >= maxQueuedScansPerAccount || (queuedCount > 0 && q.waiting.Len() >= maxQueuedScanCount) {
+		return false
+	}
+	q.waiting.Push(account, &scan)
+	if q.workerCount < maxScanWorkerCount && q.waiting.Ready() {
+		q.workerCount++
+		go q.runScans()
+	}
+	return true
+}
+
+func (q *scanQueue) runScans() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.waiting.Ready() {
+		scan, flow := q.waiting.Pop()
+		q.mutex.Unlock()
+		(*scan)()
+		q.mutex.Lock()
+		q.waiting.Release(flow)
+	}
+	q.workerCount--
+}
+
+// continueInBackground queues scan, which may use the store and must complete call.
+// It fails call instead if the queue is full or the replica stops.
+func (c *Cell) continueInBackground(call *Call, scan func()) {
+	isQueued := c.scans.tryEnqueue(call.Request.Account(), func() {
+		if !c.storeUsers.TryRLock() {
+			c.failAsFollower([]*Call{call})
+			return
+		}
+		defer c.storeUsers.RUnlock()
+		scan()
+	})
+	if !isQueued {
+		call.fail(errScanQueueFull)
+	}
+}

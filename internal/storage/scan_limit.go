@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+)
+
+// scanBudget counts the keys that the iterators of a View step over.
+type scanBudget struct {
+	// limit is 0 if scans are unbounded.
+	limit, keyCount int
+}
+
+// SetScanLimit implements kv.ScanLimiter.
+func (v *View) SetScanLimit(keyCount int) { v.budget = scanBudget{limit: keyCount} }
+
+// SetScanLimit implements kv.ScanLimiter.
+func (t *Transaction) SetScanLimit(keyCount int) { t.getView().SetScanLimit(keyCount) }
+
+// scanLimitPanic unwinds Pebble's loop over tombstones, which has no other exit.
+type scanLimitPanic struct{}
+
+// countKey is a pebble.IterOptions.SkipPoint that skips nothing. It is the only
+// code that Pebble calls for a deleted key. Pebble calls it between two steps of
+// its internal iterators, so these can still be closed after the panic.
+func (b *scanBudget) countKey([]byte) bool {
+	b.keyCount++
+	if b.limit > 0 && b.keyCount > b.limit {
+		panic(scanLimitPanic{})
+	}
+	return false
+}
+
+// attachTo makes an iterator with options count against b, if b has a limit.
+func (b *scanBudget) attachTo(options *pebble.IterOptions) {
+	if b.limit > 0 {
+		options.SkipPoint = b.countKey
+	}
+}
+
+// limitedIterator converts a scanLimitPanic to kv.ErrScanLimit.
+type limitedIterator struct {
+	*rangeIterator
+	isStopped bool
+}
+
+func (i *limitedIterator) SeekGE(key []byte) bool {
+	defer i.recoverScanLimit()
+	return !i.isStopped && i.rangeIterator.SeekGE(key)
+}
+
+func (i *limitedIterator) Next() bool {
+	defer i.recoverScanLimit()
+	return !i.isStopped && i.rangeIterator.Next()
+}
+
+func (i *limitedIterator) recoverScanLimit() {
+	switch recovered := recover(); recovered.(type) {
+	case nil:
+	case scanLimitPanic:
+		i.isStopped = true
+	default:
+		panic(recovered)
+	}
+}
+
+// Close requests no sweep after a stop, because the end of the tombstones is unknown.
+func (i *limitedIterator) Close() error {
+	if i.isStopped {
+		return cmp.Or(classifyError(i.Iterator.Close()), kv.ErrScanLimit)
+	}
+	return i.rangeIterator.Close()
+}

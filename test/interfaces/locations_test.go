@@ -1,0 +1,75 @@
+package interfaces
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+)
+
+func TestLocationLifecycleThroughEachInterface(t *testing.T) {
+	t.Parallel()
+	layout := devcluster.Layout{CellCount: 1, GarbageGracePeriod: time.Nanosecond}
+	started := devtest.Start(t, devcluster.Config{Layout: layout})
+	for bucket, call := range map[string]caller{
+		"client": newClientCaller(started.NewClient()),
+		"grpc":   newGRPCCaller(t, started.Nodes[0].Address),
+		"json":   newJSONCaller(t, started.Router.HTTPURL),
+	} {
+		t.Run(bucket, func(t *testing.T) { checkLocationLifecycle(t, call, bucket) })
+	}
+}
+
+func (call caller) requireOutcome(t *testing.T, expected cellindexv1.Error_Reason, body request) response {
+	t.Helper()
+	actual, err := call(t.Context(), body)()
+	require.Equal(t, expected, cellindexv1.AsError(err).GetReason(), "%v: %v", body, err)
+	return actual
+}
+
+func (call caller) execute(t *testing.T, body request) response {
+	t.Helper()
+	return call.requireOutcome(t, cellindexv1.Error_REASON_UNSPECIFIED, body)
+}
+
+// requireDelivery returns the acknowledgement of the region's garbage, which must be expected.
+func (call caller) requireDelivery(t *testing.T, expected ...string) request {
+	var actual []string
+	acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{}
+	for _, record := range call.execute(t, &cellindexv1.FetchGarbageRequest{}).GetFetchGarbage().Records {
+		actual = append(actual, string(record.Location))
+		acknowledgement.RecordIds = append(acknowledgement.RecordIds, record.RecordId)
+	}
+	require.Equal(t, expected, actual)
+	return acknowledgement
+}
+
+func checkLocationLifecycle(t *testing.T, call caller, bucket string) {
+	newWrite := func() request {
+		return &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: "k", Location: []byte("A")}
+	}
+	newDeletion := func(written response) request {
+		writeID := &written.GetPutObject().WriteId
+		return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: "k", IfMatchWriteId: writeID}
+	}
+	call.execute(t, &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+	first, second := call.execute(t, newWrite()), call.execute(t, newWrite())
+	call.requireOutcome(t, cellindexv1.Error_PRECONDITION_FAILED, newDeletion(first))
+	call.execute(t, newDeletion(second))
+	restored := call.execute(t, newWrite())
+	call.requireDelivery(t)
+
+	call.execute(t, &cellindexv1.UpdateObjectLocationRequest{
+		Account: account, Bucket: bucket, Key: "k", ExpectedLocation: []byte("A"), Location: []byte("B"),
+	})
+	call.requireDelivery(t, "A")
+	call.requireOutcome(t, cellindexv1.Error_LOCATION_COLLECTED, newWrite())
+	call.execute(t, newDeletion(restored))
+	call.execute(t, call.requireDelivery(t, "A", "B"))
+	usage := call.execute(t, &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: bucket})
+	require.Zero(t, usage.GetGetBucketUsage().GarbageRecordCount)
+}
