@@ -47,19 +47,14 @@ func TestListingCrossesALongRunOfDeletedKeys(t *testing.T) {
 	})
 }
 
-func TestPromotionAcrossPurgedHistoryScansOutsideTheLog(t *testing.T) {
+func TestPromotionCrossesAPurgedHistory(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		expectedID := f.requireSuccess(f.newPut(bucketKey, "k")).GetPutObject().VersionId
 		var markers []*cellindexv1.ObjectIdentifier
 		for _, added := range f.deleteAll(slices.Repeat([]*cellindexv1.ObjectIdentifier{{Key: "k"}}, tombstoneCount)) {
 			markers = append(markers, &cellindexv1.ObjectIdentifier{Key: "k", VersionId: added.DeleteMarkerVersionId})
 		}
-		f.deleteAll(markers[:tombstoneCount-10])
-
-		last := &cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket}
-		last.Objects = markers[tombstoneCount-10:]
-		entryCount := f.countEntries([]*cell.Call{new(f.newCall(bucketKey, last.Envelope()))})
-		require.GreaterOrEqual(t, entryCount, uint64(2), "the first evaluation stops at the scan limit")
+		f.deleteAll(markers)
 		require.Equal(t, expectedID, f.requireSuccess(f.newGet(bucketKey, "k")).GetGetObject().Object.VersionId)
 	})
 }

@@ -29,7 +29,7 @@ func (n *Node) registerServices() error {
 	n.runOnExit(movePool.Close)
 	n.moves = move.NewService(move.Config{GetMap: n.maps.Current, Pool: movePool, Caller: peer.NewCaller(movePool), Logger: n.config.Logger})
 
-	n.server.Handle(callpb.Protocol, n.calls.Accept)
+	n.server.HandleCalls(callpb.Protocol, callpb.MaxCallSize, n.calls.Accept)
 	n.server.Handle(replicahost.RaftProtocol, n.host.AcceptRaftStream)
 
 	server := n.server.GRPC()

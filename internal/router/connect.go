@@ -2,22 +2,37 @@ package router
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
+	"io"
 	"math"
 	"net/http"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/router/apijson"
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 )
 
-func registerConnect(mux *http.ServeMux, service cellindexv1.IndexServiceServer) {
+const (
+	jsonMediaType   = "application/json"
+	binaryMediaType = "application/proto"
+)
+
+// connectMux serves Connect methods whose requests share budget.
+type connectMux struct {
+	*http.ServeMux
+	budget *requestlimit.Budget
+}
+
+func registerConnect(mux connectMux, service cellindexv1.IndexServiceServer) {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		rejectRequest(writer, http.StatusNotFound, connect.CodeUnimplemented,
-			fmt.Sprintf("path is %q, expected /cellindex.v1.IndexService/METHOD with a method of that service", request.URL.Path))
+		rejectRequest(statusOverride{writer, http.StatusNotFound}, request, cellindexv1.Errorf(
+			cellindexv1.Error_NOT_IMPLEMENTED,
+			"path is %q, expected /cellindex.v1.IndexService/METHOD with a method of that service", request.URL.Path))
 	})
 	registerMethod(mux, cellindexv1.IndexService_GetObject_FullMethodName, service.GetObject)
 	registerMethod(mux, cellindexv1.IndexService_PutObject_FullMethodName, service.PutObject)
@@ -45,36 +60,71 @@ func registerConnect(mux *http.ServeMux, service cellindexv1.IndexServiceServer)
 	registerMethod(mux, cellindexv1.IndexService_ResolveLocation_FullMethodName, service.ResolveLocation)
 }
 
-func registerMethod[Request, Response any](mux *http.ServeMux, path string, method func(context.Context, *Request) (*Response, error)) {
-	serve := func(ctx context.Context, request *Request) (*Response, error) {
-		response, err := method(ctx, request)
+// decodedRequestKey is the context key of the message that decodeBody has read.
+type decodedRequestKey struct{}
+
+func registerMethod[Request, Response any](
+	mux connectMux, path string, method func(context.Context, *Request) (*Response, error),
+) {
+	serve := func(ctx context.Context, _ *emptypb.Empty) (*Response, error) {
+		response, err := method(ctx, ctx.Value(decodedRequestKey{}).(*Request))
 		if err != nil {
 			return nil, newConnectError(cellindexv1.AsError(err))
 		}
 		return response, nil
 	}
 	handler := connect.NewUnaryHandlerSimple(path, serve,
-		connect.WithCodec(jsonCodec("json")),
-		connect.WithCodec(jsonCodec("json; charset=utf-8")),
-		connect.WithReadMaxBytes(maxRequestSize),
+		connect.WithCodec(responseCodec{"json", apijson.Append}),
+		connect.WithCodec(responseCodec{"json; charset=utf-8", apijson.Append}),
+		connect.WithCodec(responseCodec{"proto", proto.MarshalOptions{}.MarshalAppend}),
 		// Many HTTP clients offer gzip by default, which costs more than it saves inside a region.
 		connect.WithCompressMinBytes(math.MaxInt))
 	mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
-		// This is curl's default, which Connect would reject without a message.
-		if contentType := request.Header.Get("Content-Type"); contentType == "application/x-www-form-urlencoded" {
-			rejectRequest(writer, http.StatusUnsupportedMediaType, connect.CodeInvalidArgument,
-				fmt.Sprintf("Content-Type is %q, expected application/json", contentType))
-			return
-		}
-		handler.ServeHTTP(writer, request)
+		mux.serveCall(handler, writer, request, any(new(Request)).(proto.Message))
 	})
 }
 
-func rejectRequest(writer http.ResponseWriter, status int, code connect.Code, message string) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(map[string]string{"code": code.String(), "message": message}) // It fails only if the caller is gone.
+// serveCall decodes the body into message before Connect sees it, because Connect
+// would decompress and buffer it outside the budget, and drop the detail of an error.
+func (m connectMux) serveCall(
+	handler http.Handler, writer http.ResponseWriter, request *http.Request, message proto.Message,
+) {
+	if request.Method != http.MethodPost {
+		handler.ServeHTTP(writer, request) // It answers 405.
+		return
+	}
+	if mediaType := getMediaType(request); mediaType != jsonMediaType && mediaType != binaryMediaType {
+		rejectRequest(statusOverride{writer, http.StatusUnsupportedMediaType}, request,
+			newInvalidArgument("Content-Type is %q, expected %s or %s", mediaType, jsonMediaType, binaryMediaType))
+		return
+	}
+	reservation := m.budget.NewReservation()
+	defer reservation.Release()
+	if err := decodeBody(request, &reservation, message); err != nil {
+		reservation.Release()
+		rejectRequest(writer, request, cellindexv1.AsError(err))
+		return
+	}
+	request = request.WithContext(context.WithValue(request.Context(), decodedRequestKey{}, message))
+	request.Body = http.NoBody
+	handler.ServeHTTP(writer, request)
 }
+
+var errorWriter = connect.NewErrorWriter()
+
+// rejectRequest ignores errors, which occur only if the caller is gone.
+func rejectRequest(writer http.ResponseWriter, request *http.Request, rejection *cellindexv1.Error) {
+	_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedSize)
+	_ = errorWriter.Write(writer, request, newConnectError(rejection))
+}
+
+// statusOverride replaces the HTTP status that Connect derives from an error's code.
+type statusOverride struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w statusOverride) WriteHeader(int) { w.ResponseWriter.WriteHeader(w.status) }
 
 func newConnectError(apiError *cellindexv1.Error) *connect.Error {
 	converted := connect.NewError(connect.Code(apiError.Code()), apiError)

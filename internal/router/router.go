@@ -31,9 +31,6 @@ import (
 )
 
 const (
-	// maxRequestSize fits the largest valid request with every byte escaped in JSON.
-	maxRequestSize = 16 << 20
-
 	headerTimeout   = 10 * time.Second
 	idleTimeout     = 5 * time.Minute
 	shutdownTimeout = 10 * time.Second
@@ -82,8 +79,7 @@ func ignoreError(err, ignored error) error {
 
 func newRouter(address net.Addr, config Config) *router {
 	service := indexservice.New(config.Execute)
-	options := append(security.ServerOptions(nil), grpc.MaxRecvMsgSize(maxRequestSize))
-	options = append(options, indexservice.GRPCOptions()...)
+	options := append(security.ServerOptions(nil), indexservice.GRPCOptions()...)
 	r := &router{
 		grpc:   transport.NewAdoptingServer(address, options...),
 		health: health.NewServer(),
@@ -94,7 +90,7 @@ func newRouter(address net.Addr, config Config) *router {
 	r.health.SetServingStatus(cellindexv1.IndexService_ServiceDesc.ServiceName, healthpb.HealthCheckResponse_SERVING)
 	reflection.Register(r.grpc)
 
-	registerConnect(r.mux, service)
+	registerConnect(connectMux{r.mux, &r.grpc.Limiter.Index}, service)
 	r.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	r.http = &http.Server{
 		Handler:           r,

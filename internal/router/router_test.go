@@ -135,6 +135,7 @@ func TestJSONCalls(t *testing.T) {
 			status, body = c.postJSON("PutObject", request, http.Header{"Content-Type": {contentType}})
 			require.Equal(t, http.StatusBadRequest, status)
 			require.Contains(t, body, expected)
+			require.Contains(t, body, `"type":"cellindex.v1.Error"`)
 		}
 	}
 }

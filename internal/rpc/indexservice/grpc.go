@@ -29,7 +29,7 @@ func GRPCOptions() []grpc.ServerOption {
 	}
 }
 
-// generatedCodec uses generated code instead of reflection for the messages of
+// generatedCodec uses generated code instead of reflection for the responses of
 // the IndexService. gRPC's codec interface requires the type any.
 type generatedCodec struct {
 	encoding.CodecV2
@@ -40,13 +40,6 @@ type generatedResponse interface {
 	Envelope() *cellindexv1.Response
 }
 
-// generatedRequest is decoded without a check for UTF-8, as on a client's stream.
-// Its cell validates every string.
-type generatedRequest interface {
-	cellindexv1.RequestBody
-	UnmarshalVT([]byte) error
-}
-
 func (c generatedCodec) Marshal(message any) (mem.BufferSlice, error) {
 	response, isGenerated := message.(generatedResponse)
 	if !isGenerated {
@@ -55,14 +48,4 @@ func (c generatedCodec) Marshal(message any) (mem.BufferSlice, error) {
 	buffer := make([]byte, response.SizeVT())
 	_, err := response.MarshalToSizedBufferVT(buffer)
 	return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
-}
-
-func (c generatedCodec) Unmarshal(encoded mem.BufferSlice, message any) error {
-	request, isGenerated := message.(generatedRequest)
-	if !isGenerated {
-		return c.CodecV2.Unmarshal(encoded, message)
-	}
-	contiguous := encoded.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer contiguous.Free()
-	return request.UnmarshalVT(contiguous.ReadOnlyData())
 }

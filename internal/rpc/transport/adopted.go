@@ -8,20 +8,22 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 )
 
 // AdoptingServer serves gRPC on connections that another server has accepted
 // and, if they use TLS, authenticated.
 type AdoptingServer struct {
-	*grpc.Server
+	*requestlimit.GRPCServer
 	listener *channelListener
 }
 
 // NewAdoptingServer returns a server for connections accepted at address.
 func NewAdoptingServer(address net.Addr, options ...grpc.ServerOption) *AdoptingServer {
 	return &AdoptingServer{
-		Server:   newGRPCServer(adoptedCredentials{insecure.NewCredentials()}, options),
-		listener: newChannelListener(address),
+		GRPCServer: newGRPCServer(adoptedCredentials{insecure.NewCredentials()}, options),
+		listener:   newChannelListener(address),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 )
 
 // acceptRetryDelay follows a failed accept, whose usual cause is the limit on file descriptors.
@@ -40,7 +41,7 @@ type Acceptor func(stream *Stream) (Receiver, error)
 type Server struct {
 	listener     net.Listener
 	tls          *tls.Config
-	grpc         *grpc.Server
+	grpc         *requestlimit.GRPCServer
 	grpcListener *channelListener
 	acceptors    map[Protocol]Acceptor
 	directWrites *scheduling.DutyCycleLimiter
@@ -70,24 +71,24 @@ func Listen(config ServerConfig) (*Server, error) {
 	return server, nil
 }
 
-func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.ServerOption) *grpc.Server {
-	return grpc.NewServer(append([]grpc.ServerOption{
+func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.ServerOption) *requestlimit.GRPCServer {
+	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(handshake),
 		grpc.StaticStreamWindowSize(grpcWindowSize),
 		grpc.StaticConnWindowSize(grpcWindowSize),
-		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * grpcKeepaliveInterval, Timeout: grpcKeepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: grpcKeepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	}, options...)...)
+	return &requestlimit.GRPCServer{Server: server, Limiter: requestlimit.NewLimiter()}
 }
 
 // Address returns the bound address.
 func (s *Server) Address() string { return s.listener.Addr().String() }
 
 // GRPC returns the server on which to register gRPC services before Serve.
-func (s *Server) GRPC() *grpc.Server { return s.grpc }
+func (s *Server) GRPC() *requestlimit.GRPCServer { return s.grpc }
 
 // Handle registers the acceptor of a protocol. Call it before Serve.
 func (s *Server) Handle(protocol Protocol, acceptor Acceptor) {
@@ -164,6 +165,7 @@ func (s *Server) serveConnection(conn net.Conn) {
 	finishHandshake()
 	defer context.AfterFunc(s.ctx, stream.Close)()
 	stream.run(established, receiver)
+	stream.records.limit.reservation.Release()
 }
 
 // secure performs the TLS handshake, if the server has a TLS configuration.

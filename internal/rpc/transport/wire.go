@@ -123,17 +123,24 @@ type recordReader struct {
 	// buffer[start:end] has been read and not yet returned by next.
 	buffer     []byte
 	start, end int
+	limit      receiveLimit
 }
 
 // fill blocks until more bytes arrive. It invalidates the payloads that next returned.
 func (r *recordReader) fill() error {
 	unread := r.buffer[r.start:r.end]
-	size := len(r.buffer)
+	size, newSize := len(r.buffer), len(r.buffer)
 	switch {
 	case len(unread) == size, r.end == size && size < maxRetainedBufferSize:
-		r.buffer = make([]byte, max(2*size, minReadBufferSize))
+		newSize = max(2*size, minReadBufferSize)
 	case len(unread) == 0 && size > maxRetainedBufferSize:
-		r.buffer = make([]byte, maxRetainedBufferSize)
+		newSize = maxRetainedBufferSize
+	}
+	if newSize != size {
+		if err := r.limit.reserveBuffer(newSize, unread); err != nil {
+			return err
+		}
+		r.buffer = make([]byte, newSize)
 	}
 	if r.start > 0 || len(r.buffer) != size {
 		r.start, r.end = 0, copy(r.buffer, unread)
