@@ -29,9 +29,12 @@ func newAutomationCommand(env *environment) *cobra.Command {
 	limitsCommand.Flags().Uint64Var(&limits.MaxCellCallsPerSecond, "calls-per-second", 0, "Limit of a cell's rate (default: unchanged)")
 	limitsCommand.Flags().Uint64Var(&limits.MaxCellRecordCount, "records", 0, "Limit of a cell's stored records (default: unchanged)")
 	return newGroupCommand("automation", "Pause, resume and tune repairs, drains and balancing",
-		newUpdateCommand("pause", "Start no further repair, drain step, move or leadership transfer", &cellindexv1.Automation{Paused: new(true)}),
+		newUpdateCommand("pause", "Start no further step of any operation, repair or balancing",
+			&cellindexv1.Automation{Paused: new(true)}),
 		newUpdateCommand("resume", "Undo a pause", &cellindexv1.Automation{Paused: new(false)}),
 		limitsCommand,
+		newUpdateCommand("accept-exposure", "Stop reporting the isolation that a drain or removal has cost",
+			&cellindexv1.Automation{AcceptExposure: true}),
 		&cobra.Command{
 			Use:     "repair-delay DURATION",
 			Short:   "Set how long a node may be unreachable before its replicas are replaced (initially 1m)",

@@ -13,7 +13,10 @@ func newCellAddCommand(env *environment) *cobra.Command {
 		Use:   "add",
 		Short: "Create cells and move their share of the accounts to them",
 		Long: `Create cells on the least loaded nodes, and move spans to them until each has an
-even share of the routing keys. Calls continue throughout.`,
+even share of the routing keys. Calls continue throughout.
+
+The server refuses (exit code 3) more cells than the memory and cores of the nodes
+can host after the loss of a rack.`,
 		Example: "  cellindex cell add --count 64",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -36,6 +39,6 @@ func newCellRemoveCommand(env *environment) *cobra.Command {
 			return options.runOperation(command.Context(), env, &cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_REMOVE_CELLS, Cells: cells})
 		},
 	}
-	options.addFlags(command.Flags())
+	options.addWithdrawalFlags(command.Flags())
 	return command
 }

@@ -41,7 +41,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newMaintenanceEndCommand(env),
 			newMaintenancePlanCommand(env),
 		),
-		newGroupCommand("operation", "Inspect operations", newOperationListCommand(env)),
+		newOperationCommand(env),
 		newGroupCommand("move", "List and cancel moves", newMoveListCommand(env), newMoveCancelCommand(env)),
 		newAutomationCommand(env),
 		newGroupCommand("control", "Recover the control cell", newControlRecoverCommand(env)),

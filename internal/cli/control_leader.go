@@ -92,7 +92,7 @@ func explainRefusal(env *environment, action string, err error) error {
 	fmt.Fprintf(&message, "%s refused: %v. Nothing was changed.", action, err)
 	var printErr error
 	for _, detail := range status.Convert(err).Details() {
-		if refusal, found := detail.(*cellindexv1.Refusal); found && len(refusal.Cells) > 0 {
+		if refusal, found := detail.(*cellindexv1.Refusal); found && refusal.SizeVT() > 0 {
 			printErr = errors.Join(describeRefusal(&message, refusal), printResult(env, refusal, table{}.print))
 		}
 	}
@@ -100,6 +100,12 @@ func explainRefusal(env *environment, action string, err error) error {
 }
 
 func describeRefusal(message *strings.Builder, refusal *cellindexv1.Refusal) error {
+	if count := refusal.RequiredConfirmedCount; count > 0 {
+		message.WriteString("\n\n")
+		err := buildExposureTable(refusal.ExposureBefore, refusal.ExposureAfter).print(message)
+		fmt.Fprintf(message, "\nTo proceed, repeat the command with --confirm-count %d", count)
+		return err
+	}
 	rows := table{{"CELL", "VOTERS", "HEALTHY", "REMAINING", "REQUIRED", "UNAVAILABLE"}}
 	for _, cell := range refusal.Cells[:min(len(refusal.Cells), maxRefusalRowCount)] {
 		rows.addRow(cell.Cell, fmt.Sprint(cell.VoterCount), strings.Join(cell.HealthyVoters, ","),

@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -36,6 +38,9 @@ Repeating the command resumes it, and does not change an existing region.`,
 			region, err := initializeRegion(ctx, env, request)
 			if ctx.Err() == context.DeadlineExceeded && err != nil {
 				return withExitCode(exitWaitTimeout, fmt.Errorf("the region does not serve after %s: %w", waitTimeout, err))
+			}
+			if status.Code(err) == codes.FailedPrecondition {
+				return withExitCode(exitRefused, err)
 			}
 			if err != nil {
 				return err

@@ -42,7 +42,7 @@ or the disk space. To remove many nodes, drain them first.`,
 func newEvacuationCommand(env *environment, kind cellindexv1.Operation_Kind, command *cobra.Command) *cobra.Command {
 	var options operationOptions
 	var cancel bool
-	options.addFlags(command.Flags())
+	options.addWithdrawalFlags(command.Flags())
 	command.Flags().BoolVar(&cancel, "cancel", false, "Stop the operation for these nodes, and let them receive replicas again")
 	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
 		if cancel {

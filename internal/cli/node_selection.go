@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/textfile"
@@ -63,7 +65,10 @@ func readNodeList(ctx context.Context, env *environment, path string) ([]string,
 // releaseNodes takes the selected nodes out of their operations of kind.
 func releaseNodes(ctx context.Context, env *environment, request *cellindexv1.ReleaseNodesRequest) (released *cellindexv1.NodeSelector, err error) {
 	err = env.withControl(ctx, func(control *controlConnection) error {
-		if released, err = control.admin().ReleaseNodes(ctx, request); err != nil {
+		released, err = control.admin().ReleaseNodes(ctx, request)
+		if grpcstatus.Code(err) == codes.FailedPrecondition {
+			return explainRefusal(env, "release", err)
+		} else if err != nil {
 			return err
 		}
 		verb := "Released"

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -61,6 +62,9 @@ func (o *waitOptions) waitUntil(ctx context.Context, env *environment, poll func
 type operationOptions struct {
 	waitOptions
 	dryRun bool
+	// id is generated if it is empty.
+	id             string
+	confirmedCount uint32
 }
 
 func (o *operationOptions) addFlags(flags *pflag.FlagSet) {
@@ -68,21 +72,30 @@ func (o *operationOptions) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.dryRun, "dry-run", false, "Run the safety checks and print the plan without applying it")
 }
 
+// addWithdrawalFlags adds the flags of an operation that takes nodes or cells out of the region.
+func (o *operationOptions) addWithdrawalFlags(flags *pflag.FlagSet) {
+	o.addFlags(flags)
+	flags.Uint32Var(&o.confirmedCount, "confirm-count", 0,
+		"Confirm that `COUNT` nodes or cells leave within an hour; needed above 40% of them")
+}
+
 // runOperation starts request, waits for it and prints its final state.
 func (o *operationOptions) runOperation(ctx context.Context, env *environment, request *cellindexv1.StartOperationRequest) error {
-	request.Id, request.DryRun = status.FormatEnum(request.Kind)+"-"+strings.ToLower(rand.Text()[:10]), o.dryRun
+	request.Id = cmp.Or(o.id, status.FormatEnum(request.Kind)+"-"+strings.ToLower(rand.Text()[:10]))
+	request.DryRun, request.ConfirmedCount = o.dryRun, o.confirmedCount
 	return env.withControl(ctx, func(control *controlConnection) error {
 		operation, err := control.admin().StartOperation(ctx, request)
 		if err != nil {
 			return explainRefusal(env, status.FormatEnum(request.Kind), err)
 		}
 		if !o.dryRun && operation.Kind != cellindexv1.Operation_MAINTENANCE {
-			if err := o.waitUntil(ctx, env, func(ctx context.Context) (progress string, isDone bool, err error) {
+			err := o.waitUntil(ctx, env, func(ctx context.Context) (progress string, isDone bool, err error) {
 				if operation, err = fetchOperation(ctx, control, request.Id); err != nil {
 					return "", false, err
 				}
 				return describeProgress(operation), operation.State == cellindexv1.Operation_SUCCEEDED, nil
-			}); err != nil {
+			})
+			if err != nil {
 				return err
 			}
 		}
@@ -120,20 +133,71 @@ func describeProgress(operation *cellindexv1.Operation) string {
 func buildOperationTable(operations ...*cellindexv1.Operation) table {
 	rows := table{{"OPERATION", "STATE", "PROGRESS", "SUBJECTS"}}
 	for _, operation := range operations {
-		rows.addRow(operation.Id, status.FormatEnum(operation.State), describeProgress(operation), strings.Join(slices.Concat(operation.Nodes, operation.Cells), " "))
+		subjects := strings.Join(slices.Concat(operation.Nodes, operation.Cells), " ")
+		if operation.Bucket != "" {
+			subjects += " for " + operation.Account + "/" + operation.Bucket
+		}
+		rows.addRow(operation.Id, status.FormatEnum(operation.State), describeProgress(operation), subjects)
 	}
 	return rows
 }
 
 func printOperation(output io.Writer, operation *cellindexv1.Operation) error {
-	if err := buildOperationTable(operation).print(output); err != nil || len(operation.PlannedMoves) == 0 {
-		return err
+	sections := []table{buildOperationTable(operation)}
+	if operation.ExposureBefore != nil {
+		sections = append(sections, buildExposureTable(operation.ExposureBefore, operation.ExposureAfter))
 	}
-	moves := table{{}, {"CELL", "FROM", "TO"}}
-	for _, move := range operation.PlannedMoves {
-		moves.addRow(move.Cell, move.Source, move.Destination)
+	if len(operation.PlannedMoves) > 0 {
+		moves := table{{"CELL", "FROM", "TO"}}
+		for _, move := range operation.PlannedMoves {
+			moves.addRow(move.Cell, move.Source, move.Destination)
+		}
+		sections = append(sections, moves)
 	}
-	return moves.print(output)
+	return printSections(output, sections)
+}
+
+func buildExposureTable(before, after *cellindexv1.Exposure) table {
+	formatRow := func(label string, exposure *cellindexv1.Exposure) []string {
+		loss := fmt.Sprintf("%s: %.3g%% of the buckets",
+			strings.Join(exposure.GetCriticalNodes(), " and "), 100*exposure.GetBucketFraction())
+		return []string{label, fmt.Sprint(exposure.GetNodeCount()), fmt.Sprint(exposure.GetCellCount()), loss}
+	}
+	return table{
+		{"EXPOSURE", "NODES", "CELLS", "WORST LOSS OF A MAJORITY"},
+		formatRow("before", before),
+		formatRow("after", after),
+	}
+}
+
+func newOperationCommand(env *environment) *cobra.Command {
+	return newGroupCommand("operation", "List and cancel operations",
+		newOperationListCommand(env), newOperationCancelCommand(env))
+}
+
+func newOperationCancelCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "cancel ID",
+		Short: "End a drain, removal, reservation or cell change",
+		Long: `End a running operation, also while automation is paused. Completed steps remain.
+Its moves are canceled, its nodes are released, and new cells that are still
+empty are deleted.`,
+		Example: "  cellindex operation cancel drain-k3t7qzv2ab",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return env.withControl(command.Context(), func(control *controlConnection) error {
+				request := &cellindexv1.CancelOperationRequest{Id: arguments[0]}
+				operation, err := control.admin().CancelOperation(command.Context(), request)
+				if err != nil {
+					return err
+				}
+				if operation.State != cellindexv1.Operation_CANCELED {
+					return fmt.Errorf("%s has already finished", operation.Id)
+				}
+				return printResult(env, operation, buildOperationTable(operation).print)
+			})
+		},
+	}
 }
 
 func newOperationListCommand(env *environment) *cobra.Command {

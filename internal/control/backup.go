@@ -25,7 +25,7 @@ func encodeBackup(state *peerpb.ControlState) ([]byte, error) {
 // restoreBackup returns the state that routingMap carries, or the default state if it has none.
 func restoreBackup(routingMap *routing.Map) (*peerpb.ControlState, error) {
 	if len(routingMap.ControlBackup()) == 0 {
-		return newState(routingMap, ReplicaCount), nil
+		return newState(routingMap, MinReplicaCount), nil
 	}
 	state := &peerpb.ControlState{}
 	if err := state.UnmarshalVT(routingMap.ControlBackup()); err != nil {

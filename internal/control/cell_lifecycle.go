@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -17,7 +18,7 @@ const maxCreationsPerRound = 16
 
 // createPendingCells creates the replicas of new cells, and then adds the cells to the map.
 func (r *resizer) createPendingCells(ctx context.Context) error {
-	if len(r.state.PendingCells) == 0 {
+	if len(r.state.PendingCells) == 0 || r.isPaused() {
 		return nil
 	}
 	var acceptingNodes []string
@@ -76,6 +77,31 @@ func (r *resizer) createDataCell(ctx context.Context, planned routing.Cell) erro
 		return err
 	}
 	return r.createReplicas(ctx, planned, 1, effects)
+}
+
+// removeUnusedCells takes the cells of a canceled addition that received no span out of the map.
+func (r *resizer) removeUnusedCells(ctx context.Context) error {
+	isUnused := map[routing.CellID]bool{}
+	for _, operation := range r.state.Operations {
+		if operation.Kind != cellindexv1.Operation_ADD_CELLS || operation.State != cellindexv1.Operation_CANCELED {
+			continue
+		}
+		for _, name := range operation.Cells {
+			id, _ := routing.ParseCellID(name)
+			if _, isInMap := r.routingMap.Cell(id); isInMap && r.canMoveSpans(r.findCell(id)) {
+				isUnused[id] = true
+			}
+		}
+	}
+	if len(isUnused) == 0 || slices.ContainsFunc(r.state.Operations, changesCells) {
+		return nil
+	}
+	for route := range r.routingMap.Routes() {
+		delete(isUnused, route.Cell)
+	}
+	return r.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
+		change.RemovedCells = slices.Sorted(maps.Keys(isUnused))
+	})
 }
 
 // deleteRemovedCells asks nodes to delete their replicas of cells that have left

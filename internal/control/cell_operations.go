@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/balancer"
+	"github.com/vokara/cellindex/internal/control/placement"
 )
 
 // MaxCellCount is the largest number of data cells in a region.
@@ -28,7 +29,7 @@ type resizer struct {
 // resizeCells takes the next steps of the running addition or removal.
 func (r *resizer) resizeCells(ctx context.Context) error {
 	r.blockReasons = blockReasons{}
-	return runSteps(ctx, r.createPendingCells, r.advanceCellOperations, r.deleteRemovedCells)
+	return runSteps(ctx, r.createPendingCells, r.advanceCellOperations, r.removeUnusedCells, r.deleteRemovedCells)
 }
 
 func changesCells(operation *cellindexv1.Operation) bool {
@@ -45,6 +46,9 @@ func (r *resizer) startCellAddition(ctx context.Context, operation *cellindexv1.
 		totalBytes += cell.Status.DiskBytes
 	}
 	layout := r.newPlanner().dataLayout
+	if err := layout.CheckCapacity(cellCount); err != nil {
+		return newRefusal(err.Error(), nil)
+	}
 	var pending []*cellindexv1.RoutingCell
 	for id := r.state.NextCellId; len(pending) < cellCount; id++ {
 		nodes, err := layout.PlaceCell(routing.CellID(id), int64(totalBytes)/int64(existingCount+cellCount))
@@ -52,13 +56,26 @@ func (r *resizer) startCellAddition(ctx context.Context, operation *cellindexv1.
 			return newRefusal(err.Error(), nil)
 		}
 		pending = append(pending, &cellindexv1.RoutingCell{Id: id, Nodes: nodes})
-		operation.Cells = append(operation.Cells, routing.CellID(id).String())
 	}
-	return r.commitCellOperation(ctx, operation, pending)
+	return r.commitCellAddition(ctx, operation, pending...)
 }
 
-func (r *resizer) startCellRemoval(ctx context.Context, operation *cellindexv1.Operation, names []string) error {
-	for _, name := range names {
+func (r *resizer) commitCellAddition(
+	ctx context.Context, operation *cellindexv1.Operation, pending ...*cellindexv1.RoutingCell,
+) error {
+	for _, cell := range pending {
+		operation.Cells = append(operation.Cells, routing.CellID(cell.Id).String())
+	}
+	return r.commitCellOperation(ctx, operation, func(state *peerpb.ControlState) {
+		state.PendingCells = pending
+		state.NextCellId += uint32(len(pending))
+	})
+}
+
+func (r *resizer) startCellRemoval(
+	ctx context.Context, operation *cellindexv1.Operation, request *cellindexv1.StartOperationRequest,
+) error {
+	for _, name := range request.Cells {
 		cell, err := r.findDataCell(name)
 		if err != nil {
 			return err
@@ -71,10 +88,22 @@ func (r *resizer) startCellRemoval(ctx context.Context, operation *cellindexv1.O
 	if removedCount, limit := len(operation.Cells), len(r.routingMap.DataCells())-1; removedCount < 1 || removedCount > limit {
 		return newRefusal(fmt.Sprintf("request names %d cells, expected 1 to %d, since one cell must remain", removedCount, limit), nil)
 	}
-	return r.commitCellOperation(ctx, operation, nil)
+	cells := r.newPlanner().dataLayout.Cells()
+	operation.ExposureBefore = placement.MeasureExposure(r.routingMap, cells)
+	isLeaving := func(cell placement.Cell) bool { return containsSorted(operation.Cells, cell.ID.String()) }
+	operation.ExposureAfter = placement.MeasureExposure(r.routingMap, slices.DeleteFunc(cells, isLeaving))
+	withdrawal := describeCellWithdrawal(r.region, operation.Cells)
+	if err := withdrawal.checkConfirmation(operation, request.ConfirmedCount); err != nil {
+		return err
+	}
+	return r.commitCellOperation(ctx, operation, func(state *peerpb.ControlState) {
+		withdrawal.addToState(state, operation)
+	})
 }
 
-func (r *resizer) commitCellOperation(ctx context.Context, operation *cellindexv1.Operation, pending []*cellindexv1.RoutingCell) error {
+func (r *resizer) commitCellOperation(
+	ctx context.Context, operation *cellindexv1.Operation, edit func(*peerpb.ControlState),
+) error {
 	if index := slices.IndexFunc(r.state.Operations, changesCells); index >= 0 {
 		return newRefusal(r.state.Operations[index].Id+" must finish first", nil)
 	}
@@ -84,8 +113,7 @@ func (r *resizer) commitCellOperation(ctx context.Context, operation *cellindexv
 	}
 	return r.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		addOperation(state, operation)
-		state.PendingCells = pending
-		state.NextCellId += uint32(len(pending))
+		edit(state)
 	})
 }
 

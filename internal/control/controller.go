@@ -17,8 +17,9 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// ReplicaCount is the number of voters of the control cell.
-const ReplicaCount = 3
+// MinReplicaCount is the size of the smallest complete cell. The control cell has as
+// many voters as the data cells.
+const MinReplicaCount = 3
 
 const leadershipPollInterval = 100 * time.Millisecond
 

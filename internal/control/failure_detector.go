@@ -22,6 +22,8 @@ type failureDetector struct {
 	unhealthySince map[memberKey]time.Time
 	// lastUnreachableAt covers the nodes that hold a replica.
 	lastUnreachableAt map[string]time.Time
+	// fullSince covers the nodes that hold a replica and have a full disk.
+	fullSince map[string]time.Time
 }
 
 type memberKey struct {
@@ -31,7 +33,12 @@ type memberKey struct {
 
 func (d *failureDetector) update(cells []*status.Cell, reports status.Reports, reserved reservations) {
 	previous, now := *d, time.Now()
-	*d = failureDetector{map[string]time.Time{}, map[memberKey]time.Time{}, map[string]time.Time{}}
+	*d = failureDetector{
+		unreachableSince:  map[string]time.Time{},
+		unhealthySince:    map[memberKey]time.Time{},
+		lastUnreachableAt: map[string]time.Time{},
+		fullSince:         map[string]time.Time{},
+	}
 	for _, cell := range cells {
 		for _, member := range cell.Status.Replicas {
 			d.lastUnreachableAt[member.Node] = previous.lastUnreachableAt[member.Node]
@@ -39,7 +46,11 @@ func (d *failureDetector) update(cells []*status.Cell, reports status.Reports, r
 				d.lastUnreachableAt[member.Node] = now
 				d.unreachableSince[member.Node] = cmp.Or(previous.unreachableSince[member.Node], now)
 			}
-			if key := (memberKey{cell.ID, member.Id}); !member.Healthy && cell.Status.Serving && !isReplicating(cell, member) {
+			if reports[member.Node].GetDisk().GetFull() {
+				d.fullSince[member.Node] = cmp.Or(previous.fullSince[member.Node], now)
+			}
+			key := memberKey{cell.ID, member.Id}
+			if !member.Healthy && cell.Status.Serving && !isReplicating(cell, member) {
 				d.unhealthySince[key] = cmp.Or(previous.unhealthySince[key], now)
 			}
 		}
@@ -54,10 +65,13 @@ func isReplicating(cell *status.Cell, member *cellindexv1.CellReplicaStatus) boo
 
 // hasFailed reports whether member should be replaced. A replica of a cell that
 // does not serve never should, because it may be needed for a majority.
-func (d *failureDetector) hasFailed(cell *status.Cell, member *cellindexv1.CellReplicaStatus, unreachableDelay time.Duration) bool {
+func (d *failureDetector) hasFailed(cell *status.Cell, member *cellindexv1.CellReplicaStatus, repairDelay time.Duration) bool {
+	if fullSince, isFull := d.fullSince[member.Node]; isFull {
+		return cell.Status.Serving && time.Since(fullSince) >= repairDelay
+	}
 	unhealthySince, isUnhealthy := d.unhealthySince[memberKey{cell.ID, member.Id}]
 	if unreachableSince, isUnreachable := d.unreachableSince[member.Node]; isUnreachable {
-		return isUnhealthy && time.Since(unreachableSince) >= unreachableDelay
+		return isUnhealthy && time.Since(unreachableSince) >= repairDelay
 	}
-	return isUnhealthy && time.Since(unhealthySince) >= max(unreachableDelay, extendedRepairDelay)
+	return isUnhealthy && time.Since(unhealthySince) >= max(repairDelay, extendedRepairDelay)
 }

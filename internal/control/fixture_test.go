@@ -119,13 +119,13 @@ func (r *testRegion) newRoutingMap() *routing.Map {
 	require.NoError(r.t, err)
 	config := routing.MapConfig{
 		RegionID: "test-region", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher, Routes: routing.InitialRoutes(r.cellCount),
-		Cells: []routing.Cell{{ID: routing.ControlCell, Nodes: []string{"node-01", "node-02", "node-03"}}},
 	}
 	var nodes []placement.Node
 	for index := range r.nodeCount {
 		node := r.addRunningNode(formatNodeName(index), fmt.Sprint("rack-", index%r.rackCount+1))
 		config.Nodes, nodes = append(config.Nodes, node), append(nodes, placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true})
 	}
+	config.Cells = []routing.Cell{{ID: routing.ControlCell, Nodes: r.ListNodeNames()[:r.replicaCount]}}
 	cells, err := placement.PlaceRegion(nodes, r.cellCount, r.replicaCount)
 	require.NoError(r.t, err)
 	for _, cell := range cells {
@@ -221,6 +221,27 @@ func (r *testRegion) releaseNodes(kind cellindexv1.Operation_Kind, nodes ...stri
 	r.t.Helper()
 	_, err := r.controller.ReleaseNodes(r.t.Context(), &cellindexv1.ReleaseNodesRequest{Kind: kind, Selector: &cellindexv1.NodeSelector{Nodes: nodes}})
 	require.NoError(r.t, err)
+}
+
+func (r *testRegion) cancelOperation(operation *cellindexv1.Operation) {
+	r.t.Helper()
+	canceled, err := r.controller.CancelOperation(r.t.Context(), &cellindexv1.CancelOperationRequest{Id: operation.Id})
+	require.NoError(r.t, err)
+	require.Equal(r.t, cellindexv1.Operation_CANCELED, canceled.State)
+}
+
+// startConfirmed repeats request with the count that a refusal asks for.
+func (r *testRegion) startConfirmed(request *cellindexv1.StartOperationRequest) (*cellindexv1.Operation, error) {
+	for {
+		operation, err := r.controller.StartOperation(r.t.Context(), request)
+		if grpcstatus.Code(err) != codes.FailedPrecondition {
+			return operation, err
+		}
+		request.ConfirmedCount = grpcstatus.Convert(err).Details()[0].(*cellindexv1.Refusal).RequiredConfirmedCount
+		if request.ConfirmedCount == 0 {
+			return nil, err
+		}
+	}
 }
 
 func (r *testRegion) findOperation(id string) *cellindexv1.Operation {

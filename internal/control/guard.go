@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -52,6 +53,28 @@ func (r reservations) describeHealth(cell *status.Cell) placement.CellHealth {
 		}
 	}
 	return health
+}
+
+// checkOperation returns a refusal unless operation may start on its nodes.
+func (g *guard) checkOperation(ctx context.Context, operation *cellindexv1.Operation) error {
+	if err := g.checkExclusiveMaintenance(operation); err != nil {
+		return err
+	}
+	return g.retryWhileTransient(ctx, func() error { return g.checkMajorities(operation) })
+}
+
+// checkExclusiveMaintenance allows one maintenance per node. It ends by node name, so
+// the first of two operators to finish would release a node that the other still stops.
+func (g *guard) checkExclusiveMaintenance(operation *cellindexv1.Operation) error {
+	for _, other := range g.state.Operations {
+		if operation.Kind != cellindexv1.Operation_MAINTENANCE || other.Kind != operation.Kind || !isRunning(other) {
+			continue
+		}
+		if shared := intersect(other.Nodes, operation.Nodes); len(shared) > 0 {
+			return newRefusal(fmt.Sprintf("%s has already reserved %s", other.Id, strings.Join(shared, ", ")), nil)
+		}
+	}
+	return nil
 }
 
 // checkMajorities checks an operation as a whole: with all of its nodes stopped,

@@ -10,6 +10,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/controltest"
 )
 
 var smallTopology = topology{nodeCount: 8, rackCount: 4, cellCount: 4}
@@ -145,5 +146,61 @@ func TestEveryPlannedWaveIsAccepted(t *testing.T) {
 			actual = append(actual, wave.Nodes...)
 		}
 		require.Equal(t, r.ListNodeNames(), slices.Sorted(slices.Values(actual)))
+	})
+}
+
+func TestNoOperatorReleasesTheReservationOfAnother(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		first := r.newRequest(maintenance, "node-05")
+		_, err := r.controller.StartOperation(t.Context(), first)
+		require.NoError(t, err)
+		message, _ := r.requireRefused(maintenance, r.ListNodeNames("rack-1")...)
+		require.Equal(t, first.Id+" has already reserved node-05", message)
+
+		r.releaseNodes(maintenance, "node-05")
+		_, err = r.controller.StartOperation(t.Context(), first)
+		require.ErrorContains(t, err, "has ended")
+
+		second := r.requireAccepted(maintenance, "node-05")
+		release := &cellindexv1.ReleaseNodesRequest{Kind: maintenance, Selector: first.Selector, OperationId: first.Id}
+		_, err = r.controller.ReleaseNodes(t.Context(), release)
+		require.ErrorContains(t, err, "node-05 is reserved by "+second.Id)
+		r.cancelOperation(second)
+
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		firstRemoval, secondRemoval := r.requireAccepted(removal, "node-05"), r.requireAccepted(removal, "node-05")
+		release.Kind, release.OperationId = removal, ""
+		_, err = r.controller.ReleaseNodes(t.Context(), release)
+		require.ErrorContains(t, err, "node-05 is reserved by both")
+		r.cancelOperation(secondRemoval)
+		require.Len(t, r.listCells(hasPermits), r.countReplicas("node-05"))
+		r.cancelOperation(firstRemoval)
+		require.Empty(t, r.listCells(hasPermits))
+	})
+}
+
+func TestRackSelectorMatchesEverySpelling(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		require.NoError(t, r.register(newRegistration(r.addRunningNode("node-09", "Rack-01"))))
+		request := r.newRequest(maintenance)
+		request.Selector.Racks = []string{"rack-1"}
+		operation, err := r.controller.StartOperation(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, []string{"node-01", "node-05", "node-09"}, operation.Nodes)
+	})
+}
+
+func TestFullVoterCountsAsUnavailableAndIsReplaced(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		voters := r.listFirstCellVoters()
+		r.SetMachine(controltest.Machine{IsDiskFull: true}, voters[1])
+		r.requireRefused(maintenance, voters[2])
+		r.waitUntilEmpty(voters[1])
+
+		r.SetMachine(controltest.Machine{IsDiskFull: true}, r.ListNodeNames()...)
+		expected := r.Statistics().CopyCount
+		time.Sleep(settleDuration)
+		require.Equal(t, expected, r.Statistics().CopyCount)
+		r.requireAccepted(maintenance, voters[2])
 	})
 }

@@ -12,6 +12,8 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/controltest"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 func newRegistration(node routing.Node) *peerpb.RegisterNodeRequest {
@@ -21,6 +23,16 @@ func newRegistration(node routing.Node) *peerpb.RegisterNodeRequest {
 func (r *testRegion) register(request *peerpb.RegisterNodeRequest) error {
 	_, err := r.controller.RegisterNode(r.t.Context(), request)
 	return err
+}
+
+// startNamesake runs a second node called name on host.
+func (r *testRegion) startNamesake(name, host string) {
+	fleet := controltest.NewFleet(controltest.Config{Listen: func(string) (*transport.Server, error) {
+		return transport.Listen(transport.ServerConfig{Network: r.network.NewEndpoint(host), Address: host + ":1"})
+	}})
+	r.t.Cleanup(fleet.Close)
+	fleet.AddNode(name, "rack-1")
+	require.NoError(r.t, fleet.StartNodes(name))
 }
 
 func TestNodesThatJoinTogetherShareOneMapVersionAndReceiveReplicas(t *testing.T) {
@@ -36,7 +48,7 @@ func TestNodesThatJoinTogetherShareOneMapVersionAndReceiveReplicas(t *testing.T)
 		require.Equal(t, expected, r.controller.config.Maps.Current().Version())
 
 		r.waitUntil("every node has two data replicas and the newest map", func() bool {
-			return !slices.ContainsFunc(r.ListNodeNames()[ReplicaCount:], func(name string) bool {
+			return !slices.ContainsFunc(r.ListNodeNames()[MinReplicaCount:], func(name string) bool {
 				node := r.DescribeNode(name)
 				return node.ReplicaCount != 2 || node.MapVersion != r.controller.config.Maps.Current().Version()
 			}) && len(r.listCells(hasLearner)) == 0
@@ -48,6 +60,8 @@ func TestNodesThatJoinTogetherShareOneMapVersionAndReceiveReplicas(t *testing.T)
 func TestRegistrationChecksNameAndRack(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
 		moved := newRegistration(routing.Node{Name: "node-01", Rack: "rack-1", Address: "elsewhere:1"})
+		require.ErrorContains(t, r.register(moved), "node-01 does not answer at its advertised address elsewhere:1")
+		r.startNamesake("node-01", "elsewhere")
 		require.ErrorContains(t, r.register(moved), "another node named node-01 is running at node-01:1")
 		r.StopNodes("node-01")
 		require.NoError(t, r.register(moved))

@@ -20,3 +20,8 @@ func union(first, second []string) []string {
 func subtract(names, excluded []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return containsSorted(excluded, name) })
 }
+
+// intersect returns a copy of names with only the sorted included ones.
+func intersect(names, included []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !containsSorted(included, name) })
+}

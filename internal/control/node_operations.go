@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/placement"
 )
 
 // nodeOperator runs drains, removals and maintenance.
@@ -19,24 +19,31 @@ type nodeOperator struct {
 	leaders *leaderBalancer
 }
 
+func movesReplicas(kind cellindexv1.Operation_Kind) bool {
+	return kind == cellindexv1.Operation_DRAIN || kind == cellindexv1.Operation_REMOVE
+}
+
 // startNodeOperation completes and checks operation, and commits it unless it is a dry run.
-func (n *nodeOperator) startNodeOperation(ctx context.Context, operation *cellindexv1.Operation, selector *cellindexv1.NodeSelector) (err error) {
-	if operation.Nodes, err = selectNodes(n.routingMap, selector); err != nil {
+func (n *nodeOperator) startNodeOperation(
+	ctx context.Context, operation *cellindexv1.Operation, request *cellindexv1.StartOperationRequest,
+) (err error) {
+	if operation.Nodes, err = selectNodes(n.routingMap, request.Selector); err != nil {
 		return err
 	}
-	if err := n.guard.retryWhileTransient(ctx, func() error { return n.guard.checkMajorities(operation) }); err != nil {
+	if err := n.guard.checkOperation(ctx, operation); err != nil {
 		return err
 	}
 	operation.TotalCount = n.countReplicas(operation.Nodes)
-	movesReplicas := operation.Kind != cellindexv1.Operation_MAINTENANCE
-	var plannedMoves []*cellindexv1.ReplicaMove
-	if movesReplicas {
-		if plannedMoves, err = n.planEvacuation(operation.Nodes); err != nil {
+	withdrawal := describeNodeWithdrawal(n.region, operation.Nodes)
+	if movesReplicas(operation.Kind) {
+		if err := n.planEvacuation(operation); err != nil {
 			return newRefusal(fmt.Sprintf("the remaining nodes cannot take every replica: %v", err), nil)
+		}
+		if err := withdrawal.checkConfirmation(operation, request.ConfirmedCount); err != nil {
+			return err
 		}
 	}
 	if !isRunning(operation) {
-		operation.PlannedMoves = plannedMoves
 		return nil
 	}
 	if err := n.guard.acquirePermits(ctx, operation); err != nil {
@@ -45,8 +52,9 @@ func (n *nodeOperator) startNodeOperation(ctx context.Context, operation *cellin
 	n.Logger.Info("starting an operation", "operation", operation.Id, "kind", operation.Kind, "nodes", operation.Nodes)
 	err = n.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		addOperation(state, operation)
-		if movesReplicas {
+		if movesReplicas(operation.Kind) {
 			state.ExcludedNodes = union(state.ExcludedNodes, operation.Nodes)
+			withdrawal.addToState(state, operation)
 		}
 	})
 	if err != nil {
@@ -58,16 +66,37 @@ func (n *nodeOperator) startNodeOperation(ctx context.Context, operation *cellin
 	return nil
 }
 
+// planEvacuation places every replica of the nodes of operation elsewhere, and records
+// the result in it. The replicas of earlier drains compete for the same space.
+func (n *nodeOperator) planEvacuation(operation *cellindexv1.Operation) error {
+	planner := n.newPlanner(operation.Nodes...)
+	operation.ExposureBefore = placement.MeasureExposure(n.routingMap, planner.dataLayout.Cells())
+	leavingNodes := union(operation.Nodes, n.state.ExcludedNodes)
+	for _, cell := range n.cells {
+		for _, source := range intersect(listFinalNodes(cell), leavingNodes) {
+			destination, err := planner.chooseNode(cell.ID, source)
+			if err != nil {
+				return err
+			}
+			if !isRunning(operation) && containsSorted(operation.Nodes, source) {
+				move := &cellindexv1.ReplicaMove{Cell: cell.ID.String(), Source: source, Destination: destination}
+				operation.PlannedMoves = append(operation.PlannedMoves, move)
+			}
+		}
+	}
+	operation.ExposureAfter = placement.MeasureExposure(n.routingMap, planner.dataLayout.Cells())
+	return nil
+}
+
 // finishNodeOperations completes the drains and removals whose nodes are empty.
 func (n *nodeOperator) finishNodeOperations(ctx context.Context) error {
 	return n.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		for _, operation := range state.Operations {
-			isRemoval := operation.Kind == cellindexv1.Operation_REMOVE
-			if !isRunning(operation) || (!isRemoval && operation.Kind != cellindexv1.Operation_DRAIN) || n.countReplicas(operation.Nodes) > 0 {
+			if !isRunning(operation) || !movesReplicas(operation.Kind) || n.countReplicas(operation.Nodes) > 0 {
 				continue
 			}
 			operation.State, operation.DoneCount = cellindexv1.Operation_SUCCEEDED, operation.TotalCount
-			if isRemoval {
+			if operation.Kind == cellindexv1.Operation_REMOVE {
 				change.RemovedNodes = union(change.RemovedNodes, operation.Nodes)
 				state.RemovedNodes = union(state.RemovedNodes, operation.Nodes)
 				state.ExcludedNodes = subtract(state.ExcludedNodes, operation.Nodes)
@@ -75,44 +104,4 @@ func (n *nodeOperator) finishNodeOperations(ctx context.Context) error {
 			}
 		}
 	})
-}
-
-// ReleaseNodes implements cellindexv1.AdminServiceServer.
-func (c *Controller) ReleaseNodes(ctx context.Context, request *cellindexv1.ReleaseNodesRequest) (*cellindexv1.NodeSelector, error) {
-	if request.Kind != cellindexv1.Operation_DRAIN && !permitsStop(request.Kind) {
-		return nil, grpcstatus.Errorf(codes.InvalidArgument, "kind is %s, expected DRAIN, REMOVE or MAINTENANCE", request.Kind)
-	}
-	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.NodeSelector, error) {
-		nodes, err := selectNodes(l.routingMap, request.Selector)
-		if err != nil || request.DryRun {
-			return &cellindexv1.NodeSelector{Nodes: nodes}, err
-		}
-		if err := l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) { releaseNodes(state, request.Kind, nodes) }); err != nil {
-			return nil, err
-		}
-		// Releasing the permits now lets the next command follow at once.
-		if err := l.guard.reconcilePermits(ctx); err != nil {
-			l.Logger.Warn("released permits remain until the next round", "error", err)
-		}
-		return &cellindexv1.NodeSelector{Nodes: nodes}, nil
-	})
-}
-
-// releaseNodes takes the sorted nodes out of the running operations of kind.
-func releaseNodes(state *peerpb.ControlState, kind cellindexv1.Operation_Kind, nodes []string) {
-	finalState := cellindexv1.Operation_SUCCEEDED
-	if kind == cellindexv1.Operation_DRAIN || kind == cellindexv1.Operation_REMOVE {
-		finalState, state.ExcludedNodes = cellindexv1.Operation_CANCELED, subtract(state.ExcludedNodes, nodes)
-	}
-	for _, operation := range state.Operations {
-		switch remaining := subtract(operation.Nodes, nodes); {
-		case !isRunning(operation) || len(remaining) == len(operation.Nodes):
-		case operation.Kind == kind && len(remaining) == 0:
-			operation.State = finalState
-		case operation.Kind == kind:
-			operation.Nodes = remaining
-		case operation.Kind != cellindexv1.Operation_MAINTENANCE:
-			state.ExcludedNodes = union(state.ExcludedNodes, operation.Nodes)
-		}
-	}
 }

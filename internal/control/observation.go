@@ -9,6 +9,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -22,7 +23,29 @@ type observation struct {
 
 func newObservation(routingMap *routing.Map, reports status.Reports) observation {
 	cells := status.ObserveCells(routingMap, reports)
+	for _, cell := range cells {
+		markFullVoters(cell, reports)
+	}
 	return observation{reports: reports, cells: cells, disputingCells: findDisputingCells(cells)}
+}
+
+// markFullVoters makes a minority of voters with full disks unhealthy, because the cell
+// takes new data only while the others run. A full majority stays healthy, or nothing
+// could restart its nodes or copy its replicas.
+func markFullVoters(cell *status.Cell, reports status.Reports) {
+	var full []*cellindexv1.CellReplicaStatus
+	for _, member := range cell.Status.Replicas {
+		if member.Voter && member.Healthy && reports[member.Node].GetDisk().GetFull() {
+			full = append(full, member)
+		}
+	}
+	if len(full) >= placement.CountMajority(len(cell.Status.Voters)) {
+		return
+	}
+	for _, member := range full {
+		member.Healthy, member.State = false, "disk full"
+		cell.Status.HealthyVoterCount--
+	}
 }
 
 func (o *observation) listDataCells() []*status.Cell { return o.cells[1:] }

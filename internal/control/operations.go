@@ -20,6 +20,8 @@ const (
 	maxFinishedOperationCount = 32
 	maxBlockReasonCount       = 10
 	minRepairDelay            = time.Second
+	// maxRepairDelay keeps a wrong unit from disabling repair unnoticed.
+	maxRepairDelay = 24 * time.Hour
 )
 
 func isRunning(operation *cellindexv1.Operation) bool {
@@ -51,24 +53,34 @@ func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.St
 		}
 		switch request.Kind {
 		case cellindexv1.Operation_DRAIN, cellindexv1.Operation_REMOVE, cellindexv1.Operation_MAINTENANCE:
-			return operation, l.nodeOperator.startNodeOperation(ctx, operation, request.Selector)
+			return operation, l.nodeOperator.startNodeOperation(ctx, operation, request)
 		case cellindexv1.Operation_ADD_CELLS:
 			return operation, l.resizer.startCellAddition(ctx, operation, int(request.CellCount))
 		case cellindexv1.Operation_REMOVE_CELLS:
-			return operation, l.resizer.startCellRemoval(ctx, operation, request.Cells)
+			return operation, l.resizer.startCellRemoval(ctx, operation, request)
 		default:
 			return nil, grpcstatus.Errorf(codes.InvalidArgument, "kind is %s, expected an operation", request.Kind)
 		}
 	})
 }
 
-// checkRepetition keeps a reused ID from looking like a permission for other nodes.
-func checkRepetition(routingMap *routing.Map, operation *cellindexv1.Operation, request *cellindexv1.StartOperationRequest) error {
+// checkRepetition keeps a reused ID from looking like a permission that its operation does not give.
+func checkRepetition(
+	routingMap *routing.Map, operation *cellindexv1.Operation, request *cellindexv1.StartOperationRequest,
+) error {
 	nodes := slices.Concat(request.Selector.GetNodes(), listNodesInRacks(routingMap, request.Selector.GetRacks()...))
 	if request.Kind != operation.Kind || len(subtract(nodes, operation.Nodes)) > 0 {
-		return grpcstatus.Errorf(codes.AlreadyExists, "id %q belongs to a %s of %v, expected a new id", request.Id, operation.Kind, slices.Concat(operation.Nodes, operation.Cells))
+		return grpcstatus.Errorf(codes.AlreadyExists, "id %q belongs to a %s of %v, expected a new id",
+			request.Id, operation.Kind, slices.Concat(operation.Nodes, operation.Cells))
 	}
-	return nil
+	if operation.Kind != cellindexv1.Operation_MAINTENANCE {
+		return nil
+	}
+	if !isRunning(operation) {
+		return grpcstatus.Errorf(codes.AlreadyExists, "maintenance %q has ended, expected a new id", request.Id)
+	}
+	_, err := selectNodes(routingMap, request.Selector)
+	return err
 }
 
 // addOperation appends operation and forgets the oldest finished ones.
@@ -123,11 +135,18 @@ func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
 
 // UpdateAutomation implements cellindexv1.AdminServiceServer.
 func (c *Controller) UpdateAutomation(ctx context.Context, request *cellindexv1.Automation) (*cellindexv1.Automation, error) {
-	if delay := request.RepairDelay; delay != nil && delay.AsDuration() < minRepairDelay {
-		return nil, grpcstatus.Errorf(codes.InvalidArgument, "repair delay is %s, expected at least %s", delay.AsDuration(), minRepairDelay)
+	if delay := request.RepairDelay; delay != nil {
+		if actual := delay.AsDuration(); actual < minRepairDelay || actual > maxRepairDelay {
+			return nil, grpcstatus.Errorf(codes.InvalidArgument,
+				"repair delay is %s, expected %s to %s", actual, minRepairDelay, maxRepairDelay)
+		}
 	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Automation, error) {
 		err := l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+			if request.AcceptExposure {
+				state.ExpectedExposure = 0
+			}
+			state.HasCallRateLimit = state.HasCallRateLimit || request.MaxCellCallsPerSecond > 0
 			current := state.Automation
 			current.Paused = cmp.Or(request.Paused, current.Paused)
 			current.RepairDelay = cmp.Or(request.RepairDelay, current.RepairDelay)

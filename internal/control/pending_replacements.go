@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -32,12 +31,8 @@ func (r *replacer) listPendingReplacements(reserved reservations) (pending []pen
 }
 
 func (r *replacer) findPendingReplacement(cell *status.Cell, reserved reservations) (next pendingReplacement, found bool) {
-	expectedCount := int(r.state.ReplicaCount)
-	if cell.ID == routing.ControlCell {
-		expectedCount = ReplicaCount
-	}
 	// Learners count, or every round of their copy would add another one.
-	if len(listFinalNodes(cell)) < expectedCount {
+	if len(listFinalNodes(cell)) < int(r.state.ReplicaCount) {
 		return pendingReplacement{cell: cell}, true
 	}
 	for _, member := range cell.Status.Replicas {

@@ -6,6 +6,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -96,4 +97,16 @@ func (g *guard) reconcilePermits(ctx context.Context) error {
 		}
 	}
 	return g.sendOrders(ctx, orders)
+}
+
+// commitRelease commits an edit that ends reservations, and releases their permits
+// so that the next command can follow at once.
+func (g *guard) commitRelease(ctx context.Context, edit func(*peerpb.ControlState)) error {
+	if err := g.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) { edit(state) }); err != nil {
+		return err
+	}
+	if err := g.reconcilePermits(ctx); err != nil {
+		g.Logger.Warn("released permits remain until the next round", "error", err)
+	}
+	return nil
 }

@@ -2,11 +2,10 @@ package control
 
 import (
 	"math"
-	"slices"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
 )
@@ -21,15 +20,18 @@ func isControlNode(report *peerpb.NodeReport) bool { return report.ControlOnly }
 // is reachable, and is neither reserved, excluded nor among the sorted leavingNodes.
 func (r *region) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes []placement.Node) {
 	reserved := r.listReservations()
-	uncopiedBytes := r.sumUncopiedBytes()
+	uncopiedBytes, replicaLimits := r.sumUncopiedBytes(), capacity.GetReplicaLimits(r.reports)
 	for _, node := range r.routingMap.Nodes() {
 		report := r.reports[node.Name]
 		isLeaving := containsSorted(r.state.ExcludedNodes, node.Name) || containsSorted(leavingNodes, node.Name)
+		isUsable := report != nil && filter(report) && !report.Disk.GetFull()
 		nodes = append(nodes, placement.Node{
-			Name:      node.Name,
-			Rack:      node.Rack,
-			Accepting: report != nil && filter(report) && !isLeaving && reserved[node.Name] == nil,
-			FreeBytes: getFreeBytes(report.GetDisk()) - uncopiedBytes[node.Name],
+			Name:            node.Name,
+			Rack:            node.Rack,
+			Accepting:       isUsable && !isLeaving && reserved[node.Name] == nil,
+			FreeBytes:       getFreeBytes(report.GetDisk()) - uncopiedBytes[node.Name],
+			MaxReplicaCount: replicaLimits[node.Name],
+			ProtocolVersion: report.GetProtocolVersion(),
 		})
 	}
 	return nodes
@@ -69,10 +71,11 @@ func listFinalNodes(cell *status.Cell) (nodes []string) {
 func describePlacement(cell *status.Cell, reserved reservations) placement.Cell {
 	isStable := cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 && !hasMoves(cell)
 	return placement.Cell{
-		ID:        cell.ID,
-		Nodes:     listFinalNodes(cell),
-		SizeBytes: int64(cell.Status.DiskBytes),
-		Pinned:    !isStable || len(reserved.listUnavailableVoters(cell)) > 0,
+		ID:              cell.ID,
+		Nodes:           listFinalNodes(cell),
+		SizeBytes:       int64(cell.Status.DiskBytes),
+		ProtocolVersion: cell.Descriptor.GetProtocolVersion(),
+		Pinned:          !isStable || len(reserved.listUnavailableVoters(cell)) > 0,
 	}
 }
 
@@ -110,28 +113,9 @@ func (p *planner) chooseNode(cell routing.CellID, oldNode string) (newNode strin
 }
 
 func (p *planner) chooseControlNode(filter nodeFilter, oldNode string) (newNode string, err error) {
-	layout := placement.NewLayout(p.region.describeNodes(filter, p.leavingNodes...), []placement.Cell{p.controlCell}, ReplicaCount)
+	nodes := p.region.describeNodes(filter, p.leavingNodes...)
+	layout := placement.NewLayout(nodes, []placement.Cell{p.controlCell}, int(p.region.state.ReplicaCount))
 	newNode, err = layout.Replace(routing.ControlCell, oldNode)
 	p.controlCell = layout.Cells()[0]
 	return newNode, err
-}
-
-// planEvacuation places every replica of the sorted nodes elsewhere. The replicas
-// of earlier drains are placed too, since they compete for the same space.
-func (r *region) planEvacuation(nodes []string) (moves []*cellindexv1.ReplicaMove, err error) {
-	planner := r.newPlanner(nodes...)
-	leavingNodes := union(nodes, r.state.ExcludedNodes)
-	for _, cell := range r.cells {
-		for _, source := range listFinalNodes(cell) {
-			if !containsSorted(leavingNodes, source) {
-				continue
-			}
-			destination, err := planner.chooseNode(cell.ID, source)
-			if err != nil {
-				return nil, err
-			}
-			moves = append(moves, &cellindexv1.ReplicaMove{Cell: cell.ID.String(), Source: source, Destination: destination})
-		}
-	}
-	return slices.DeleteFunc(moves, func(move *cellindexv1.ReplicaMove) bool { return !containsSorted(nodes, move.Source) }), nil
 }

@@ -83,7 +83,7 @@ func (p *propertyRun) sendConcurrentRequests() {
 	var calls sync.WaitGroup
 	for i := range requests {
 		requests[i] = p.newRequest(kinds[p.random.IntN(len(kinds))], p.chooseNodes()...)
-		calls.Go(func() { _, errs[i] = p.controller.StartOperation(p.t.Context(), requests[i]) })
+		calls.Go(func() { _, errs[i] = p.startConfirmed(requests[i]) })
 	}
 	calls.Wait()
 	for i, request := range requests {
@@ -118,8 +118,7 @@ func (p *propertyRun) requireMajoritiesWithout(nodes []string) {
 func (p *propertyRun) requireFullCells() {
 	p.requireRackRule()
 	cells := p.ListCells()
-	require.Len(p.t, cells[0].ListVoters(), ReplicaCount)
-	for _, cell := range cells[1:] {
+	for _, cell := range cells {
 		require.Len(p.t, cell.ListVoters(), p.replicaCount)
 	}
 }

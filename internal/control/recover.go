@@ -8,6 +8,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -124,9 +125,11 @@ func importPermits(state *peerpb.ControlState, permits []*peerpb.Permit) {
 // recoverMap returns the first map of a new control epoch, with a new control cell.
 func (r *region) recoverMap() (*routing.Map, error) {
 	planner := r.newPlanner()
-	planner.controlCell.Nodes = nil
-	for range ReplicaCount {
-		if _, err := planner.chooseNode(routing.ControlCell, ""); err != nil {
+	planner.controlCell = placement.Cell{ID: routing.ControlCell}
+	for range r.state.ReplicaCount {
+		// Repair adds the voters for which no node is available now.
+		_, err := planner.chooseNode(routing.ControlCell, "")
+		if err != nil && len(planner.controlCell.Nodes) < MinReplicaCount {
 			return nil, newRefusal(err.Error(), nil)
 		}
 	}

@@ -14,15 +14,15 @@ func TestRecoveredControlCellFencesCellsAndImportsPermits(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 15, rackCount: 5, cellCount: 3, replicaCount: 5}, func(t *testing.T, r *testRegion) {
 		request := &cellindexv1.RecoverControlRequest{}
 		_, err := r.controller.RecoverControl(t.Context(), request)
-		require.ErrorContains(t, err, "3 of the control cell's 3 voters are intact")
+		require.ErrorContains(t, err, "5 of the control cell's 5 voters are intact")
 		expected := r.requireAccepted(maintenance, "node-15")
 
 		minority := r.ListNodeNames("rack-1", "rack-2", "rack-3")
 		r.StopNodes(minority...)
 		_, err = r.controller.RecoverControl(t.Context(), request)
-		require.ErrorContains(t, err, "6 of the 12 other nodes are reachable")
+		require.ErrorContains(t, err, "4 of the 10 other nodes are reachable")
 
-		r.startNodes(minority[ReplicaCount:]...)
+		r.startNodes(minority[MinReplicaCount:]...)
 		var recovery *cellindexv1.ControlRecovery
 		r.waitUntil("a dry run finds the reservation", func() bool {
 			recovery, _ = r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{DryRun: true})
@@ -34,9 +34,10 @@ func TestRecoveredControlCellFencesCellsAndImportsPermits(t *testing.T) {
 
 		r.bootstrapLeader()
 		require.Equal(t, expected.Nodes, r.findOperation(expected.Id).GetNodes())
-		r.waitUntilEmpty(minority[:ReplicaCount]...)
+		r.waitUntilEmpty(minority[:MinReplicaCount]...)
 		require.Empty(t, r.listCells(func(cell controltest.CellState) bool { return cell.ControlEpoch != 2 }))
 		require.Len(t, r.listFirstCellVoters(), 5)
+		require.Len(t, r.ListCells()[0].ListVoters(), 5)
 	})
 }
 

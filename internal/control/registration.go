@@ -3,13 +3,20 @@ package control
 import (
 	"context"
 	"slices"
+	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
+
+// registrationBatchDelay lets nodes that start together finish their address checks.
+const registrationBatchDelay = 20 * time.Millisecond
 
 // registration is a RegisterNode call that waits for the leader's goroutine.
 type registration struct {
@@ -29,8 +36,29 @@ func (c *Controller) RegisterNode(ctx context.Context, request *peerpb.RegisterN
 	if current == nil {
 		return nil, newNotLeaderError()
 	}
+	if err := checkAddress(ctx, c.config.Pool, node); err != nil {
+		return nil, err
+	}
 	call := registration{node, request.IsNew, make(chan error, 1)}
 	return &peerpb.RegisterNodeResponse{}, submit(ctx, current, current.registrations, call, call.result)
+}
+
+// checkAddress keeps an address at which node does not answer out of the map. A wrong
+// setting on every node would otherwise replace every address that clients have.
+func checkAddress(ctx context.Context, pool *transport.Pool, node routing.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	connection, err := pool.Get(node.Address)
+	if err != nil {
+		return err
+	}
+	client := peerpb.NewNodeServiceClient(connection)
+	report, _ := client.GetNodeReport(ctx, &peerpb.GetNodeReportRequest{}, grpc.WaitForReady(true))
+	if report.GetName() != node.Name {
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"%s does not answer at its advertised address %s", node.Name, node.Address)
+	}
+	return nil
 }
 
 // registerWaitingNodes answers first and every other waiting registration with one
@@ -38,10 +66,11 @@ func (c *Controller) RegisterNode(ctx context.Context, request *peerpb.RegisterN
 // take n² reports and n² deliveries of the map.
 func (l *leader) registerWaitingNodes(ctx context.Context, first registration) error {
 	batch := []registration{first}
+	concurrent.Sleep(ctx, registrationBatchDelay)
 	err := l.runStep(ctx, func(ctx context.Context) error {
 		batch = appendWaiting(batch, l.registrations)
 		batch = slices.DeleteFunc(batch, func(call registration) bool {
-			refusal := l.checkRegistration(call)
+			refusal := checkRegistration(l.region, call)
 			if refusal != nil {
 				call.result <- refusal
 			}
@@ -74,16 +103,16 @@ func appendWaiting(batch []registration, queue <-chan registration) []registrati
 	}
 }
 
-func (l *leader) checkRegistration(call registration) error {
+func checkRegistration(r *region, call registration) error {
 	node := call.node
-	listed, found := l.routingMap.Node(node.Name)
+	listed, found := r.routingMap.Node(node.Name)
 	changesRack := found && !routing.IsSameRack(listed.Rack, node.Rack)
 	switch {
-	case !call.isNew && containsSorted(l.state.RemovedNodes, node.Name):
+	case !call.isNew && containsSorted(r.state.RemovedNodes, node.Name):
 		return grpcstatus.Errorf(codes.FailedPrecondition, "%s was removed from the region: empty its data directory to join again", node.Name)
-	case found && listed.Address != node.Address && l.reports[node.Name].GetAddress() == listed.Address:
+	case found && listed.Address != node.Address && r.reports[node.Name].GetAddress() == listed.Address:
 		return grpcstatus.Errorf(codes.AlreadyExists, "another node named %s is running at %s", node.Name, listed.Address)
-	case changesRack && l.countReplicas([]string{node.Name}) > 0:
+	case changesRack && r.countReplicas([]string{node.Name}) > 0:
 		return grpcstatus.Errorf(codes.FailedPrecondition, "rack of %s is %q, expected %q: drain the node before changing its rack", node.Name, node.Rack, listed.Rack)
 	}
 	return nil

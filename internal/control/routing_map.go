@@ -94,9 +94,17 @@ func pushMap(ctx context.Context, config Config, routingMap *routing.Map, report
 	getVersion := func(node routing.Node) routing.Version {
 		return routing.ParseVersion(reports[node.Name].RoutingMapVersion)
 	}
-	outdated := slices.DeleteFunc(routingMap.Nodes(), func(node routing.Node) bool {
-		return reports[node.Name] == nil || getVersion(node).Compare(routingMap.Version()) >= 0
-	})
+	var outdated []routing.Node
+	for name, report := range reports {
+		node, isListed := routingMap.Node(name)
+		if !isListed {
+			// This map tells a removed node that it is no longer ready.
+			node = routing.Node{Name: name, Address: report.Address}
+		}
+		if getVersion(node).Compare(routingMap.Version()) < 0 {
+			outdated = append(outdated, node)
+		}
+	}
 	peer.CallAll(ctx, config.Pool, outdated, orderTimeout, func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.PushRoutingMapResponse, error) {
 		return peerpb.NewNodeServiceClient(connection).PushRoutingMap(ctx, config.Maps.UpdateFor(getVersion(node)))
 	})

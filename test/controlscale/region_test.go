@@ -65,7 +65,7 @@ func newRegion(t *testing.T) *region {
 	r.pool = transport.NewPool(transport.Dialer{TLS: r.issueCredentials("observer", security.RoleNode, "127.0.0.1").ClientConfig})
 	t.Cleanup(r.pool.Close)
 	t.Cleanup(r.stopAll)
-	for index := range control.ReplicaCount {
+	for index := range control.MinReplicaCount {
 		r.controlNodes = append(r.controlNodes, r.addMachine(fmt.Sprint("control-", index+1)))
 		r.startControlNode(r.controlNodes[index])
 	}

@@ -699,8 +699,11 @@ type Refusal struct {
 	// The number of nodes or cells that the request and those of the last hour take
 	// out of the region, if that is over 40% of them.
 	RequiredConfirmedCount uint32 `protobuf:"varint,3,opt,name=required_confirmed_count,json=requiredConfirmedCount,proto3" json:"required_confirmed_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Set with required_confirmed_count.
+	ExposureBefore *Exposure `protobuf:"bytes,4,opt,name=exposure_before,json=exposureBefore,proto3" json:"exposure_before,omitempty"`
+	ExposureAfter  *Exposure `protobuf:"bytes,5,opt,name=exposure_after,json=exposureAfter,proto3" json:"exposure_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -752,6 +755,20 @@ func (x *Refusal) GetRequiredConfirmedCount() uint32 {
 		return x.RequiredConfirmedCount
 	}
 	return 0
+}
+
+func (x *Refusal) GetExposureBefore() *Exposure {
+	if x != nil {
+		return x.ExposureBefore
+	}
+	return nil
+}
+
+func (x *Refusal) GetExposureAfter() *Exposure {
+	if x != nil {
+		return x.ExposureAfter
+	}
+	return nil
 }
 
 type ListOperationsRequest struct {
@@ -1421,12 +1438,14 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12!\n" +
 	"\foperation_id\x18\x04 \x01(\tR\voperationId\"(\n" +
 	"\x16CancelOperationRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xf8\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xf8\x03\n" +
 	"\aRefusal\x120\n" +
 	"\x05cells\x18\x01 \x03(\v2\x1a.cellindex.v1.Refusal.CellR\x05cells\x12\x1d\n" +
 	"\n" +
 	"safe_nodes\x18\x02 \x03(\tR\tsafeNodes\x128\n" +
-	"\x18required_confirmed_count\x18\x03 \x01(\rR\x16requiredConfirmedCount\x1a\xe1\x01\n" +
+	"\x18required_confirmed_count\x18\x03 \x01(\rR\x16requiredConfirmedCount\x12?\n" +
+	"\x0fexposure_before\x18\x04 \x01(\v2\x16.cellindex.v1.ExposureR\x0eexposureBefore\x12=\n" +
+	"\x0eexposure_after\x18\x05 \x01(\v2\x16.cellindex.v1.ExposureR\rexposureAfter\x1a\xe1\x01\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vvoter_count\x18\x02 \x01(\rR\n" +
@@ -1540,35 +1559,37 @@ var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	0,  // 8: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
 	2,  // 9: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
 	19, // 10: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
-	3,  // 11: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
-	14, // 12: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
-	2,  // 13: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
-	21, // 14: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
-	14, // 15: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
-	3,  // 16: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
-	6,  // 17: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
-	7,  // 18: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
-	8,  // 19: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
-	10, // 20: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
-	12, // 21: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
-	14, // 22: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
-	15, // 23: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
-	16, // 24: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
-	17, // 25: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
-	3,  // 26: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
-	2,  // 27: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
-	3,  // 28: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
-	11, // 29: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
-	13, // 30: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
-	14, // 31: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
-	22, // 32: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
-	23, // 33: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
-	18, // 34: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 11: cellindex.v1.Refusal.exposure_before:type_name -> cellindex.v1.Exposure
+	4,  // 12: cellindex.v1.Refusal.exposure_after:type_name -> cellindex.v1.Exposure
+	3,  // 13: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
+	14, // 14: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
+	2,  // 15: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
+	21, // 16: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
+	14, // 17: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
+	3,  // 18: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
+	6,  // 19: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
+	7,  // 20: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
+	8,  // 21: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
+	10, // 22: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
+	12, // 23: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
+	14, // 24: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
+	15, // 25: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
+	16, // 26: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
+	17, // 27: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
+	3,  // 28: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
+	2,  // 29: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
+	3,  // 30: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
+	11, // 31: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
+	13, // 32: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
+	14, // 33: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
+	22, // 34: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
+	23, // 35: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
+	18, // 36: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_admin_proto_init() }

@@ -242,6 +242,8 @@ func (m *Refusal) CloneVT() *Refusal {
 	}
 	r := new(Refusal)
 	r.RequiredConfirmedCount = m.RequiredConfirmedCount
+	r.ExposureBefore = m.ExposureBefore.CloneVT()
+	r.ExposureAfter = m.ExposureAfter.CloneVT()
 	if rhs := m.Cells; rhs != nil {
 		tmpContainer := make([]*Refusal_Cell, len(rhs))
 		for k, v := range rhs {
@@ -816,6 +818,12 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 		}
 	}
 	if this.RequiredConfirmedCount != that.RequiredConfirmedCount {
+		return false
+	}
+	if !this.ExposureBefore.EqualVT(that.ExposureBefore) {
+		return false
+	}
+	if !this.ExposureAfter.EqualVT(that.ExposureAfter) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1696,6 +1704,26 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExposureAfter != nil {
+		size, err := m.ExposureAfter.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.ExposureBefore != nil {
+		size, err := m.ExposureBefore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.RequiredConfirmedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredConfirmedCount))
 		i--
@@ -2480,6 +2508,14 @@ func (m *Refusal) SizeVT() (n int) {
 	}
 	if m.RequiredConfirmedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredConfirmedCount))
+	}
+	if m.ExposureBefore != nil {
+		l = m.ExposureBefore.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExposureAfter != nil {
+		l = m.ExposureAfter.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4305,6 +4341,78 @@ func (m *Refusal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureBefore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExposureBefore == nil {
+				m.ExposureBefore = &Exposure{}
+			}
+			if err := m.ExposureBefore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureAfter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExposureAfter == nil {
+				m.ExposureAfter = &Exposure{}
+			}
+			if err := m.ExposureAfter.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

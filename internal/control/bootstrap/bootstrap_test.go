@@ -151,3 +151,30 @@ func TestPlaceCellsKeepsDataOffControlOnlyNodes(t *testing.T) {
 	_, err = placeCells(nodes[1:], 1, 3)
 	require.ErrorContains(t, err, "on 2 data nodes, which must span at least 3 racks")
 }
+
+func newSmallNodes(nodeCount, rackCount int) (nodes []*peerpb.NodeReport) {
+	for i := range nodeCount {
+		name, machine := fmt.Sprint("node-", i), &peerpb.MachineReport{CoreCount: 1, MemoryBytes: 3800 << 20}
+		rack := fmt.Sprint(i % rackCount)
+		nodes = append(nodes, &peerpb.NodeReport{Name: name, Rack: rack, Address: name + ":1", Machine: machine})
+	}
+	return nodes
+}
+
+func TestPlaceCellsAdmitsTwentyFiveReplicasPerCoreWithoutOneRack(t *testing.T) {
+	_, err := placeCells(newSmallNodes(44, 11), 48*25/3, 3)
+	require.NoError(t, err)
+	_, err = placeCells(newSmallNodes(9, 3), 6000, 3)
+	require.ErrorContains(t, err, "suffice for 78 after the loss of a rack")
+}
+
+func TestControlCellHasAsManyVotersAsTheDataCells(t *testing.T) {
+	nodes := newSmallNodes(9, 3)
+	for _, node := range nodes[:3] {
+		node.ControlOnly = true
+	}
+	cells, err := placeCells(nodes, 1, 5)
+	require.NoError(t, err)
+	require.Len(t, cells[routing.ControlCell].Nodes, 5)
+	require.Subset(t, cells[routing.ControlCell].Nodes, []string{"node-0", "node-1", "node-2"})
+}

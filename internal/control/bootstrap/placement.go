@@ -2,36 +2,56 @@ package bootstrap
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/control"
+	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/placement"
 )
 
 // placeCells returns the control cell and cellCount data cells, each with its
 // preferred leader first.
 func placeCells(nodes []*peerpb.NodeReport, cellCount, replicaCount int) ([]routing.Cell, error) {
-	var dataNodes, controlOnlyNodes []placement.Node
-	for _, node := range nodes {
-		if candidate := (placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true}); node.ControlOnly {
-			controlOnlyNodes = append(controlOnlyNodes, candidate)
-		} else {
-			dataNodes = append(dataNodes, candidate)
-		}
-	}
+	dataNodes, controlOnlyNodes := describeNodes(nodes)
 	dataCells, err := placement.PlaceRegion(dataNodes, cellCount, replicaCount)
 	if err != nil {
-		return nil, fmt.Errorf("place cells of %d replicas on %d data nodes, which must span at least 3 racks: %w", replicaCount, len(dataNodes), err)
+		return nil, fmt.Errorf("place cells of %d replicas on %d data nodes, which must span at least 3 racks: %w",
+			replicaCount, len(dataNodes), err)
 	}
-	controlNodes, err := placement.NewLayout(controlOnlyNodes, nil, control.ReplicaCount).PlaceCell(routing.ControlCell, 0)
-	if err != nil {
-		// The control-only nodes are too few, or share a rack.
-		controlNodes, err = placement.NewLayout(append(controlOnlyNodes, dataNodes...), dataCells, control.ReplicaCount).PlaceCell(routing.ControlCell, 0)
+	controlCell := placement.Cell{ID: routing.ControlCell}
+	// Data nodes take the voters for which the control-only nodes are too few, or share a rack.
+	for _, acceptsDataNodes := range []bool{false, true} {
+		for i := range dataNodes {
+			dataNodes[i].Accepting = acceptsDataNodes
+		}
+		placed := append([]placement.Cell{controlCell}, dataCells...)
+		layout := placement.NewLayout(slices.Concat(controlOnlyNodes, dataNodes), placed, replicaCount)
+		for err = nil; err == nil && len(controlCell.Nodes) < replicaCount; controlCell = layout.Cells()[0] {
+			_, err = layout.Replace(routing.ControlCell, "")
+		}
 	}
-	cells := []routing.Cell{{ID: routing.ControlCell, Nodes: controlNodes}}
+	cells := []routing.Cell{{ID: routing.ControlCell, Nodes: controlCell.Nodes}}
 	for _, placed := range dataCells {
 		cells = append(cells, routing.Cell{ID: placed.ID, Nodes: placed.Nodes})
 	}
 	return cells, err
+}
+
+func describeNodes(nodes []*peerpb.NodeReport) (dataNodes, controlOnlyNodes []placement.Node) {
+	reports := map[string]*peerpb.NodeReport{}
+	for _, node := range nodes {
+		reports[node.Name] = node
+	}
+	replicaLimits := capacity.GetReplicaLimits(reports)
+	for _, report := range nodes {
+		name := report.Name
+		node := placement.Node{Name: name, Rack: report.Rack, Accepting: true, MaxReplicaCount: replicaLimits[name]}
+		if report.ControlOnly {
+			controlOnlyNodes = append(controlOnlyNodes, node)
+		} else {
+			dataNodes = append(dataNodes, node)
+		}
+	}
+	return dataNodes, controlOnlyNodes
 }

@@ -60,6 +60,20 @@ func (f *Fleet) AddNode(name, rack string) {
 	f.nodes[name] = &node{fleet: f, self: routing.Node{Name: name, Rack: rack}, cells: map[routing.CellID]*cell{}}
 }
 
+// Machine is the hardware of a node.
+type Machine struct {
+	IsDiskFull bool
+}
+
+// SetMachine changes the hardware of the named nodes.
+func (f *Fleet) SetMachine(machine Machine, names ...string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, name := range names {
+		f.nodes[name].machine = machine
+	}
+}
+
 // StartNodes starts the named nodes that are stopped. Their replicas are caught up at once.
 func (f *Fleet) StartNodes(names ...string) error {
 	f.mutex.Lock()

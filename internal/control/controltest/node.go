@@ -26,6 +26,7 @@ type node struct {
 	server     *transport.Server
 	startTime  time.Time
 	mapVersion routing.Version
+	machine    Machine
 }
 
 func (n *node) startLocked() error {
@@ -54,6 +55,7 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		Disk:              &peerpb.DiskReport{TotalBytes: config.DiskBytes, AvailableBytes: config.DiskBytes - min(config.DiskBytes, uint64(len(n.cells))*config.ReplicaBytes)},
 		Process:           &peerpb.ProcessReport{UptimeSeconds: uint64(time.Since(n.startTime).Seconds())},
 	}
+	report.Disk.Full = n.machine.IsDiskFull
 	for _, id := range slices.Sorted(maps.Keys(n.cells)) {
 		if replica := n.cells[id].reportReplicaLocked(n.self.Name); replica != nil {
 			report.Replicas = append(report.Replicas, replica)
@@ -101,6 +103,9 @@ func (n *node) ChangeCell(_ context.Context, request *peerpb.ChangeCellRequest) 
 	n.fleet.mutex.Lock()
 	defer n.fleet.mutex.Unlock()
 	target := n.fleet.cells[routing.CellID(request.CellId)]
+	if target == nil {
+		return nil, cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, n.self.Name+" has no such replica")
+	}
 	target.advanceLocked()
 	if leader := target.findLeaderLocked().GetNode(); leader != n.self.Name {
 		notLeader := cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, n.self.Name+" does not lead "+target.id.String())

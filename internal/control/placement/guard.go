@@ -65,7 +65,7 @@ const searchRoundCount = 32
 func LargestSafeSubset(cells []CellHealth, nodes []string) (largest []string) {
 	index, random := newVoteIndex(cells), newSeededRandom()
 	order := slices.Compact(slices.Sorted(slices.Values(nodes)))
-	slices.SortStableFunc(order, func(a, b string) int { return cmp.Compare(len(index.votes[a]), len(index.votes[b])) })
+	slices.SortStableFunc(order, index.compareVoteCounts)
 	for range searchRoundCount {
 		if subset, _ := index.selectSafe(order); len(subset) > len(largest) {
 			largest = subset
@@ -83,7 +83,10 @@ func LargestSafeSubset(cells []CellHealth, nodes []string) (largest []string) {
 func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []string) {
 	index, random := newVoteIndex(cells), newSeededRandom()
 	var order []string
-	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(a, b Node) int { return cmp.Compare(a.Rack, b.Rack) }) {
+	compareRacks := func(a, b Node) int {
+		return cmp.Compare(routing.NormalizeRack(a.Rack), routing.NormalizeRack(b.Rack))
+	}
+	for _, node := range slices.SortedStableFunc(slices.Values(nodes), compareRacks) {
 		order = append(order, node.Name)
 	}
 	if waves, blocked = index.partition(order); len(waves) == 0 {
@@ -99,10 +102,25 @@ func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []st
 		slices.Sort(wave)
 	}
 	slices.SortFunc(waves, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a[0], b[0])) })
-	if smallest := waves[0]; len(smallest) > 1 {
-		waves = slices.Replace(waves, 0, 1, smallest[:1:1], smallest[1:])
+	return index.extractCanary(waves), blocked
+}
+
+// extractCanary starts waves with the node that has the most replicas. A node without
+// data would pass whatever is wrong with the new build.
+func (x voteIndex) extractCanary(waves [][]string) [][]string {
+	canary := slices.MaxFunc(slices.Concat(waves...), func(a, b string) int { return x.dataCounts[a] - x.dataCounts[b] })
+	result := [][]string{{canary}}
+	for _, wave := range waves {
+		others := slices.DeleteFunc(wave, func(node string) bool { return node == canary })
+		if len(others) > 0 {
+			result = append(result, others)
+		}
 	}
-	return waves, blocked
+	return result
+}
+
+func (x voteIndex) compareVoteCounts(a, b string) int {
+	return cmp.Compare(len(x.votes[a]), len(x.votes[b]))
 }
 
 // voteIndex evaluates CheckStop incrementally.
@@ -110,6 +128,8 @@ type voteIndex struct {
 	votes map[string][]vote
 	// spareCounts holds, per cell, the number of healthy voters beyond a majority.
 	spareCounts []int
+	// dataCounts holds, per node, the number of voters of data cells.
+	dataCounts map[string]int
 }
 
 type vote struct {
@@ -119,10 +139,13 @@ type vote struct {
 }
 
 func newVoteIndex(cells []CellHealth) voteIndex {
-	index := voteIndex{votes: make(map[string][]vote), spareCounts: make([]int, len(cells))}
+	index := voteIndex{votes: map[string][]vote{}, dataCounts: map[string]int{}, spareCounts: make([]int, len(cells))}
 	for cellIndex, cell := range cells {
 		index.spareCounts[cellIndex] = -CountMajority(len(cell.Voters))
 		for _, voter := range cell.Voters {
+			if cell.ID != routing.ControlCell {
+				index.dataCounts[voter.Node]++
+			}
 			added := vote{cellIndex: cellIndex}
 			if voter.Healthy {
 				added.healthyCount = 1

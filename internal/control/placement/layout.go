@@ -20,6 +20,9 @@ type Node struct {
 	// Accepting is false for a node that must get no new replica.
 	Accepting bool
 	FreeBytes int64
+	// MaxReplicaCount is 0 for no limit.
+	MaxReplicaCount int
+	ProtocolVersion uint32
 }
 
 // Cell is the placement of one cell.
@@ -30,6 +33,8 @@ type Cell struct {
 	SizeBytes int64
 	// Pinned keeps FindRebalance from moving the cell's replicas.
 	Pinned bool
+	// ProtocolVersion is the lowest that a node of the cell may have.
+	ProtocolVersion uint32
 }
 
 type nodeState struct {
@@ -41,10 +46,9 @@ type nodeState struct {
 }
 
 type cellState struct {
-	id        routing.CellID
-	sizeBytes int64
-	pinned    bool
-	members   []*nodeState
+	// Cell.Nodes is unused; members replaces it.
+	Cell
+	members []*nodeState
 	// sharedCount is 0 outside visitOverlaps.
 	sharedCount int
 }
@@ -82,7 +86,7 @@ func NewLayout(nodes []Node, cells []Cell, replicaCount int) *Layout {
 		l.addNode(node, rackIDs[rack])
 	}
 	for _, cell := range cells {
-		state := &cellState{id: cell.ID, sizeBytes: cell.SizeBytes, pinned: cell.Pinned}
+		state := &cellState{Cell: cell}
 		l.addCell(state)
 		for _, name := range cell.Nodes {
 			if l.nodesByName[name] == nil {
@@ -104,23 +108,24 @@ func (l *Layout) allocateRackID() int {
 }
 
 func (l *Layout) addNode(node Node, rackID int) {
+	node.MaxReplicaCount = cmp.Or(node.MaxReplicaCount, math.MaxInt32)
 	state := &nodeState{Node: node, rackID: rackID}
 	l.nodes, l.nodesByName[node.Name] = append(l.nodes, state), state
 }
 
 func (l *Layout) addCell(cell *cellState) {
-	l.cells, l.cellsByID[cell.id] = append(l.cells, cell), cell
+	l.cells, l.cellsByID[cell.ID] = append(l.cells, cell), cell
 }
 
 func attach(cell *cellState, node *nodeState) {
 	cell.members, node.cells = append(cell.members, node), append(node.cells, cell)
-	node.FreeBytes -= cell.sizeBytes
+	node.FreeBytes -= cell.SizeBytes
 }
 
 func detach(cell *cellState, node *nodeState) {
 	cell.members = slices.DeleteFunc(cell.members, func(member *nodeState) bool { return member == node })
 	node.cells = slices.DeleteFunc(node.cells, func(hosted *cellState) bool { return hosted == cell })
-	node.FreeBytes += cell.sizeBytes
+	node.FreeBytes += cell.SizeBytes
 }
 
 func (c *cellState) listNodeNames() []string {
@@ -135,7 +140,8 @@ func (c *cellState) listNodeNames() []string {
 func (l *Layout) Cells() []Cell {
 	cells := make([]Cell, len(l.cells))
 	for i, cell := range l.cells {
-		cells[i] = Cell{ID: cell.id, Nodes: cell.listNodeNames(), SizeBytes: cell.sizeBytes, Pinned: cell.pinned}
+		cells[i] = cell.Cell
+		cells[i].Nodes = cell.listNodeNames()
 	}
 	return cells
 }
@@ -145,7 +151,7 @@ func (l *Layout) PlaceCell(id routing.CellID, sizeBytes int64) ([]string, error)
 	if l.cellsByID[id] != nil {
 		return nil, fmt.Errorf("place %v: the cell already exists", id)
 	}
-	cell := &cellState{id: id, sizeBytes: sizeBytes}
+	cell := &cellState{Cell: Cell{ID: id, SizeBytes: sizeBytes}}
 	for len(cell.members) < l.replicaCount {
 		target := l.chooseNode(cell, nil, math.MaxInt)
 		if target == nil {
@@ -227,6 +233,8 @@ const (
 	alreadyMember
 	rackAtLimit
 	insufficientSpace
+	nodeAtLimit
+	outdatedBuild
 	eligibilityCount
 )
 
@@ -238,8 +246,12 @@ func (l *Layout) checkEligibility(node *nodeState, cell *cellState, rackReplicaC
 		return notAccepting
 	case rackReplicaCounts[node.rackID] >= l.getMinoritySize():
 		return rackAtLimit
-	case node.FreeBytes < cell.sizeBytes:
+	case node.FreeBytes < cell.SizeBytes:
 		return insufficientSpace
+	case len(node.cells) >= node.MaxReplicaCount:
+		return nodeAtLimit
+	case node.ProtocolVersion < cell.ProtocolVersion:
+		return outdatedBuild
 	}
 	return eligible
 }
@@ -254,7 +266,9 @@ func (l *Layout) explainNoCapacity(cell *cellState, source *nodeState) error {
 		counts[l.checkEligibility(node, cell, rackReplicaCounts)]++
 	}
 	return fmt.Errorf("place a replica of %v: %w: of %d nodes, %d host the cell, %d accept no replicas, "+
-		"%d are in a rack that has its limit of %d of the cell's %d replicas, and %d have less than %d bytes free",
-		cell.id, ErrNoCapacity, len(l.nodes), counts[alreadyMember], counts[notAccepting],
-		counts[rackAtLimit], l.getMinoritySize(), l.replicaCount, counts[insufficientSpace], cell.sizeBytes)
+		"%d are in a rack that has its limit of %d of the cell's %d replicas, %d have less than %d bytes free, "+
+		"%d lack the memory or cores for another replica, and %d run an older build than the cell",
+		cell.ID, ErrNoCapacity, len(l.nodes), counts[alreadyMember], counts[notAccepting],
+		counts[rackAtLimit], l.getMinoritySize(), l.replicaCount, counts[insufficientSpace], cell.SizeBytes,
+		counts[nodeAtLimit], counts[outdatedBuild])
 }

@@ -64,7 +64,7 @@ func (l *Layout) FindRebalance() (cell routing.CellID, from, to string, found bo
 		for _, hosted := range source.cells {
 			if target := l.findBetterNode(hosted, source, lowestCount); target != nil {
 				moveReplica(hosted, source, target)
-				return hosted.id, source.Name, target.Name, true
+				return hosted.ID, source.Name, target.Name, true
 			}
 		}
 	}
@@ -72,7 +72,7 @@ func (l *Layout) FindRebalance() (cell routing.CellID, from, to string, found bo
 }
 
 func (l *Layout) findBetterNode(cell *cellState, source *nodeState, lowestCount int) *nodeState {
-	if cell.pinned {
+	if cell.Pinned {
 		return nil
 	}
 	if l.countReplicasByRack(cell, source)[source.rackID] >= l.getMinoritySize() {

@@ -18,6 +18,12 @@ func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]Cell, error) {
 		if _, err := layout.PlaceCell(routing.CellID(index+1), 0); err != nil {
 			return nil, err
 		}
+		// This follows the first placement, whose error better explains a lack of racks.
+		if index == 0 {
+			if err := layout.CheckCapacity(cellCount - 1); err != nil {
+				return nil, err
+			}
+		}
 	}
 	layout.reduceOverlap()
 	for found := true; found; {

@@ -22,7 +22,7 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 		}
 	}
 	region.Nodes = evaluateNodes(routingMap, reports, cells)
-	region.Problems = findProblems(cells, region.Nodes)
+	region.Problems = append(findProblems(cells, region.Nodes), findIsolationProblems(routingMap, cells)...)
 	for _, problem := range region.Problems {
 		region.Health = max(region.Health, problem.Severity)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -39,7 +40,15 @@ func (i *injector) moveBucket(*Machine) (stop func()) {
 func (i *injector) startOperation(request *cellindexv1.StartOperationRequest) (stopRequesting func()) {
 	request.Id = fmt.Sprintf("%x", i.Random.Uint64())
 	return i.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
-		_, _ = cellindexv1.NewAdminServiceClient(connection).StartOperation(ctx, request)
+		admin := cellindexv1.NewAdminServiceClient(connection)
+		_, err := admin.StartOperation(ctx, request)
+		for _, detail := range status.Convert(err).Details() {
+			if refusal, _ := detail.(*cellindexv1.Refusal); refusal.GetRequiredConfirmedCount() > 0 {
+				confirmed := request.CloneVT()
+				confirmed.ConfirmedCount = refusal.RequiredConfirmedCount
+				_, _ = admin.StartOperation(ctx, confirmed)
+			}
+		}
 	})
 }
 
