@@ -154,13 +154,10 @@ type call struct {
 
 // attempt is the state of a call that is in flight, and zero otherwise.
 type attempt struct {
-	id        uint64
-	flow      *accountFlow
-	termCheck *termCheck
+	id   uint64
+	flow *accountFlow
 	// follower is nil if the call was sent to the leader.
 	follower *member
-	// queueDelay is the wait in the cell's queue that the reply reports.
-	queueDelay time.Duration
 }
 
 func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {

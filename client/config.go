@@ -41,11 +41,6 @@ type Config struct {
 	// queued calls may fill seven eighths of it. Further calls fail at once.
 	MaxCallsPerCell int
 
-	// DisableTermCheck has the leader confirm every read with its followers. By
-	// default the client does so itself, in parallel with the read, which saves
-	// a round trip and costs the client one more message. Set it if the client is
-	// much closer to leaders than to followers. See journal/read-confirmation.md.
-	DisableTermCheck bool
 	// FollowerReads sends object reads and listings to the followers of a
 	// three-replica cell at all times. By default that happens only while the leader
 	// reports that it is busy, because such a read takes a second round trip and fills

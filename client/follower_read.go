@@ -1,8 +1,6 @@
 package client
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -15,117 +13,98 @@ const (
 	// Reads stay on one replica until it has switchMargin more calls in flight than
 	// another, so that they share frames.
 	switchMargin = 16
-	// A congested follower's frame interval adds to the calls in flight. A client that
-	// alternated between two such followers would send twice as many frames.
-	congestedSwitchMargin = 48
 )
 
-// readBalancer is the part of a session that spreads reads over the replicas
-// while the leader is busy. See journal/follower-reads.md.
+// readBalancer spreads the reads of a session over the replicas while the leader
+// is busy. See journal/follower-reads.md.
 type readBalancer struct {
 	busyReportExpiryTime time.Duration
-	// readTarget is the follower that receives reads, or nil for the leader.
-	readTarget *member
+	// target is the follower that receives reads, or nil for the leader.
+	target *member
 	// followerCallCount is the sum of the members' readCount.
 	followerCallCount int
-	// unreportedReadCount is the next value of Call.follower_read_count.
-	unreportedReadCount uint32
+	// unreportedCount is the next value of Call.follower_read_count.
+	unreportedCount uint32
 }
 
-func (s *session) recordLeaderLoadLocked(reply *callpb.Reply) {
-	if reply.Busy {
-		s.busyReportExpiryTime = s.now + busyReportLifetime
-	}
-}
-
-// mayUseFollowerLocked accepts only a first attempt, so the leader resolves any failure.
-func (s *session) mayUseFollowerLocked(c *call) bool {
-	return (s.now < s.busyReportExpiryTime || s.client.config.FollowerReads) && c.attemptCount == 1 &&
-		s.unreportedReadCount < callpb.MaxFollowerReadCount && c.request.IsObjectRead() &&
-		cmp.Or(s.voterCount, len(s.members)) <= 3
-}
-
-// sendToFollowerLocked reports whether it has sent the attempt of c to a follower.
-func (s *session) sendToFollowerLocked(c *call) bool {
-	if !s.mayUseFollowerLocked(c) {
-		return false
-	}
-	s.updateReadTargetLocked()
-	if s.readTarget == nil {
-		return false
-	}
-	s.message = callpb.Call{AllowFollower: true}
-	if s.sendMessageLocked(s.readTarget.stream, c) != nil {
-		return false
-	}
-	c.follower = s.readTarget
-	c.follower.readCount++
-	s.followerCallCount++
-	s.unreportedReadCount++
-	s.scheduleCheckLocked(c)
-	return true
-}
-
-func (s *session) updateReadTargetLocked() {
-	// The search removes and disconnects members, so it precedes the choice.
-	if slices.ContainsFunc(s.members, func(m *member) bool { return m.address != s.leader.address && !s.isFollowerLocked(m) }) {
-		s.searchFollowersLocked()
+// chooseFollower returns the follower for the next read, or nil for the leader.
+func (b *readBalancer) chooseFollower(search *leaderSearch, inFlightCount int, now time.Duration) *member {
+	leader := search.leader
+	// The leader counts switchMargin more, so that a client with few calls in flight leaves it too.
+	getLoad := func(follower *member) int {
+		if follower == nil {
+			return inFlightCount - b.followerCallCount + switchMargin
+		}
+		return follower.readCount
 	}
 	var leastLoaded *member
-	isTargetUsable := s.readTarget == nil
-	for _, m := range s.members {
-		if !s.isFollowerLocked(m) {
-			continue
+	isTargetUsable, lacksFollower := b.target == nil, false
+	for _, m := range search.members {
+		switch {
+		case m.stream == leader.stream:
+		case m.state == nil || m.state.Incarnation != leader.state.Incarnation:
+			// The replicas that a recovery has replaced may still confirm each other's reads.
+			lacksFollower = true
+		default:
+			isTargetUsable = isTargetUsable || m == b.target
+			if getLoad(m) < getLoad(leastLoaded) {
+				leastLoaded = m
+			}
 		}
-		isTargetUsable = isTargetUsable || m == s.readTarget
-		if s.getLoadLocked(m) < s.getLoadLocked(leastLoaded) {
-			leastLoaded = m
-		}
 	}
-	margin := switchMargin
-	if s.readTarget != nil && s.readTarget.isCongested {
-		margin = congestedSwitchMargin
+	if !isTargetUsable || getLoad(b.target) >= getLoad(leastLoaded)+switchMargin {
+		b.target = leastLoaded
 	}
-	if !isTargetUsable || s.getLoadLocked(s.readTarget) >= s.getLoadLocked(leastLoaded)+margin {
-		s.readTarget = leastLoaded
+	if lacksFollower {
+		search.refreshMembers(now)
 	}
+	if b.target == nil || b.target.stream == nil {
+		return nil
+	}
+	return b.target
 }
 
-// isFollowerLocked excludes the replicas of an incarnation that a recovery has
-// replaced, which may still confirm each other's reads.
-func (s *session) isFollowerLocked(m *member) bool {
-	return m.address != s.leader.address && m.state != nil && m.state.Incarnation == s.leader.state.Incarnation
-}
-
-// getLoadLocked returns the calls in flight to follower, or to the leader if that
-// is nil. The leader counts switchMargin more, so that a client with few calls in
-// flight leaves it too.
-func (s *session) getLoadLocked(follower *member) int {
-	if follower == nil {
-		return len(s.inFlight) - s.followerCallCount + switchMargin
-	}
-	return follower.readCount
-}
-
-// takeUnreportedReadCountLocked returns the number of follower reads that c, on
-// its way to the leader, represents.
-func (s *session) takeUnreportedReadCountLocked(c *call) (count uint32) {
-	if s.unreportedReadCount > 0 && c.request.IsObjectRead() {
-		count, s.unreportedReadCount = s.unreportedReadCount, 0
+// takeUnreportedCount returns the number of follower reads that request, on its way to the leader, represents.
+func (b *readBalancer) takeUnreportedCount(request *cellindexv1.Request) (count uint32) {
+	if b.unreportedCount > 0 && request.IsObjectRead() {
+		count, b.unreportedCount = b.unreportedCount, 0
 	}
 	return count
 }
 
+// sendToFollowerLocked reports whether it has sent the attempt of c to a follower. It
+// accepts only a first attempt, so the leader resolves any failure.
+func (s *session) sendToFollowerLocked(c *call) bool {
+	b := &s.reads
+	isBusy := s.now < b.busyReportExpiryTime || s.client.config.FollowerReads
+	if !isBusy || c.attemptCount > 1 || b.unreportedCount >= callpb.MaxFollowerReadCount || !c.request.IsObjectRead() {
+		return false
+	}
+	follower := b.chooseFollower(&s.search, len(s.inFlight), s.now)
+	if follower == nil {
+		return false
+	}
+	s.message = callpb.Call{AllowFollower: true}
+	if err := s.sendMessageLocked(follower.stream, c); err != nil {
+		return false
+	}
+	c.follower = follower
+	follower.readCount++
+	b.followerCallCount++
+	b.unreportedCount++
+	s.scheduleCheckLocked(c)
+	return true
+}
+
 func (s *session) handleFollowerReplyLocked(c *call, reply *callpb.Reply) {
-	c.follower.isCongested = reply.FrameIntervalMicroseconds > 0
 	switch failure := reply.Error; {
 	case failure == nil || failure.Outcome == cellindexv1.Error_REJECTED:
 		c.follower.lastResultTime = s.now
 		// A follower's answer does not show that the session's leader still leads.
-		waitStartTime := s.waitStartTime
-		s.handleResultLocked(c, reply.Response, failure)
+		previous := s.progress
+		s.handleResultLocked(c, reply)
 		if s.calls.len() > 0 {
-			s.waitStartTime = waitStartTime
+			s.progress = previous
 		}
 		s.client.counters.followerReads.Add(1)
 	case failure.Reason == cellindexv1.Error_OVERLOADED:
@@ -144,20 +123,5 @@ func (s *session) failFollowerReadLocked(c *call) {
 // getFollowerReadDeadline returns when to give up on c.follower: once it is silent, or
 // the read has used half of its timeout. A follower that is merely busy keeps its reads.
 func (c *call) getFollowerReadDeadline() time.Duration {
-	if c.follower.stream == nil {
-		return 0
-	}
 	return min(max(c.stateTime, c.follower.lastResultTime)+silenceTimeout, (c.stateTime+c.expiryTime)/2)
-}
-
-// rescheduleReadsLocked follows the loss of the stream to follower.
-func (s *session) rescheduleReadsLocked(follower *member) {
-	if follower.readCount == 0 {
-		return
-	}
-	for _, c := range s.inFlight {
-		if c.follower == follower {
-			s.scheduleCheckLocked(c)
-		}
-	}
 }

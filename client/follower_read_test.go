@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 func TestClient_ReadsFromFollowersOnlyWhileLeaderIsBusy(t *testing.T) {
@@ -62,7 +63,7 @@ func TestClient_ReadsFromFollowersAfterTheMapDropsOne(t *testing.T) {
 				// A silent follower makes the client try the other one.
 				region.update(func() { remaining.silent = !remaining.silent })
 				requireGet(t, c, account, 1)
-				time.Sleep(followerSearchInterval)
+				time.Sleep(probeTimeout)
 			}
 		})
 	}
@@ -77,33 +78,27 @@ func TestClient_AvoidsFollowersOfAnEarlierIncarnation(t *testing.T) {
 	})
 }
 
-func TestSession_UpdateReadTarget(t *testing.T) {
+func TestReadBalancer_ChooseFollower(t *testing.T) {
 	const leader = 0
 	for _, test := range []struct {
 		name              string
 		callCounts        [3]int
-		isCongested       bool
 		current, expected int
 	}{
-		{"leaves an idle leader", [3]int{0, 0, 0}, false, leader, 1},
-		{"stays within the margin", [3]int{0, switchMargin - 1, 0}, false, 1, 1},
-		{"switches at the margin", [3]int{0, switchMargin, 0}, false, 1, 2},
-		{"stays longer on a congested follower", [3]int{0, congestedSwitchMargin - 1, 0}, true, 1, 1},
-		{"leaves a congested follower", [3]int{0, congestedSwitchMargin, 0}, true, 1, 2},
-		{"returns to the leader", [3]int{10, 100, 100}, false, 2, leader},
+		{"leaves an idle leader", [3]int{0, 0, 0}, leader, 1},
+		{"stays within the margin", [3]int{0, switchMargin - 1, 0}, 1, 1},
+		{"switches at the margin", [3]int{0, switchMargin, 0}, 1, 2},
+		{"returns to the leader", [3]int{10, 100, 100}, 2, leader},
 	} {
-		s := newSession(nil, 1)
+		search, state := &leaderSearch{}, &callpb.ReplicaState{}
 		for _, count := range test.callCounts {
-			s.members = append(s.members, &member{address: "follower", state: &callpb.ReplicaState{}, readCount: count, isCongested: test.isCongested})
-			for range count {
-				s.inFlight[uint64(len(s.inFlight))] = &call{}
-			}
+			search.members = append(search.members, &member{stream: &transport.Stream{}, state: state, readCount: count})
 		}
-		s.leader, s.members[leader].address = s.members[leader], "leader"
-		targets := []*member{nil, s.members[1], s.members[2]}
-		s.readTarget, s.followerCallCount = targets[test.current], len(s.inFlight)-test.callCounts[leader]
+		search.leader = &leaderRoute{stream: search.members[leader].stream, state: state}
+		targets := []*member{nil, search.members[1], search.members[2]}
+		balancer := readBalancer{target: targets[test.current], followerCallCount: test.callCounts[1] + test.callCounts[2]}
 
-		s.updateReadTargetLocked()
-		require.Same(t, targets[test.expected], s.readTarget, test.name)
+		actual := balancer.chooseFollower(search, test.callCounts[leader]+balancer.followerCallCount, 0)
+		require.Same(t, targets[test.expected], actual, test.name)
 	}
 }

@@ -243,7 +243,7 @@ func (n *fakeNode) answer(received *callpb.Call, reply *callpb.Reply) {
 	case isProbe:
 	case received.AllowFollower:
 		reply.Response, reply.Error = n.execute(received, reply)
-	case !n.state.IsLeader, n.staleCounter != 0 && !received.AllowUnconfirmed:
+	case !n.state.IsLeader, n.staleCounter != 0:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not the leader")
 	default:
 		n.region.attempts = append(n.region.attempts, received)
@@ -271,9 +271,6 @@ func (n *fakeNode) execute(received *callpb.Call, reply *callpb.Reply) (*cellind
 	}
 	if received.Request.IsMutation() {
 		return r.increment(received, reply.SpanTime)
-	}
-	if received.AllowUnconfirmed {
-		reply.Unconfirmed = &callpb.Leadership{Incarnation: 1, Term: n.state.Term, Leader: n.state.ReplicaId, Voters: []uint64{1, 2, 3}}
 	}
 	object := &cellindexv1.Object{VersionId: strconv.Itoa(cmp.Or(n.staleCounter, r.counters[account]))}
 	return (&cellindexv1.GetObjectResponse{Object: object}).Envelope(), nil

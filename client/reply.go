@@ -19,7 +19,7 @@ const (
 
 func (s *session) handleReplies(stream *transport.Stream, replies []callpb.Reply) {
 	s.lock()
-	defer s.unlock()
+	defer s.dispatchAndUnlock()
 	for i := range replies {
 		s.handleReplyLocked(stream, &replies[i])
 	}
@@ -34,48 +34,46 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 	if c == nil {
 		return
 	}
-	c.queueDelay = time.Duration(reply.QueueDelayMilliseconds) * time.Millisecond
 	if c.follower != nil {
 		s.handleFollowerReplyLocked(c, reply)
 		return
 	}
-	s.learnRouteLocked(c, reply)
-	s.recordLeaderLoadLocked(reply)
-	if reply.Unconfirmed != nil && c.termCheck != nil {
-		s.holdUnconfirmedLocked(c, reply)
-	} else {
-		s.handleResultLocked(c, reply.Response, reply.Error)
+	c.learnRoute(s.client.routes, reply, s.now)
+	if reply.Busy {
+		s.reads.busyReportExpiryTime = s.now + busyReportLifetime
 	}
+	s.handleResultLocked(c, reply)
 }
 
-// learnRouteLocked records the span and the span time that an owning cell reports.
-func (s *session) learnRouteLocked(c *call, reply *callpb.Reply) {
+// learnRoute records the span and the span time that an owning cell reports.
+func (c *call) learnRoute(routes *routeTable, reply *callpb.Reply, now time.Duration) {
 	switch {
 	case reply.SpanTime == 0:
 	case reply.Span != nil:
 		if span, err := routing.ParseSpan(reply.Span); err == nil && span.Contains(c.key) {
-			c.owner = s.client.routes.confirm(span, s.cell, reply.SpanTime, s.now)
+			c.owner = routes.confirm(span, c.cell, reply.SpanTime, now)
 		}
 	case c.owner != nil:
-		c.owner.observeTime(reply.SpanTime, s.now)
+		c.owner.observeTime(reply.SpanTime, now)
 	}
 }
 
 // handleResultLocked ends the attempt of c, and finishes or retries the call.
-func (s *session) handleResultLocked(c *call, response *cellindexv1.Response, failure *cellindexv1.Error) {
+func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
+	failure := reply.Error
 	if failure == nil || failure.Outcome == cellindexv1.Error_REJECTED {
-		s.recordAdmissionLocked(c)
+		s.throttle.recordAdmission(c.account, time.Duration(reply.QueueDelayMilliseconds)*time.Millisecond, s.now)
 		s.endAttemptLocked(c)
 		if failure == nil {
-			s.succeedLocked(c, response)
+			s.succeedLocked(c, reply.Response)
 		} else {
 			s.failLocked(c, failure)
 		}
-		s.recordProgressLocked()
+		s.progress.recordResult(s.now, s.calls.len())
 		return
 	}
 	if failure.Reason == cellindexv1.Error_OVERLOADED {
-		s.recordOverloadLocked(c)
+		s.throttle.recordRefusal(c, s.now)
 	}
 	if failure.Outcome == cellindexv1.Error_UNKNOWN {
 		c.recordUnknownOutcome()
@@ -95,7 +93,7 @@ func (s *session) retryLocked(c *call) bool {
 		s.dropLeaderLocked(c.failure)
 	case cellindexv1.Error_WRONG_CELL:
 		s.redirectLocked(c, c.failure.Redirect)
-		s.recordProgressLocked()
+		s.progress.recordResult(s.now, s.calls.len())
 	case cellindexv1.Error_MOVING, cellindexv1.Error_UNAVAILABLE:
 		s.backOffLocked(c)
 	case cellindexv1.Error_OUTCOME_UNKNOWN:
@@ -104,7 +102,7 @@ func (s *session) retryLocked(c *call) bool {
 		}
 		s.backOffLocked(c)
 	case cellindexv1.Error_OVERLOADED:
-		s.retryRefusedLocked(c)
+		s.delayRetryLocked(c, s.throttle.takeRetryDelay(c.attemptCount))
 	case cellindexv1.Error_DEADLINE_PASSED, cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD:
 		if !c.canChangeDeadline() {
 			return false

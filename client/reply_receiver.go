@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -61,7 +60,6 @@ func (r replyReceiver) receiveBatch(stream *transport.Stream, messages [][]byte)
 }
 
 func (r replyReceiver) dispatchReplies(stream *transport.Stream, replies []callpb.Reply) {
-	stream.SetFrameInterval(time.Duration(replies[0].FrameIntervalMicroseconds) * time.Microsecond)
 	for len(replies) > 0 {
 		count := 1
 		if cell := CellID(replies[0].Cell); cell == pingCell {

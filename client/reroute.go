@@ -23,27 +23,28 @@ const (
 // waiting calls. A round has one map poll, and sends one call, the trial, on each
 // alternative route. The other calls follow only once a cell has confirmed their span.
 type ownerSearch struct {
+	cell           CellID
 	roundStartTime time.Duration
 	triedRoutes    map[alternativeRoute]bool
 }
 
-func (s *session) advanceOwnerSearchLocked() {
-	roundDuration := min(max(s.getWaitDurationLocked()/roundDurationDivisor, rerouteTimeout), maxRoundDuration)
-	if s.now-s.roundStartTime >= roundDuration {
-		s.roundStartTime = s.now
-		clear(s.triedRoutes)
-		s.client.maps.requestPoll()
-	}
+func (o *ownerSearch) isRoundOver(now, outageDuration time.Duration) bool {
+	return now-o.roundStartTime >= min(max(outageDuration/roundDurationDivisor, rerouteTimeout), maxRoundDuration)
+}
+
+func (o *ownerSearch) startRound(now time.Duration) {
+	o.roundStartTime = now
+	clear(o.triedRoutes)
 }
 
 // rerouteLocked forwards c to another cell, and reports whether it did.
 func (s *session) rerouteLocked(c *call) bool {
 	// A leader that answers probes will also answer or redirect the calls.
-	hasLeader := s.leader != nil && s.now-s.leaderContactTime < rerouteTimeout+maxProbeInterval
-	if hasLeader || s.getWaitDurationLocked() < rerouteTimeout || s.now-c.arrivalTime < rerouteTimeout {
+	if s.search.hasContact(s.now) || min(s.progress.getWaitDuration(s.now), s.now-c.arrivalTime) < rerouteTimeout {
 		return false
 	}
-	if c.cell = s.chooseCellLocked(c); c.cell == s.cell {
+	c.cell = s.owners.chooseCell(s.client.routes, c)
+	if c.cell == s.cell {
 		return false
 	}
 	c.chosenCell = c.cell
@@ -52,24 +53,24 @@ func (s *session) rerouteLocked(c *call) bool {
 	return true
 }
 
-func (s *session) chooseCellLocked(c *call) CellID {
-	if _, owner := s.client.routes.lookup(c.key); owner != nil && owner != c.owner && owner.cell != s.cell {
+func (o *ownerSearch) chooseCell(routes *routeTable, c *call) CellID {
+	if _, owner := routes.lookup(c.key); owner != nil && owner != c.owner && owner.cell != o.cell {
 		c.owner = owner
 		return owner.cell
 	}
-	alternative := s.client.routes.findAlternative(c.key, c.chosenCell, s.cell)
-	if alternative.cell == s.cell || s.isForeignTrial(c) {
+	alternative := routes.findAlternative(c.key, c.chosenCell, o.cell)
+	if alternative.cell == o.cell || o.isForeignTrial(c) {
 		return alternative.cell
 	}
-	if s.triedRoutes[alternative] {
-		return s.cell
+	if o.triedRoutes[alternative] {
+		return o.cell
 	}
-	s.triedRoutes[alternative], c.trialOrigin = true, s.cell
+	o.triedRoutes[alternative], c.trialOrigin = true, o.cell
 	return alternative.cell
 }
 
 // isForeignTrial reports whether c is the trial of another cell. No limit of this
 // session may hold or fail such a call, because that cell may serve it again.
-func (s *session) isForeignTrial(c *call) bool {
-	return c.trialOrigin != routing.ControlCell && c.trialOrigin != s.cell
+func (o *ownerSearch) isForeignTrial(c *call) bool {
+	return c.trialOrigin != routing.ControlCell && c.trialOrigin != o.cell
 }

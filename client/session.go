@@ -22,7 +22,7 @@ type session struct {
 	cell        CellID
 	submissions submissionStack
 
-	// mutex guards the fields below. Release it with unlock.
+	// mutex guards the fields below. Release it with dispatchAndUnlock.
 	mutex sync.Mutex
 	// now is the time at which the mutex was acquired.
 	now time.Duration
@@ -40,23 +40,24 @@ type session struct {
 	// message is reused to encode outgoing calls.
 	message callpb.Call
 
-	// voterCount is the size of the cell by its leader's latest claim, or 0.
-	voterCount int
-
-	leaderSearch
-	ownerSearch
-	readBalancer
-	throttle
+	// Invariant: every call in flight was sent on search.leader.stream, except follower reads.
+	search   leaderSearch
+	progress progress
+	owners   ownerSearch
+	reads    readBalancer
+	throttle throttle
 }
 
 func newSession(client *Client, cell CellID) *session {
+	queued := fairqueue.New[*call](maxAccountWindow)
 	return &session{
-		client:      client,
-		cell:        cell,
-		queued:      fairqueue.New[*call](maxAccountWindow),
-		inFlight:    make(map[uint64]*call),
-		ownerSearch: ownerSearch{triedRoutes: make(map[alternativeRoute]bool)},
-		throttle:    throttle{retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
+		client:   client,
+		cell:     cell,
+		queued:   queued,
+		inFlight: make(map[uint64]*call),
+		search:   leaderSearch{client: client, cell: cell},
+		owners:   ownerSearch{cell: cell, triedRoutes: make(map[alternativeRoute]bool)},
+		throttle: throttle{queued: queued, retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
 	}
 }
 
@@ -65,9 +66,9 @@ func (s *session) lock() {
 	s.now = s.client.now()
 }
 
-// unlock sends the calls that have become ready and releases the mutex. It then
+// dispatchAndUnlock sends the calls that have become ready and releases the mutex. It then
 // completes or forwards the released calls, either of which may lock a session.
-func (s *session) unlock() {
+func (s *session) dispatchAndUnlock() {
 	for locked := true; locked; locked = s.submissions.top.Load() != nil && s.mutex.TryLock() {
 		s.acceptSubmissionsLocked()
 		s.dispatchLocked()
@@ -94,31 +95,30 @@ func (c *Client) deliverReleased(next *call, now time.Duration) {
 func (s *session) enqueueLocked(c *call) {
 	c.stateTime, c.isQueued = s.now, true
 	s.queued.Push(c.account, c)
-	// The queue forgets the limit of a flow whenever all its calls are backing off.
-	if window := s.windows[c.account]; window != nil {
-		s.applyWindowLocked(c.account, window)
-	}
+	s.throttle.restoreLimit(c.account, s.now)
 }
 
 // dispatchLocked sends queued calls. Without a leader they stay queued, and only
 // probes go out, so an outage causes no retry traffic.
 func (s *session) dispatchLocked() {
-	for s.leader != nil && s.queued.Ready() {
+	for s.search.leader != nil && s.queued.Ready() {
 		c, flow := s.queued.Pop()
 		c.isQueued = false
 		switch {
 		case c.expiryTime <= s.now:
 			s.queued.Release(flow)
 			s.expireLocked(c)
-		case s.isTooLateLocked(c):
+		case s.throttle.hasQueueTimedOut(c, s.now):
 			s.queued.Release(flow)
-			s.failLocked(c, errTooLate)
+			s.failLocked(c, errQueueTimeout)
 		default:
 			s.sendLocked(c, flow)
 		}
 	}
-	if s.leader == nil && s.queued.Ready() {
-		s.searchLocked()
+	if s.search.leader == nil && s.queued.Ready() {
+		s.search.probeMembers(s.now, s.progress.getWaitDuration(s.now))
+	} else if s.search.leader != nil && s.search.leader.state.Relayed {
+		s.search.refreshMembers(s.now)
 	}
 }
 
@@ -134,17 +134,15 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 		return
 	}
 	c.updateDeadline(s.client.routes, s.now)
-	s.startTermCheckLocked(c)
-
 	s.message = callpb.Call{
 		RequestId:         c.generatedID,
 		CommitDeadline:    c.commitDeadline,
 		HandoffProof:      c.handoffProof,
 		ReportSpan:        c.owner == nil || c.owner.cell != s.cell || c.attemptCount > 1,
-		AllowUnconfirmed:  c.termCheck != nil,
-		FollowerReadCount: s.takeUnreportedReadCountLocked(c),
+		Relay:             s.search.leader.state.Relayed,
+		FollowerReadCount: s.reads.takeUnreportedCount(c.request),
 	}
-	err := s.sendMessageLocked(s.leader.stream, c)
+	err := s.sendMessageLocked(s.search.leader.stream, c)
 	if err == nil {
 		return
 	}
@@ -165,6 +163,7 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 func (s *session) sendMessageLocked(stream *transport.Stream, c *call) error {
 	message := &s.message
 	message.Id, message.Cell, message.Request = c.id, uint32(s.cell), c.request
+	message.SendTime = int64(s.now)
 	message.TimeoutMilliseconds = uint32((c.expiryTime - s.now).Milliseconds()) + 1
 	defer func() { message.Request = nil }()
 	if size := message.SizeVT(); size > callpb.MaxCallSize {
@@ -179,7 +178,7 @@ func (s *session) endAttemptLocked(c *call) {
 	s.queued.Release(c.flow)
 	if c.follower != nil {
 		c.follower.readCount--
-		s.followerCallCount--
+		s.reads.followerCallCount--
 	}
 	c.attempt = attempt{}
 }
@@ -190,23 +189,19 @@ func (s *session) repeatAttemptLocked(c *call) {
 	s.enqueueLocked(c)
 }
 
-// abandonAttemptLocked is endAttemptLocked for an attempt that has no reply.
-func (s *session) abandonAttemptLocked(c *call) {
-	c.recordUnknownOutcome()
-	s.endAttemptLocked(c)
-}
-
 // withdrawLocked removes c from the queue or from flight. The caller must finish or forward it.
 func (s *session) withdrawLocked(c *call) {
 	if c.isQueued {
 		c.isQueued = false
 		s.queued.Remove(c.account, c)
 	} else if c.id != 0 {
-		s.abandonAttemptLocked(c)
+		c.recordUnknownOutcome()
+		s.endAttemptLocked(c)
 	}
 }
 
-// releaseLocked makes unlock complete c if it is finished, and otherwise forward it to c.cell.
+// releaseLocked makes dispatchAndUnlock complete c if it is finished, and
+// otherwise forward it to c.cell.
 func (s *session) releaseLocked(c *call) {
 	c.session.Store(nil)
 	s.calls.remove(c)
@@ -227,9 +222,9 @@ func (s *session) failLocked(c *call, failure *cellindexv1.Error) {
 func (s *session) expireLocked(c *call) {
 	message := fmt.Sprintf("no result after %v", (s.now - c.startTime).Round(time.Millisecond))
 	switch {
-	case s.leader == nil && s.searchFailure != nil:
-		message += ": no leader: " + s.searchFailure.Error()
-	case s.leader == nil:
+	case s.search.leader == nil && s.search.failure != nil:
+		message += ": no leader: " + s.search.failure.Error()
+	case s.search.leader == nil:
 		message += ": no leader"
 	case c.failure != nil:
 		message += ": " + c.failure.Message
@@ -245,7 +240,7 @@ func (s *session) expireLocked(c *call) {
 
 func (s *session) cancel(c *call) {
 	s.lock()
-	defer s.unlock()
+	defer s.dispatchAndUnlock()
 	if c.session.Load() != s {
 		return
 	}
@@ -255,7 +250,7 @@ func (s *session) cancel(c *call) {
 
 func (s *session) close() {
 	s.lock()
-	defer s.unlock()
+	defer s.dispatchAndUnlock()
 	for _, c := range s.calls.listDue(math.MaxInt64) {
 		s.withdrawLocked(c)
 		s.failLocked(c, newClosedError())

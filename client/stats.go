@@ -10,8 +10,6 @@ type Stats struct {
 	Redirects uint64
 	// LeadersLost counts the leaders that stepped down, disconnected or were replaced.
 	LeadersLost uint64
-	// FailedTermChecks counts the reads that were repeated because no follower confirmed them.
-	FailedTermChecks uint64
 	// RefusedCalls counts the calls that failed at once because their queue was too long.
 	RefusedCalls uint64
 	// FollowerReads counts the reads that a follower answered.
@@ -19,17 +17,16 @@ type Stats struct {
 }
 
 type counters struct {
-	retries, redirects, leadersLost, failedTermChecks, refusedCalls, followerReads atomic.Uint64
+	retries, redirects, leadersLost, refusedCalls, followerReads atomic.Uint64
 }
 
 // Stats returns the current counts.
 func (c *Client) Stats() Stats {
 	return Stats{
-		Retries:          c.counters.retries.Load(),
-		Redirects:        c.counters.redirects.Load(),
-		LeadersLost:      c.counters.leadersLost.Load(),
-		FailedTermChecks: c.counters.failedTermChecks.Load(),
-		RefusedCalls:     c.counters.refusedCalls.Load(),
-		FollowerReads:    c.counters.followerReads.Load(),
+		Retries:       c.counters.retries.Load(),
+		Redirects:     c.counters.redirects.Load(),
+		LeadersLost:   c.counters.leadersLost.Load(),
+		RefusedCalls:  c.counters.refusedCalls.Load(),
+		FollowerReads: c.counters.followerReads.Load(),
 	}
 }

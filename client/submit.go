@@ -41,10 +41,13 @@ func (s *session) submit(c *call, now time.Duration) {
 	if !s.submissions.enabled.Load() {
 		s.mutex.Lock()
 		s.submissions.push(c)
-	} else if s.submissions.push(c); !s.mutex.TryLock() {
+		s.dispatchAndUnlock()
 		return
 	}
-	s.unlock()
+	s.submissions.push(c)
+	if s.mutex.TryLock() {
+		s.dispatchAndUnlock()
+	}
 }
 
 func (s *session) acceptSubmissionsLocked() {
@@ -59,7 +62,8 @@ func (s *session) acceptSubmissionsLocked() {
 
 func (s *session) updateSubmissionModeLocked() {
 	// A backlog causes refusals only while the cell serves.
-	mayRefuse := s.queued.Len() > 0 && s.isServingLocked() || s.calls.len()+submissionHeadroom >= s.getBacklogCallLimit()
+	mayRefuse := s.queued.Len() > 0 && s.isServingLocked() ||
+		s.calls.len()+submissionHeadroom >= s.client.config.getBacklogCallLimit()
 	enabled := !mayRefuse && !s.client.closed.Load()
 	if s.submissions.enabled.Load() != enabled {
 		s.submissions.enabled.Store(enabled)
@@ -78,12 +82,12 @@ func (s *session) acceptLocked(c *call) {
 		s.expireLocked(c)
 		return
 	}
-	if refusal := s.checkLimitsLocked(c); refusal != nil && !s.isForeignTrial(c) {
+	if refusal := s.checkLimitsLocked(c); refusal != nil && !s.owners.isForeignTrial(c) {
 		s.client.counters.refusedCalls.Add(1)
 		s.failLocked(c, refusal)
 		return
 	}
-	s.expectProgressLocked()
+	s.progress.expectResult(s.now)
 	if c.retryTime <= s.now {
 		s.enqueueLocked(c)
 	}

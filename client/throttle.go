@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/fairqueue"
 )
 
 const (
@@ -35,10 +36,12 @@ const (
 	maxRetryBudget    = maxAccountWindow * retryCost
 )
 
-var errTooLate = cellindexv1.NewError(cellindexv1.Error_OVERLOADED, "the call has waited for three quarters of its timeout")
+var errQueueTimeout = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
+	"the call has waited for three quarters of its timeout")
 
 // throttle is the part of a session that reacts to overload.
 type throttle struct {
+	queued      *fairqueue.Queue[*call]
 	retryBudget int
 	// windows holds the accounts whose window is below maxAccountWindow.
 	windows map[string]*accountWindow
@@ -56,14 +59,14 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 	oldest, queuedCount := s.queued.Peek(c.account)
 	hasBacklog := queuedCount > 0
 	if hasBacklog {
-		callLimit = s.getBacklogCallLimit()
+		callLimit = s.client.config.getBacklogCallLimit()
 	}
 	switch {
 	case s.calls.len() > callLimit && !s.isServingLocked():
 		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%d calls already wait for the cell to answer", s.calls.len()-1)
 	case s.calls.len() > callLimit:
 		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "the client has reached its limit of %d incomplete calls", callLimit)
-	case hasBacklog && s.isServingLocked() && s.now-max(oldest.stateTime, s.outageTime) > (c.expiryTime-s.now)/2:
+	case hasBacklog && s.isServingLocked() && s.now-max(oldest.stateTime, s.progress.outageTime) > (c.expiryTime-s.now)/2:
 		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "calls of account %q have waited for %v, over half of the timeout",
 			c.account, (s.now - oldest.stateTime).Round(time.Millisecond))
 	}
@@ -71,70 +74,76 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 }
 
 // getBacklogCallLimit reserves an eighth of Config.MaxCallsPerCell for accounts without queued calls.
-func (s *session) getBacklogCallLimit() int {
-	return s.client.config.MaxCallsPerCell - s.client.config.MaxCallsPerCell/8
-}
+func (c *Config) getBacklogCallLimit() int { return c.MaxCallsPerCell - c.MaxCallsPerCell/8 }
 
-// isTooLateLocked reports whether a call of a throttled account has spent most of
+// hasQueueTimedOut reports whether a call of a throttled account has spent most of
 // its timeout in the queue. The cell would execute it after its caller has left.
-func (s *session) isTooLateLocked(c *call) bool {
-	return c.expiryTime-s.now < (c.expiryTime-c.startTime)/4 && s.windows[c.account] != nil
+func (t *throttle) hasQueueTimedOut(c *call, now time.Duration) bool {
+	return c.expiryTime-now < (c.expiryTime-c.startTime)/4 && t.windows[c.account] != nil
 }
 
-// recordAdmissionLocked notes that the cell executed the attempt of c.
-func (s *session) recordAdmissionLocked(c *call) {
-	s.retryBudget = min(s.retryBudget+1, maxRetryBudget)
-	window := s.windows[c.account]
+// recordAdmission notes that the cell executed a call after it had queued it for queueDelay.
+func (t *throttle) recordAdmission(account string, queueDelay, now time.Duration) {
+	t.retryBudget = min(t.retryBudget+1, maxRetryBudget)
+	window := t.windows[account]
 	if window == nil {
 		return
 	}
 	window.pauseDuration = minPauseDuration
-	if c.queueDelay < drainedQueueDelay || rand.Float64()*math.Sqrt(float64(window.size)) < windowGrowthFactor {
+	if queueDelay < drainedQueueDelay || rand.Float64()*math.Sqrt(float64(window.size)) < windowGrowthFactor {
 		window.size++
-		s.applyWindowLocked(c.account, window)
+		t.applyWindow(account, window, now)
 	}
 }
 
-// recordOverloadLocked notes that the cell refused the attempt of c.
-func (s *session) recordOverloadLocked(c *call) {
-	window := s.windows[c.account]
+// recordRefusal notes that the cell refused the attempt of c.
+func (t *throttle) recordRefusal(c *call, now time.Duration) {
+	window := t.windows[c.account]
 	if window == nil {
 		window = &accountWindow{size: maxAccountWindow, pauseDuration: minPauseDuration}
 	} else if c.stateTime < window.resumeTime {
 		return // The attempt was sent before the latest reduction.
 	}
 	window.size = max(min(window.size, c.flow.ActiveCount())/2, minAccountWindow)
-	window.resumeTime = s.now + addJitter(window.pauseDuration)
+	window.resumeTime = now + addJitter(window.pauseDuration)
 	window.pauseDuration = min(2*window.pauseDuration, maxPauseDuration)
-	s.applyWindowLocked(c.account, window)
+	t.applyWindow(c.account, window, now)
 }
 
-func (s *session) applyWindowLocked(account string, window *accountWindow) {
-	s.windows[account] = window
+func (t *throttle) applyWindow(account string, window *accountWindow, now time.Duration) {
+	t.windows[account] = window
 	switch {
-	case s.now < window.resumeTime:
-		s.queued.SetLimit(account, 0)
-	case window.size < maxAccountWindow && s.now-window.resumeTime < windowLifetime:
-		s.queued.SetLimit(account, window.size)
+	case now < window.resumeTime:
+		t.queued.SetLimit(account, 0)
+	case window.size < maxAccountWindow && now-window.resumeTime < windowLifetime:
+		t.queued.SetLimit(account, window.size)
 	default:
-		s.queued.SetLimit(account, maxAccountWindow)
-		delete(s.windows, account)
+		t.queued.SetLimit(account, maxAccountWindow)
+		delete(t.windows, account)
 	}
 }
 
-// relaxThrottleLocked ends the pauses and windows whose time has passed.
-func (s *session) relaxThrottleLocked() {
-	for account, window := range s.windows {
-		s.applyWindowLocked(account, window)
+// restoreLimit follows each push, because the queue forgets the limit of an account
+// whenever all its calls are backing off.
+func (t *throttle) restoreLimit(account string, now time.Duration) {
+	if window := t.windows[account]; window != nil {
+		t.applyWindow(account, window, now)
 	}
 }
 
-// retryRefusedLocked never gives up, so that a stall fails no call before its timeout.
-func (s *session) retryRefusedLocked(c *call) {
-	if s.retryBudget >= retryCost {
-		s.retryBudget -= retryCost
-		s.backOffLocked(c)
-	} else {
-		s.delayRetryLocked(c, addJitter(unbudgetedBackoff))
+// expireWindows ends the pauses and windows whose time has passed.
+func (t *throttle) expireWindows(now time.Duration) {
+	for account, window := range t.windows {
+		t.applyWindow(account, window, now)
 	}
+}
+
+// takeRetryDelay returns the backoff of a refused call. The client never gives
+// up, so that a stall fails no call before its timeout.
+func (t *throttle) takeRetryDelay(attemptCount int) time.Duration {
+	if t.retryBudget < retryCost {
+		return addJitter(unbudgetedBackoff)
+	}
+	t.retryBudget -= retryCost
+	return computeBackoff(attemptCount)
 }

@@ -83,7 +83,7 @@ func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 func TestClient_RetriesSlowlyWhenBudgetIsSpent(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := region.connect(Config{}), region.findAccount(1)
-		c.getSession(1).retryBudget = 0
+		c.getSession(1).throttle.retryBudget = 0
 		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
 		results := startPuts(c, account, 1)
 		time.Sleep(unbudgetedBackoff / 2)
@@ -96,9 +96,9 @@ func TestSession_GrowsWindowByQueueDelayAndNotByLatency(t *testing.T) {
 	const initialSize = 100
 	growWindow := func(queueDelay time.Duration) int {
 		s, window := newSession(nil, 1), &accountWindow{size: initialSize}
-		s.now, s.windows["account"] = time.Second, window
+		s.now, s.throttle.windows["account"] = time.Second, window
 		for range initialSize {
-			s.recordAdmissionLocked(&call{account: "account", attempt: attempt{queueDelay: queueDelay}})
+			s.throttle.recordAdmission("account", queueDelay, s.now)
 		}
 		return window.size
 	}

@@ -12,8 +12,8 @@ const checkIntervalPerCall = 20 * time.Microsecond
 // share the goroutine, and a caller that waits for the mutex has calls for other cells too.
 func (s *session) tick() bool {
 	s.lock()
-	defer s.unlock()
-	s.relaxThrottleLocked()
+	defer s.dispatchAndUnlock()
+	s.throttle.expireWindows(s.now)
 	s.checkProgressLocked()
 	for _, c := range s.calls.listDue(s.now) {
 		s.checkCallLocked(c)
@@ -35,10 +35,8 @@ func (s *session) checkCallLocked(c *call) {
 	case s.now < c.getStateDeadline():
 	case c.isBackingOff():
 		s.enqueueLocked(c)
-	case c.follower != nil:
-		s.failFollowerReadLocked(c)
 	default:
-		s.failTermCheckLocked(c)
+		s.failFollowerReadLocked(c)
 	}
 	s.scheduleCheckLocked(c)
 }
@@ -49,15 +47,13 @@ func (s *session) scheduleCheckLocked(c *call) {
 	s.calls.setDueTime(c, min(c.expiryTime, c.getStateDeadline(), s.now+interval))
 }
 
-// getStateDeadline returns when c stops backing off or waiting for followers, and otherwise c.expiryTime.
+// getStateDeadline returns when c stops backing off or waiting for a follower, and otherwise c.expiryTime.
 func (c *call) getStateDeadline() time.Duration {
 	switch {
 	case c.isBackingOff():
 		return c.retryTime
 	case c.follower != nil:
 		return c.getFollowerReadDeadline()
-	case c.termCheck != nil && c.termCheck.claim != nil:
-		return c.stateTime + termCheckTimeout
 	default:
 		return c.expiryTime
 	}

@@ -23,8 +23,8 @@ type Call struct {
 	GeneratedID, GeneratedDeadline bool
 	// HandoffProof comes from the redirect that led to this cell. It may be nil.
 	HandoffProof []byte
-	// AllowUnconfirmed permits a read whose caller confirms the leader's term.
-	AllowUnconfirmed bool
+	// EarliestLeaseStart, unless it is zero, lets a lease that began after it confirm a read.
+	EarliestLeaseStart time.Time
 	// FollowerReadCount is the number of reads on followers that this read represents in the load report.
 	FollowerReadCount int
 	Completer         Completer
@@ -61,8 +61,6 @@ type Result struct {
 	// SpanTime is 0 unless the replica leads the cell that owns the key.
 	Span     routing.Span
 	SpanTime time.Duration
-	// Unconfirmed, if set, is the leadership on which a read's validity depends.
-	Unconfirmed *replica.TermState
 	// RequestsFollowerReads asks the caller to spread its next reads over the replicas.
 	RequestsFollowerReads bool
 }

@@ -35,10 +35,8 @@ func TestFollowerNamesTheLeader(t *testing.T) {
 func TestIsolatedLeaderConfirmsNothing(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		isolated := f.WaitForLeader()
-		put, get, unconfirmedGet := f.newPut(bucketKey, "a"), f.newGet(bucketKey, "a"), f.newGet(bucketKey, "a")
-		unconfirmedGet.AllowUnconfirmed = true
+		put, get := f.newPut(bucketKey, "a"), f.newGet(bucketKey, "a")
 		f.Isolate(isolated)
-		require.NotNil(t, f.Do(unconfirmedGet).Unconfirmed)
 
 		first, duplicate := celltest.Submit(f.On(isolated), put), celltest.Submit(f.On(isolated), put)
 		f.requireFailure(get, cellindexv1.Error_NOT_LEADER)
@@ -138,9 +136,7 @@ func TestReportNamesLargestAndBusiestBuckets(t *testing.T) {
 		f.requireFailure(f.newPut(routing.Key{3}, "a"), cellindexv1.Error_NO_SUCH_BUCKET)
 		for i := range 2000 {
 			for _, key := range []routing.Key{busyKey, {4, byte(i), byte(i >> 8)}} {
-				get := f.newGet(key, "a")
-				get.AllowUnconfirmed = true
-				f.Do(get)
+				celltest.Submit(f.FindLeader(), f.newGet(key, "a"))
 			}
 		}
 		f.WaitUntil("the leader has scanned its buckets", func() bool { return f.FindLeader().Report().Contents != nil })

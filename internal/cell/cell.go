@@ -76,6 +76,13 @@ func (c *Cell) TermState() *replica.TermState {
 	return &replica.TermState{}
 }
 
+// ReportLeaderUnreachable passes the report to the replica. It does not block.
+func (c *Cell) ReportLeaderUnreachable() {
+	if running := c.replica.Load(); running != nil {
+		running.ReportLeaderUnreachable()
+	}
+}
+
 // Restore implements replica.StateMachine. A follower keeps no state in memory.
 func (c *Cell) Restore(kv.Reader) error { return nil }
 

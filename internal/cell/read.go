@@ -50,8 +50,7 @@ func (l *Leader) confirmReads(term *replica.TermState, reads []*Call) {
 		case call.result.SpanTime == 0:
 			// A redirect claims nothing about the bucket, so a stale one is harmless.
 			call.complete()
-		case call.AllowUnconfirmed && term.Voters != nil:
-			call.result.Unconfirmed = term
+		case !call.EarliestLeaseStart.IsZero() && l.getReplica().HasLeaseAfter(term.Term, call.EarliestLeaseStart):
 			call.complete()
 		default:
 			call.next, unconfirmed = unconfirmed, call

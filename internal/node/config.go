@@ -45,6 +45,8 @@ type Config struct {
 	// ScrubInterval is the time between two comparisons of a cell's replicas.
 	// Zero selects the default.
 	ScrubInterval time.Duration
+	// ReadLease lets a lease confirm reads; see replica.NodeConfig.GrantLeases.
+	ReadLease bool
 	// BuildVersion is shown by the status command.
 	BuildVersion string
 

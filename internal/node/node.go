@@ -19,6 +19,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
@@ -26,6 +27,7 @@ import (
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/node/replicahost"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/peer"
@@ -200,7 +202,11 @@ func (n *Node) openHost() (err error) {
 	})
 	n.runOnExit(n.shipping.Close)
 	peers := gossip.NewPeerTable()
+	processDelay := &scheduling.DelayMeter{}
+	n.runInBackground(processDelay.Run)
+	shared := replica.NodeConfig{ProcessDelay: processDelay, GrantLeases: n.config.ReadLease, StartTime: time.Now()}
 	n.host, err = replicahost.Open(replicahost.Config{
+		Replicas:               shared,
 		Self:                   n.self,
 		Directory:              n.directory,
 		Engine:                 n.engine,

@@ -22,7 +22,13 @@ import (
 // registerServices lists everything that the node serves on its main port.
 // Package security decides who may call what.
 func (n *Node) registerServices() error {
-	n.calls = callserver.New(callserver.Config{Maps: n.maps, FindCell: n.findCell, Dialer: n.dialer, Address: n.self.Address})
+	n.calls = callserver.New(callserver.Config{
+		Maps:      n.maps,
+		FindCell:  n.findCell,
+		Dialer:    n.dialer,
+		Address:   n.self.Address,
+		UseLeases: n.config.ReadLease,
+	})
 	n.runOnExit(n.calls.Close)
 	// Moves have their own connections, so that their bulk data delays no other call.
 	movePool := transport.NewPool(n.dialer)

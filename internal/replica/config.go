@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
@@ -42,8 +43,23 @@ type Config struct {
 	ScrubLimiter *rate.Limiter
 	// FinishScrub, unless it is nil, is the last step of a scrub that has found no damage.
 	FinishScrub func()
+	Node        NodeConfig
 	// Logger may be nil.
 	Logger *slog.Logger
+}
+
+// NodeConfig is the part of Config that all replicas of a node share. The zero value is usable.
+type NodeConfig struct {
+	// ProcessDelay may be nil.
+	ProcessDelay *scheduling.DelayMeter
+	// GrantLeases makes the replica promise its leader not to vote for LeaseDuration. With a
+	// majority of such promises, a read takes one round trip instead of two. It is off by
+	// default, because a read then depends on the clock of the leader or of the client, and a
+	// crashed leader is replaced after LeaseDuration instead of at once. Turn it on where
+	// the round trip between nodes dominates the latency of reads. See journal/read-lease.md.
+	GrantLeases bool
+	// StartTime is a time at which every earlier process of the node had ended.
+	StartTime time.Time
 }
 
 // Network carries messages to other replicas. It may lose, duplicate, delay

@@ -109,6 +109,10 @@ func (r *Replica) campaignLocked() {
 	if r.softState.Lead != raft.None {
 		return
 	}
+	if remaining := r.lease.getRemainingPromise(); remaining > 0 {
+		r.scheduleCampaignLocked(remaining)
+		return
+	}
 	r.scheduleCampaignLocked(campaignRetryDelay << min(r.election.campaignCount, maxCampaignBackoff))
 	// A log write in progress may be a vote, whose election a campaign would disturb.
 	if r.Descriptor().FindMember(r.id).IsVoter() && !r.writer.busy && !r.isStalledLocked() {

@@ -3,29 +3,36 @@ package replica
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-// readIndexTicks is how long a follower waits for one round to complete.
-const readIndexTicks = 2
+const (
+	// readIndexTicks is how long a read waits on a follower.
+	readIndexTicks = 2
+	// maxReadIndexRequests bounds the rounds of one follower that a leader holds.
+	maxReadIndexRequests = 64
+)
 
-// followerReads holds the callers of AwaitReadIndex. One round is in flight at a
-// time, and callers that arrive meanwhile share the next.
+// followerReads holds the callers of AwaitReadIndex. It mirrors the leader's
+// confirmation: the follower numbers the rounds, and the leader answers them.
 type followerReads struct {
-	queued, inFlight []pendingRead
-	// roundID is random, so that a response from before a restart matches no round.
-	roundID, startTick uint64
-	// index is 0 until the leader has answered.
-	index uint64
+	readQueue
+	leader link
 }
 
-// readIndexRequest is a follower's round, which the leader answers once it has
-// applied index. An index of 0 means that there is none.
+// newFollowerReads starts at a random round, so that a response from before a restart matches none.
+func newFollowerReads() followerReads {
+	firstRound := rand.Uint64() >> 1
+	return followerReads{readQueue: readQueue{sentRound: firstRound, answeredRound: firstRound}}
+}
+
+// readIndexRequest is a follower's round, which the leader answers once it has applied index.
 type readIndexRequest struct {
-	roundID, index uint64
+	round, index uint64
 }
 
 // AwaitReadIndex calls complete(nil) once this follower's store includes every
@@ -37,8 +44,9 @@ type readIndexRequest struct {
 func (r *Replica) AwaitReadIndex(complete func(error)) {
 	queued := false
 	r.update(func() {
-		if queued = r.leading == nil && r.softState.Lead != raft.None && r.formsMajorityWithLeader(r.id); queued {
-			r.followerReads.queued = append(r.followerReads.queued, pendingRead{complete: complete})
+		queued = r.leading == nil && r.softState.Lead != raft.None && r.formsMajorityWithLeader(r.id)
+		if queued {
+			r.followerReads.add(r.tickCount, complete)
 		}
 	})
 	if !queued {
@@ -53,33 +61,29 @@ func (r *Replica) formsMajorityWithLeader(followerID uint64) bool {
 
 func (r *Replica) advanceFollowerReadsLocked() {
 	f := &r.followerReads
-	switch {
-	case f.inFlight == nil:
-	case f.index != 0 && r.log.appliedIndex >= f.index:
-		r.finishFollowerRoundLocked(nil)
-	case r.tickCount-f.startTick > readIndexTicks:
-		r.finishFollowerRoundLocked(r.newNotLeaderError())
-	case f.index != 0 && len(r.machine.committed.entries) > 0:
+	r.completeReadsLocked(f.takeReady(r.log.appliedIndex), nil)
+	if len(f.waiting) == 0 {
+		return
+	}
+	if r.tickCount-f.waiting[0].startTick > readIndexTicks || r.leading != nil || r.softState.Lead == raft.None {
+		r.failFollowerReadsLocked()
+		return
+	}
+	if f.waiting[0].index != 0 && len(r.machine.committed.entries) > 0 {
 		r.machine.committed.due = true
 	}
-	if f.inFlight == nil && f.queued != nil {
-		*f = followerReads{inFlight: f.queued, roundID: rand.Uint64(), startTick: r.tickCount}
+	if now := time.Now(); f.needsRound() && f.mayStartRound(f.leader.estimateRoundTrip(now), now) {
+		round := f.startRound(now)
+		f.leader.recordPromptMessage(round, now)
 		r.sendLocked(&peerpb.RaftMessage{
-			Type: peerpb.RaftMessage_READ_INDEX, To: r.softState.Lead, Term: r.hardState.GetTerm(), ReadRound: f.roundID,
+			Type: peerpb.RaftMessage_READ_INDEX, To: r.softState.Lead, Term: r.hardState.GetTerm(), ReadRound: round,
 		})
 	}
 }
 
-func (r *Replica) finishFollowerRoundLocked(err error) {
-	reads := r.followerReads.inFlight
-	r.followerReads.inFlight = nil
-	r.callbacks = append(r.callbacks, func() { completeReads(reads, err) })
-}
-
 func (r *Replica) failFollowerReadsLocked() {
-	f := &r.followerReads
-	f.inFlight, f.queued = append(f.inFlight, f.queued...), nil
-	r.finishFollowerRoundLocked(r.newNotLeaderError())
+	r.completeReadsLocked(r.followerReads.waiting, r.newNotLeaderError())
+	r.followerReads = newFollowerReads()
 }
 
 // receiveReadIndexRequestLocked accepts a request if it proves that no newer
@@ -90,28 +94,36 @@ func (r *Replica) receiveReadIndexRequestLocked(request *peerpb.RaftMessage) {
 	if lead == nil || !lead.serving || lead.term != request.Term || !r.formsMajorityWithLeader(request.From) {
 		return
 	}
-	if peer := lead.peers.byID[request.From]; peer != nil {
-		peer.readIndexRequest = readIndexRequest{request.ReadRound, r.machine.lastQueuedIndex}
+	if peer := lead.peers.byID[request.From]; peer != nil && len(peer.readIndexRequests) < maxReadIndexRequests {
+		accepted := readIndexRequest{request.ReadRound, r.machine.lastQueuedIndex}
+		peer.readIndexRequests = append(peer.readIndexRequests, accepted)
 		r.answerReadIndexRequestsLocked()
 	}
 }
 
 func (r *Replica) answerReadIndexRequestsLocked() {
 	for id, peer := range r.leading.peers.byID {
-		if request := peer.readIndexRequest; request.index != 0 && request.index <= r.log.appliedIndex {
-			peer.readIndexRequest = readIndexRequest{}
+		var latest readIndexRequest
+		for len(peer.readIndexRequests) > 0 && peer.readIndexRequests[0].index <= r.log.appliedIndex {
+			latest, peer.readIndexRequests = peer.readIndexRequests[0], peer.readIndexRequests[1:]
+		}
+		if latest.index != 0 {
 			r.sendLocked(&peerpb.RaftMessage{
-				Type: peerpb.RaftMessage_READ_INDEX_RESPONSE, To: id, Term: r.leading.term, ReadRound: request.roundID, Index: request.index,
+				Type:      peerpb.RaftMessage_READ_INDEX_RESPONSE,
+				To:        id,
+				Term:      r.leading.term,
+				ReadRound: latest.round,
+				Index:     latest.index,
 			})
 		}
 	}
 }
 
 func (r *Replica) receiveReadIndexLocked(response *peerpb.RaftMessage) {
-	if response.ReadRound != r.followerReads.roundID {
+	if !r.followerReads.recordAnswer(response.ReadRound, response.Index) {
 		return
 	}
-	r.followerReads.index = response.Index
+	r.followerReads.leader.recordAnswer(response.ReadRound, time.Now())
 	if response.Index > r.hardState.GetCommit() {
 		// The response doubles as a commit notice. A serving leader's applied entry is of its own term.
 		r.stepPeerMessageLocked(&peerpb.RaftMessage{

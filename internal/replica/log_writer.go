@@ -136,6 +136,7 @@ func (r *Replica) finishWritesLocked(writes []logWrite, duration time.Duration) 
 		synced = synced || write.mustSync
 	}
 	if synced {
+		r.speed.logSync.Add(duration)
 		r.counters.LogSyncs++
 		r.counters.LogSyncNanoseconds += uint64(duration)
 	}

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"cmp"
+	"math"
+	"time"
+
 	"go.etcd.io/raft/v3/quorum"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -14,10 +18,29 @@ type peerSet struct {
 	// byID has an element for every member of the descriptor except the leader.
 	byID   map[uint64]*peer
 	voters quorum.JointConfig
+	// otherVoters holds the voters of byID, in any order.
+	otherVoters []*peer
+	// getValue is the argument of the findMajorityValue call in progress.
+	getValue func(*peer) uint64
+}
+
+// findMajorityValue returns the highest value that a majority has reached. The leader has reached any.
+func (s *peerSet) findMajorityValue(getValue func(*peer) uint64) uint64 {
+	s.getValue = getValue
+	return uint64(s.voters.CommittedIndex(s))
+}
+
+// AckedIndex implements quorum.AckedIndexer for findMajorityValue.
+func (s *peerSet) AckedIndex(voterID uint64) (quorum.Index, bool) {
+	if peer := s.byID[voterID]; peer != nil {
+		return quorum.Index(s.getValue(peer)), true
+	}
+	return math.MaxInt64, true
 }
 
 // peer is what a leader has heard from one member in its term.
 type peer struct {
+	id uint64
 	// connected is false until the first response and after a closed connection.
 	connected bool
 	// lastResponseTick is initially the tick at which tracking began.
@@ -27,8 +50,16 @@ type peer struct {
 	// matchIndex is the last entry that the member has synced.
 	matchIndex uint64
 
-	sentReadRound, answeredReadRound uint64
-	readIndexRequest                 readIndexRequest
+	// localDelay, probedRoundTrip and declinesLeadership are from the member's speedMonitor.
+	localDelay, probedRoundTrip time.Duration
+	declinesLeadership          bool
+
+	link
+	readIndexRequests []readIndexRequest
+	// promiseOffset, if positive, is a time since the start of the term at or after
+	// which the member has promised a lease.
+	promiseOffset time.Duration
+
 	// probeAllowed is true while raft handles a response that calls for a probe.
 	probeAllowed bool
 	// catchingUp is true while entries are read from disk for the member.
@@ -44,6 +75,11 @@ type peer struct {
 	digest      []byte
 }
 
+// estimateCallDelay returns the member's call delay, which slow_leader.go defines.
+func (p *peer) estimateCallDelay(now time.Time) time.Duration {
+	return p.localDelay + cmp.Or(p.probedRoundTrip, p.estimateRoundTrip(now))
+}
+
 // trackMembersLocked makes the peer set match the descriptor.
 func (r *Replica) trackMembersLocked() {
 	descriptor := r.Descriptor()
@@ -54,7 +90,10 @@ func (r *Replica) trackMembersLocked() {
 		case previous[id] != nil:
 			peers.byID[id] = previous[id]
 		case id != r.id:
-			peers.byID[id] = &peer{lastResponseTick: r.tickCount}
+			peers.byID[id] = &peer{id: id, lastResponseTick: r.tickCount}
+		}
+		if tracked := peers.byID[member.ReplicaId]; tracked != nil && member.IsVoter() {
+			peers.otherVoters = append(peers.otherVoters, tracked)
 		}
 	}
 	for id, peer := range previous {
@@ -63,6 +102,7 @@ func (r *Replica) trackMembersLocked() {
 		}
 	}
 	r.leading.peers = peers
+	r.updateLeaseLocked()
 }
 
 // observeResponseLocked records a response. It returns the sender's record, or
@@ -72,10 +112,15 @@ func (r *Replica) observeResponseLocked(response *peerpb.RaftMessage) *peer {
 		return nil
 	}
 	peer := r.leading.peers.byID[response.From]
-	if peer != nil {
-		peer.connected = true
-		peer.lastResponseTick = r.tickCount
-		peer.answeredReadRound = max(peer.answeredReadRound, response.ReadRound)
+	if peer == nil {
+		return nil
+	}
+	peer.connected = true
+	peer.lastResponseTick = r.tickCount
+	sendTime := peer.recordAnswer(response.ReadRound, time.Now())
+	if response.GrantsLease && !sendTime.IsZero() {
+		peer.promiseOffset = sendTime.Sub(r.leading.startTime)
+		r.updateLeaseLocked()
 	}
 	return peer
 }

@@ -1,37 +1,19 @@
 package replica
 
 import (
+	"cmp"
 	"context"
-	"math"
-
-	"go.etcd.io/raft/v3/quorum"
+	"slices"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-// maxTermChecksInFlight limits the unconfirmed rounds for which the leader sends
-// messages of their own. Reads that arrive meanwhile share the next round.
-const maxTermChecksInFlight = 2
-
-// readQueue holds the reads that wait for proof of leadership.
-//
-// The leader numbers rounds within its term. Every message to a follower
-// carries the latest round, and every response the highest round received, so
-// appends and heartbeats confirm reads for free. A read joins a round that no
-// message has carried yet. Once a majority has answered that round, each of its
-// members was still in this term after the read began, so no newer leader existed.
-type readQueue struct {
-	// waiting is sorted by round.
-	waiting []pendingRead
-	// Invariant: confirmedRound <= sentRound, and every waiting round is in
-	// (confirmedRound, sentRound+1].
-	sentRound, confirmedRound uint64
-}
-
-type pendingRead struct {
-	round    uint64
-	complete func(error)
-}
+// A leader numbers the rounds of its readQueue within its term. Every message to a
+// follower carries the latest round, and every response the highest round received, so
+// appends and heartbeats confirm reads for free. Once a majority has answered a read's
+// round, each of its members was still in this term after the read began, so no newer
+// leader existed.
 
 // ConfirmRead calls complete(nil) once it is certain that the replica was the
 // cell's only serving leader, in term, at some time after this call. A read is
@@ -43,7 +25,7 @@ func (r *Replica) ConfirmRead(term uint64, complete func(error)) {
 	queued := false
 	r.update(func() {
 		if lead := r.leading; lead != nil && lead.serving && lead.term == term {
-			lead.reads.waiting = append(lead.reads.waiting, pendingRead{lead.reads.sentRound + 1, complete})
+			lead.reads.add(r.tickCount, complete)
 			queued = true
 		}
 	})
@@ -65,60 +47,60 @@ func (r *Replica) ConfirmLeadership(ctx context.Context) error {
 	}
 }
 
-// attachReadRoundLocked returns the round for a message to replicaID, and starts
-// a new round if a read waits for one.
-func (r *Replica) attachReadRoundLocked(replicaID uint64) uint64 {
-	reads := &r.leading.reads
-	if count := len(reads.waiting); count > 0 {
-		reads.sentRound = reads.waiting[count-1].round
+// attachReadRound sets the round of an append or heartbeat, and starts a new one if a read waits for it.
+func (l *leadership) attachReadRound(message *peerpb.RaftMessage) {
+	if l.reads.needsRound() {
+		l.reads.startRound(time.Now())
 	}
-	if peer := r.leading.peers.byID[replicaID]; peer != nil {
-		peer.sentReadRound = reads.sentRound
+	message.ReadRound = l.reads.sentRound
+	switch recipient := l.peers.byID[message.To]; {
+	case recipient == nil:
+	case message.Type == peerpb.RaftMessage_HEARTBEAT:
+		recipient.recordPromptMessage(message.ReadRound, time.Now())
+	default:
+		recipient.sentRound = message.ReadRound
 	}
-	return reads.sentRound
 }
 
-// advanceReadsLocked completes the confirmed reads and sends term checks for the others.
+// advanceReadsLocked completes the confirmed reads, and starts a round for the others.
 func (r *Replica) advanceReadsLocked() {
-	reads, peers := &r.leading.reads, &r.leading.peers
+	reads := &r.leading.reads
 	if len(reads.waiting) == 0 {
 		return
 	}
-	answeredRound := uint64(peers.voters.CommittedIndex(peers))
-	count := 0
-	for count < len(reads.waiting) && reads.waiting[count].round <= answeredRound {
-		count++
+	answeredRound := r.leading.peers.findMajorityValue(func(p *peer) uint64 { return p.answeredRound })
+	if answeredRound > reads.sentRound {
+		reads.startRound(time.Now()) // The leader is the only voter.
 	}
-	if count > 0 {
-		confirmed := reads.waiting[:count]
-		reads.waiting = reads.waiting[count:]
-		reads.confirmedRound = min(answeredRound, reads.sentRound)
-		r.counters.ReadRounds++
-		r.callbacks = append(r.callbacks, func() { completeReads(confirmed, nil) })
-	}
-	if len(reads.waiting) > 0 {
-		r.sendTermChecksLocked()
+	reads.recordAnswer(min(answeredRound, reads.sentRound), 0)
+	r.completeReadsLocked(reads.takeReady(r.log.appliedIndex), nil)
+	if reads.needsRound() {
+		r.sendTermChecksLocked(time.Now())
 	}
 }
 
-// sendTermChecksLocked sends the latest round to the voters that no append or
-// heartbeat has carried it to.
-func (r *Replica) sendTermChecksLocked() {
+// sendTermChecksLocked sends a new round to the fastest voters that complete a majority.
+// If one of them stays silent, the next round, append or heartbeat reaches the others.
+func (r *Replica) sendTermChecksLocked(now time.Time) {
 	lead := r.leading
-	reads := &lead.reads
-	if reads.sentRound-reads.confirmedRound < maxTermChecksInFlight {
-		reads.sentRound = reads.waiting[len(reads.waiting)-1].round
+	voters := lead.peers.otherVoters
+	slices.SortFunc(voters, func(a, b *peer) int { return cmp.Compare(a.estimateWait(now), b.estimateWait(now)) })
+	if !lead.reads.mayStartRound(voters[0].estimateRoundTrip(now), now) {
+		return
 	}
-	for _, member := range r.Descriptor().Members {
-		peer := lead.peers.byID[member.ReplicaId]
-		if peer == nil || !member.IsVoter() || !peer.connected || peer.sentReadRound == reads.sentRound {
+	round := lead.reads.startRound(now)
+	for _, voter := range voters {
+		if !voter.connected {
 			continue
 		}
-		peer.sentReadRound = reads.sentRound
+		voter.recordPromptMessage(round, now)
 		r.outbox.message = peerpb.RaftMessage{
-			Type: peerpb.RaftMessage_TERM_CHECK, To: member.ReplicaId, Term: lead.term, ReadRound: reads.sentRound,
+			Type: peerpb.RaftMessage_TERM_CHECK, To: voter.id, Term: lead.term, ReadRound: round,
 		}
 		r.sendLocked(&r.outbox.message)
+		if lead.peers.findMajorityValue(func(p *peer) uint64 { return p.sentRound }) == round {
+			return
+		}
 	}
 }
 
@@ -127,24 +109,22 @@ func (r *Replica) answerTermCheckLocked(check *peerpb.RaftMessage) {
 	if check.Term < r.hardState.GetTerm() {
 		return
 	}
+	if r.config.Node.GrantLeases {
+		r.lease.renewPromise(time.Now())
+	}
 	r.outbox.message = peerpb.RaftMessage{
-		Type: peerpb.RaftMessage_TERM_CHECK_RESPONSE, To: check.From, Term: check.Term, ReadRound: check.ReadRound,
+		Type:        peerpb.RaftMessage_TERM_CHECK_RESPONSE,
+		To:          check.From,
+		Term:        check.Term,
+		ReadRound:   check.ReadRound,
+		GrantsLease: r.config.Node.GrantLeases,
 	}
 	r.sendLocked(&r.outbox.message)
 }
 
-// AckedIndex implements quorum.AckedIndexer over read rounds. The leader, which
-// has no peer record, answers every round.
-func (s *peerSet) AckedIndex(voterID uint64) (quorum.Index, bool) {
-	if peer := s.byID[voterID]; peer != nil {
-		return quorum.Index(peer.answeredReadRound), true
+func (r *Replica) completeReadsLocked(reads []pendingRead, err error) {
+	if len(reads) > 0 {
+		r.counters.ReadRounds++
+		r.callbacks = append(r.callbacks, func() { completeReads(reads, err) })
 	}
-	return math.MaxUint64, true
-}
-
-func completeReads(reads []pendingRead, err error) {
-	for _, read := range reads {
-		read.complete(err)
-	}
-	clear(reads)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,8 +41,11 @@ func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
 	case peerpb.RaftMessage_VOTE, peerpb.RaftMessage_PRE_VOTE:
 		r.receiveVoteRequestLocked(message)
 	case peerpb.RaftMessage_VOTE_RESPONSE, peerpb.RaftMessage_PRE_VOTE_RESPONSE:
-		r.stepPeerMessageLocked(message)
-		r.learnCommitFromVoterLocked(message)
+		// A pre-candidate that has since promised a lease must not vote for itself.
+		if message.Type == peerpb.RaftMessage_VOTE_RESPONSE || r.lease.getRemainingPromise() <= 0 {
+			r.stepPeerMessageLocked(message)
+			r.learnCommitFromVoterLocked(message)
+		}
 	case peerpb.RaftMessage_TIMEOUT_NOW:
 		r.election.takeover, r.election.takeoverTick = message, r.tickCount
 		r.takeOverLocked()
@@ -57,6 +61,16 @@ func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
 		r.tables.receiveRequestLocked(message)
 	case peerpb.RaftMessage_STAGE_TABLE_RESPONSE:
 		r.tables.receiveResponseLocked(message)
+	case peerpb.RaftMessage_PING:
+		r.sendLocked(&peerpb.RaftMessage{
+			Type: peerpb.RaftMessage_PING_RESPONSE, To: message.From, ReadRound: message.ReadRound,
+		})
+	case peerpb.RaftMessage_PING_RESPONSE:
+		if probed := r.speed.probed[message.From]; probed != nil {
+			probed.recordAnswer(message.ReadRound, time.Now())
+		}
+	case peerpb.RaftMessage_LEADER_UNREACHABLE:
+		r.handOverToReporterLocked(message)
 	case peerpb.RaftMessage_DIGEST_REQUEST:
 		r.answerDigestRequestLocked(message)
 	case peerpb.RaftMessage_DIGEST_RESPONSE:
@@ -87,6 +101,9 @@ func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
 	if !hasAdmissibleContent {
 		return
 	}
+	if r.config.Node.GrantLeases && message.Term >= r.hardState.GetTerm() {
+		r.lease.renewPromise(time.Now())
+	}
 	r.following.observeReadRound(message.Term, message.ReadRound)
 	r.stepPeerMessageLocked(message)
 	if message.Term != r.hardState.GetTerm() {
@@ -95,6 +112,7 @@ func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
 	r.election.silentTicks = 0
 	if isHeartbeat {
 		r.following.replicatedIndex = message.Index
+		r.speed.setProbing(message.RequestsRoundTrip)
 	}
 }
 
@@ -106,7 +124,9 @@ func (r *Replica) receiveFromFollowerLocked(message *peerpb.RaftMessage) {
 	}
 	isHeartbeat := message.Type == peerpb.RaftMessage_HEARTBEAT_RESPONSE
 	if isHeartbeat {
-		peer.stalled = message.Stalled
+		peer.stalled, peer.declinesLeadership = message.Stalled, message.DeclinesLeadership
+		peer.localDelay = time.Duration(message.LocalDelayNanoseconds)
+		peer.probedRoundTrip = time.Duration(message.RoundTripNanoseconds)
 	} else if !message.Reject {
 		peer.matchIndex = max(peer.matchIndex, message.Index)
 	}
@@ -123,6 +143,10 @@ func (r *Replica) receiveVoteRequestLocked(message *peerpb.RaftMessage) {
 	// A replica becomes a voter only after it has installed a snapshot. An empty
 	// one that is asked to vote has lost its disk, and with it its earlier votes.
 	if r.log.appliedIndex == 0 {
+		return
+	}
+	// A leader gives up its lease before it orders a successor to campaign.
+	if r.lease.getRemainingPromise() > 0 && string(message.Context) != transferContext {
 		return
 	}
 	if message.Type == peerpb.RaftMessage_VOTE {

@@ -44,6 +44,8 @@ type Replica struct {
 	election      election
 	following     following
 	followerReads followerReads
+	lease         lease
+	speed         speedMonitor
 	// leading is nil unless the replica is the leader.
 	leading *leadership
 	// addresses holds the address from which each peer last sent a message. It

@@ -29,9 +29,12 @@ func (r *Replica) sendRaftLocked(source *raftpb.Message) {
 		r.annotateLeaderMessageLocked(message)
 	case peerpb.RaftMessage_APPEND_RESPONSE, peerpb.RaftMessage_HEARTBEAT_RESPONSE:
 		message.Stalled = r.isStalledLocked()
+		if message.Type == peerpb.RaftMessage_HEARTBEAT_RESPONSE {
+			r.speed.annotateResponse(message, r.tickCount)
+		}
 		// A response can wait for a sync until after its term has ended.
 		if message.Term == r.following.readTerm && message.Term == r.hardState.GetTerm() {
-			message.ReadRound = r.following.readRound
+			message.ReadRound, message.GrantsLease = r.following.readRound, r.config.Node.GrantLeases
 		}
 	case peerpb.RaftMessage_PRE_VOTE_RESPONSE:
 		if !message.Reject {
@@ -64,9 +67,10 @@ func (r *Replica) annotateLeaderMessageLocked(message *peerpb.RaftMessage) {
 	if r.leading == nil || r.leading.term != message.Term {
 		return
 	}
-	message.ReadRound = r.attachReadRoundLocked(message.To)
+	r.leading.attachReadRound(message)
 	if message.Type == peerpb.RaftMessage_HEARTBEAT {
 		message.Index = r.getReplicatedIndexLocked()
+		message.RequestsRoundTrip = r.leading.mayBeSlow
 	}
 }
 

@@ -24,14 +24,22 @@ const (
 // replica. An empty log and store make it a learner that waits for a snapshot.
 func Start(config Config) (*Replica, error) {
 	r := &Replica{
-		config:    config,
-		id:        config.ReplicaID,
-		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		log:       logView{log: config.Log},
-		writer:    logWriter{wake: make(chan struct{}, 1)},
-		machine:   machine{wake: make(chan struct{}, 1)},
-		election:  election{timer: time.NewTimer(electionTimeout)},
-		addresses: make(map[uint64]string),
+		config:        config,
+		id:            config.ReplicaID,
+		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		log:           logView{log: config.Log},
+		writer:        logWriter{wake: make(chan struct{}, 1)},
+		machine:       machine{wake: make(chan struct{}, 1)},
+		election:      election{timer: time.NewTimer(electionTimeout)},
+		addresses:     make(map[uint64]string),
+		followerReads: newFollowerReads(),
+		speed:         speedMonitor{process: config.Node.ProcessDelay},
+	}
+	// An earlier run may have promised a lease, also with another configuration.
+	if config.Node.GrantLeases {
+		r.lease.renewPromise(time.Now())
+	} else {
+		r.lease.renewPromise(config.Node.StartTime)
 	}
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	r.descriptor.Store(config.Descriptor)

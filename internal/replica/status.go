@@ -14,16 +14,17 @@ func (r *Replica) Status() *peerpb.ReplicaStatus {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	status := &peerpb.ReplicaStatus{
-		Cell:            r.Descriptor(),
-		ReplicaId:       r.id,
-		Term:            r.hardState.GetTerm(),
-		LeaderReplicaId: r.softState.Lead,
-		LastIndex:       r.log.lastIndex,
-		LastTerm:        r.log.lastTerm,
-		CommitIndex:     r.hardState.GetCommit(),
-		AppliedIndex:    r.log.appliedIndex,
-		Stalled:         r.isStalledLocked(),
-		Counters:        r.counters.CloneVT(),
+		Cell:               r.Descriptor(),
+		ReplicaId:          r.id,
+		Term:               r.hardState.GetTerm(),
+		LeaderReplicaId:    r.softState.Lead,
+		LastIndex:          r.log.lastIndex,
+		LastTerm:           r.log.lastTerm,
+		CommitIndex:        r.hardState.GetCommit(),
+		AppliedIndex:       r.log.appliedIndex,
+		Stalled:            r.isStalledLocked(),
+		DeclinesLeadership: r.tickCount < r.speed.declineEndTick,
+		Counters:           r.counters.CloneVT(),
 	}
 	switch {
 	case r.leading != nil:
@@ -40,15 +41,25 @@ func (r *Replica) Status() *peerpb.ReplicaStatus {
 
 func (r *Replica) getProgressLocked(replicaID uint64) *peerpb.MemberProgress {
 	peer := r.leading.peers.byID[replicaID]
+	now := time.Now()
+	leaderDelay := r.getLeaderDelayLocked(now)
 	if peer == nil {
-		return &peerpb.MemberProgress{ReplicaId: r.id, MatchIndex: r.log.lastIndex, Active: true, Healthy: !r.isStalledLocked()}
+		return &peerpb.MemberProgress{
+			ReplicaId:            r.id,
+			MatchIndex:           r.log.lastIndex,
+			Active:               true,
+			Healthy:              !r.isStalledLocked(),
+			CallDelayNanoseconds: int64(leaderDelay),
+		}
 	}
 	return &peerpb.MemberProgress{
-		ReplicaId:         replicaID,
-		MatchIndex:        peer.matchIndex,
-		Active:            r.isActiveLocked(peer),
-		Healthy:           r.isHealthyLocked(peer),
-		ReceivingSnapshot: peer.cancelSnapshot != nil,
-		SilentNanoseconds: (time.Duration(r.tickCount-peer.lastResponseTick) * tickInterval).Nanoseconds(),
+		ReplicaId:            replicaID,
+		MatchIndex:           peer.matchIndex,
+		Active:               r.isActiveLocked(peer),
+		Healthy:              r.isHealthyLocked(peer),
+		ReceivingSnapshot:    peer.cancelSnapshot != nil,
+		SilentNanoseconds:    (time.Duration(r.tickCount-peer.lastResponseTick) * tickInterval).Nanoseconds(),
+		CallDelayNanoseconds: int64(peer.estimateCallDelay(now)),
+		Slow:                 isMuchHigher(peer.estimateCallDelay(now), leaderDelay),
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,6 +49,7 @@ func (f *following) observeReadRound(term, round uint64) {
 type leadership struct {
 	term      uint64
 	startTick uint64
+	startTime time.Time
 	// ctx ends with the leadership.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -55,6 +57,10 @@ type leadership struct {
 	serving bool
 	// transferring is true while raft refuses proposals because of a leadership transfer.
 	transferring bool
+	// hasOrderedTakeover is true from the start of the term's first transfer.
+	hasOrderedTakeover bool
+	// mayBeSlow makes heartbeats ask the followers to measure their round trips.
+	mayBeSlow bool
 
 	// A command moves from queued to evaluated to proposed. Each list is in log order.
 	queued    []Command
@@ -112,6 +118,7 @@ func (r *Replica) beginLeadershipLocked() {
 	r.leading = &leadership{
 		term:           r.hardState.GetTerm(),
 		startTick:      r.tickCount,
+		startTime:      time.Now(),
 		ctx:            ctx,
 		cancel:         cancel,
 		descriptorSlot: semaphore.NewWeighted(1),
@@ -131,6 +138,7 @@ func (r *Replica) endLeadershipLocked() {
 		return
 	}
 	r.leading = nil
+	r.updateLeaseLocked()
 	r.publishTermStateLocked()
 	lead.cancel()
 

@@ -59,6 +59,7 @@ func (r *Replica) tickLocked(heartbeatDue bool) {
 	case r.leading != nil:
 		r.tickLeaderLocked(heartbeatDue)
 	case r.softState.Lead != raft.None:
+		r.probeVotersLocked()
 		r.election.silentTicks++
 		if r.election.silentTicks >= electionTicks {
 			r.forgetLeaderLocked()

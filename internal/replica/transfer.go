@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -55,30 +56,48 @@ func newNoSuccessorError(replicaID uint64) error {
 	if replicaID == raft.None {
 		return fmt.Errorf("%w: transfer leadership: no other voter is healthy", ErrRefused)
 	}
-	return fmt.Errorf("%w: transfer leadership: replica %d is not a healthy voter", ErrRefused, replicaID)
+	return fmt.Errorf("%w: transfer leadership: replica %d is slow or not a healthy voter", ErrRefused, replicaID)
 }
 
-// chooseSuccessorLocked returns a healthy voter, or raft.None. Unless requestedID
-// names one, it prefers a voter that is not about to be stopped or removed.
+// chooseSuccessorLocked returns a healthy voter, or raft.None. If requestedID names one,
+// it refuses a slow one. Otherwise it returns the voter with the lowest call delay among
+// those that are not about to be stopped or removed and do not decline, or else any.
 func (r *Replica) chooseSuccessorLocked(requestedID uint64) uint64 {
-	descriptor := r.Descriptor()
-	successor := raft.None
-	for _, member := range descriptor.Members {
-		id := member.ReplicaId
-		peer := r.leading.peers.byID[id]
-		if peer == nil || !member.IsVoter() || !r.isHealthyLocked(peer) || (requestedID != raft.None && id != requestedID) {
-			continue
+	now := time.Now()
+	var successor *peer
+	for _, voter := range r.leading.peers.otherVoters {
+		switch {
+		case !r.isHealthyLocked(voter):
+		case requestedID != raft.None:
+			isSlow := voter.declinesLeadership || isMuchHigher(voter.estimateCallDelay(now), r.getLeaderDelayLocked(now))
+			if voter.id == requestedID && !isSlow {
+				return voter.id
+			}
+		case successor == nil || r.rankSuccessor(voter, now) < r.rankSuccessor(successor, now):
+			successor = voter
 		}
-		if !hasPermit(descriptor, member.Node) && id != descriptor.Replacement.GetOldReplicaId() {
-			return id
-		}
-		successor = id
 	}
-	return successor
+	if successor == nil {
+		return raft.None
+	}
+	return successor.id
+}
+
+// rankSuccessor returns the voter's call delay, plus lastResortPenalty if it should not lead.
+func (r *Replica) rankSuccessor(voter *peer, now time.Time) time.Duration {
+	const lastResortPenalty = time.Hour
+	descriptor := r.Descriptor()
+	isLeaving := hasPermit(descriptor, descriptor.FindMember(voter.id).GetNode()) ||
+		voter.id == descriptor.Replacement.GetOldReplicaId()
+	if isLeaving || voter.declinesLeadership {
+		return voter.estimateCallDelay(now) + lastResortPenalty
+	}
+	return voter.estimateCallDelay(now)
 }
 
 func (r *Replica) startTransferLocked(successor uint64) {
-	r.leading.transferring = true
+	r.leading.transferring, r.leading.hasOrderedTakeover = true, true
+	r.updateLeaseLocked()
 	r.raft.TransferLeader(successor)
 }
 
@@ -87,7 +106,10 @@ func (r *Replica) tickLeaderLocked(heartbeatDue bool) {
 	lead.recentCommits[r.tickCount%maxLagTicks] = r.hardState.GetCommit()
 	r.startReconcilerLocked()
 	r.handOverIfStalledLocked()
+	r.handOverIfSlowLocked()
 	if heartbeatDue {
+		// A new round makes the heartbeat measure the round trips and renew the lease.
+		lead.reads.startRound(time.Now())
 		r.raft.Tick()
 	}
 	if lead.transferring {

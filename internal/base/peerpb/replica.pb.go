@@ -100,6 +100,11 @@ const (
 	// The context of these two is a batch of effects that ingests the table.
 	RaftMessage_STAGE_TABLE          RaftMessage_Type = 80
 	RaftMessage_STAGE_TABLE_RESPONSE RaftMessage_Type = 81
+	// A follower measures its round trip to another.
+	RaftMessage_PING          RaftMessage_Type = 70
+	RaftMessage_PING_RESPONSE RaftMessage_Type = 71
+	// A follower cannot connect to the leader's address, and offers to take over.
+	RaftMessage_LEADER_UNREACHABLE RaftMessage_Type = 72
 )
 
 // Enum value maps for RaftMessage_Type.
@@ -123,6 +128,9 @@ var (
 		69: "READ_INDEX_RESPONSE",
 		80: "STAGE_TABLE",
 		81: "STAGE_TABLE_RESPONSE",
+		70: "PING",
+		71: "PING_RESPONSE",
+		72: "LEADER_UNREACHABLE",
 	}
 	RaftMessage_Type_value = map[string]int32{
 		"UNSPECIFIED":          0,
@@ -143,6 +151,9 @@ var (
 		"READ_INDEX_RESPONSE":  69,
 		"STAGE_TABLE":          80,
 		"STAGE_TABLE_RESPONSE": 81,
+		"PING":                 70,
+		"PING_RESPONSE":        71,
+		"LEADER_UNREACHABLE":   72,
 	}
 )
 
@@ -554,9 +565,20 @@ type RaftMessage struct {
 	// In HEARTBEAT_RESPONSE: the sender's log or state machine makes no progress.
 	Stalled bool `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Identifies the region. The node sets and checks it.
-	RegionHash    uint64 `protobuf:"fixed64,16,opt,name=region_hash,json=regionHash,proto3" json:"region_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RegionHash uint64 `protobuf:"fixed64,16,opt,name=region_hash,json=regionHash,proto3" json:"region_hash,omitempty"`
+	// In a response to a leader: the sender votes for no candidate during the lease
+	// duration after it received read_round.
+	GrantsLease bool `protobuf:"varint,30,opt,name=grants_lease,json=grantsLease,proto3" json:"grants_lease,omitempty"`
+	// In HEARTBEAT: asks for round_trip_nanoseconds.
+	RequestsRoundTrip bool `protobuf:"varint,31,opt,name=requests_round_trip,json=requestsRoundTrip,proto3" json:"requests_round_trip,omitempty"`
+	// In HEARTBEAT_RESPONSE: the delay of the sender's process plus one log sync.
+	LocalDelayNanoseconds int64 `protobuf:"varint,32,opt,name=local_delay_nanoseconds,json=localDelayNanoseconds,proto3" json:"local_delay_nanoseconds,omitempty"`
+	// In HEARTBEAT_RESPONSE: the round trip to the nearest other follower, or 0 if unknown.
+	RoundTripNanoseconds int64 `protobuf:"varint,33,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
+	// In HEARTBEAT_RESPONSE: the sender has recently left the leadership for being slow or unreachable.
+	DeclinesLeadership bool `protobuf:"varint,34,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -699,6 +721,41 @@ func (x *RaftMessage) GetRegionHash() uint64 {
 		return x.RegionHash
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetGrantsLease() bool {
+	if x != nil {
+		return x.GrantsLease
+	}
+	return false
+}
+
+func (x *RaftMessage) GetRequestsRoundTrip() bool {
+	if x != nil {
+		return x.RequestsRoundTrip
+	}
+	return false
+}
+
+func (x *RaftMessage) GetLocalDelayNanoseconds() int64 {
+	if x != nil {
+		return x.LocalDelayNanoseconds
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetRoundTripNanoseconds() int64 {
+	if x != nil {
+		return x.RoundTripNanoseconds
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetDeclinesLeadership() bool {
+	if x != nil {
+		return x.DeclinesLeadership
+	}
+	return false
 }
 
 // RaftEntry is a log entry whose index follows from its position in a message.
@@ -958,10 +1015,12 @@ type ReplicaStatus struct {
 	// A log write or the state machine is not making progress.
 	Stalled bool `protobuf:"varint,11,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// On a leader, every member including itself.
-	Members       []*MemberProgress `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
-	Counters      *ReplicaCounters  `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members  []*MemberProgress `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
+	Counters *ReplicaCounters  `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
+	// The replica has recently left the leadership for being slow or unreachable.
+	DeclinesLeadership bool `protobuf:"varint,20,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1085,6 +1144,13 @@ func (x *ReplicaStatus) GetCounters() *ReplicaCounters {
 	return nil
 }
 
+func (x *ReplicaStatus) GetDeclinesLeadership() bool {
+	if x != nil {
+		return x.DeclinesLeadership
+	}
+	return false
+}
+
 // MemberProgress is a leader's view of one member.
 type MemberProgress struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1098,8 +1164,12 @@ type MemberProgress struct {
 	ReceivingSnapshot bool `protobuf:"varint,5,opt,name=receiving_snapshot,json=receivingSnapshot,proto3" json:"receiving_snapshot,omitempty"`
 	// Time since the member's last answer, or since the start of the term.
 	SilentNanoseconds int64 `protobuf:"varint,6,opt,name=silent_nanoseconds,json=silentNanoseconds,proto3" json:"silent_nanoseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// What the member would add to a call as the leader: the delay of its process, a log sync and a round trip.
+	CallDelayNanoseconds int64 `protobuf:"varint,20,opt,name=call_delay_nanoseconds,json=callDelayNanoseconds,proto3" json:"call_delay_nanoseconds,omitempty"`
+	// The call delay is much higher than the leader's.
+	Slow          bool `protobuf:"varint,21,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberProgress) Reset() {
@@ -1174,6 +1244,20 @@ func (x *MemberProgress) GetSilentNanoseconds() int64 {
 	return 0
 }
 
+func (x *MemberProgress) GetCallDelayNanoseconds() int64 {
+	if x != nil {
+		return x.CallDelayNanoseconds
+	}
+	return 0
+}
+
+func (x *MemberProgress) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 // ReplicaCounters count events since the replica started.
 type ReplicaCounters struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -1187,6 +1271,7 @@ type ReplicaCounters struct {
 	SnapshotsSent      uint64                 `protobuf:"varint,8,opt,name=snapshots_sent,json=snapshotsSent,proto3" json:"snapshots_sent,omitempty"`
 	SnapshotsInstalled uint64                 `protobuf:"varint,9,opt,name=snapshots_installed,json=snapshotsInstalled,proto3" json:"snapshots_installed,omitempty"`
 	StallHandovers     uint64                 `protobuf:"varint,10,opt,name=stall_handovers,json=stallHandovers,proto3" json:"stall_handovers,omitempty"`
+	SlowHandovers      uint64                 `protobuf:"varint,20,opt,name=slow_handovers,json=slowHandovers,proto3" json:"slow_handovers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1287,6 +1372,13 @@ func (x *ReplicaCounters) GetSnapshotsInstalled() uint64 {
 func (x *ReplicaCounters) GetStallHandovers() uint64 {
 	if x != nil {
 		return x.StallHandovers
+	}
+	return 0
+}
+
+func (x *ReplicaCounters) GetSlowHandovers() uint64 {
+	if x != nil {
+		return x.SlowHandovers
 	}
 	return 0
 }
@@ -1437,7 +1529,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xc2\x06\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xe9\b\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1458,7 +1550,12 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"read_round\x18\x0e \x01(\x04R\treadRound\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\bR\astalled\x12\x1f\n" +
 	"\vregion_hash\x18\x10 \x01(\x06R\n" +
-	"regionHash\"\xd8\x02\n" +
+	"regionHash\x12!\n" +
+	"\fgrants_lease\x18\x1e \x01(\bR\vgrantsLease\x12.\n" +
+	"\x13requests_round_trip\x18\x1f \x01(\bR\x11requestsRoundTrip\x126\n" +
+	"\x17local_delay_nanoseconds\x18  \x01(\x03R\x15localDelayNanoseconds\x124\n" +
+	"\x16round_trip_nanoseconds\x18! \x01(\x03R\x14roundTripNanoseconds\x12/\n" +
+	"\x13declines_leadership\x18\" \x01(\bR\x12declinesLeadership\"\x8d\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1480,7 +1577,10 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"READ_INDEX\x10D\x12\x17\n" +
 	"\x13READ_INDEX_RESPONSE\x10E\x12\x0f\n" +
 	"\vSTAGE_TABLE\x10P\x12\x18\n" +
-	"\x14STAGE_TABLE_RESPONSE\x10Q\"K\n" +
+	"\x14STAGE_TABLE_RESPONSE\x10Q\x12\b\n" +
+	"\x04PING\x10F\x12\x11\n" +
+	"\rPING_RESPONSE\x10G\x12\x16\n" +
+	"\x12LEADER_UNREACHABLE\x10H\"K\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12\x12\n" +
@@ -1495,7 +1595,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x19\n" +
-	"\blog_term\x18\x06 \x01(\x04R\alogTerm\"\xc6\x04\n" +
+	"\blog_term\x18\x06 \x01(\x04R\alogTerm\"\xf7\x04\n" +
 	"\rReplicaStatus\x125\n" +
 	"\x04cell\x18\x01 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x1d\n" +
 	"\n" +
@@ -1512,12 +1612,13 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	" \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\astalled\x18\v \x01(\bR\astalled\x12;\n" +
 	"\amembers\x18\f \x03(\v2!.cellindex.peer.v1.MemberProgressR\amembers\x12>\n" +
-	"\bcounters\x18\r \x01(\v2\".cellindex.peer.v1.ReplicaCountersR\bcounters\"/\n" +
+	"\bcounters\x18\r \x01(\v2\".cellindex.peer.v1.ReplicaCountersR\bcounters\x12/\n" +
+	"\x13declines_leadership\x18\x14 \x01(\bR\x12declinesLeadership\"/\n" +
 	"\x04Role\x12\f\n" +
 	"\bFOLLOWER\x10\x00\x12\r\n" +
 	"\tCANDIDATE\x10\x01\x12\n" +
 	"\n" +
-	"\x06LEADER\x10\x02\"\xe0\x01\n" +
+	"\x06LEADER\x10\x02\"\xaa\x02\n" +
 	"\x0eMemberProgress\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1f\n" +
@@ -1526,7 +1627,9 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\bR\x06active\x12\x18\n" +
 	"\ahealthy\x18\x04 \x01(\bR\ahealthy\x12-\n" +
 	"\x12receiving_snapshot\x18\x05 \x01(\bR\x11receivingSnapshot\x12-\n" +
-	"\x12silent_nanoseconds\x18\x06 \x01(\x03R\x11silentNanoseconds\"\xa6\x03\n" +
+	"\x12silent_nanoseconds\x18\x06 \x01(\x03R\x11silentNanoseconds\x124\n" +
+	"\x16call_delay_nanoseconds\x18\x14 \x01(\x03R\x14callDelayNanoseconds\x12\x12\n" +
+	"\x04slow\x18\x15 \x01(\bR\x04slow\"\xcd\x03\n" +
 	"\x0fReplicaCounters\x12+\n" +
 	"\x11commands_proposed\x18\x01 \x01(\x04R\x10commandsProposed\x12)\n" +
 	"\x10entries_proposed\x18\x02 \x01(\x04R\x0fentriesProposed\x12\x1b\n" +
@@ -1539,7 +1642,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0esnapshots_sent\x18\b \x01(\x04R\rsnapshotsSent\x12/\n" +
 	"\x13snapshots_installed\x18\t \x01(\x04R\x12snapshotsInstalled\x12'\n" +
 	"\x0fstall_handovers\x18\n" +
-	" \x01(\x04R\x0estallHandovers\"`\n" +
+	" \x01(\x04R\x0estallHandovers\x12%\n" +
+	"\x0eslow_handovers\x18\x14 \x01(\x04R\rslowHandovers\"`\n" +
 	"\fDigestReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12:\n" +
 	"\adigests\x18\x02 \x03(\v2 .cellindex.peer.v1.ReplicaDigestR\adigests\"Z\n" +

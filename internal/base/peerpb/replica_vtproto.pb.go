@@ -137,6 +137,11 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.ReadRound = m.ReadRound
 	r.Stalled = m.Stalled
 	r.RegionHash = m.RegionHash
+	r.GrantsLease = m.GrantsLease
+	r.RequestsRoundTrip = m.RequestsRoundTrip
+	r.LocalDelayNanoseconds = m.LocalDelayNanoseconds
+	r.RoundTripNanoseconds = m.RoundTripNanoseconds
+	r.DeclinesLeadership = m.DeclinesLeadership
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -259,6 +264,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.AppliedIndex = m.AppliedIndex
 	r.Stalled = m.Stalled
 	r.Counters = m.Counters.CloneVT()
+	r.DeclinesLeadership = m.DeclinesLeadership
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberProgress, len(rhs))
 		for k, v := range rhs {
@@ -288,6 +294,8 @@ func (m *MemberProgress) CloneVT() *MemberProgress {
 	r.Healthy = m.Healthy
 	r.ReceivingSnapshot = m.ReceivingSnapshot
 	r.SilentNanoseconds = m.SilentNanoseconds
+	r.CallDelayNanoseconds = m.CallDelayNanoseconds
+	r.Slow = m.Slow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -314,6 +322,7 @@ func (m *ReplicaCounters) CloneVT() *ReplicaCounters {
 	r.SnapshotsSent = m.SnapshotsSent
 	r.SnapshotsInstalled = m.SnapshotsInstalled
 	r.StallHandovers = m.StallHandovers
+	r.SlowHandovers = m.SlowHandovers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -592,6 +601,21 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 	if this.RegionHash != that.RegionHash {
 		return false
 	}
+	if this.GrantsLease != that.GrantsLease {
+		return false
+	}
+	if this.RequestsRoundTrip != that.RequestsRoundTrip {
+		return false
+	}
+	if this.LocalDelayNanoseconds != that.LocalDelayNanoseconds {
+		return false
+	}
+	if this.RoundTripNanoseconds != that.RoundTripNanoseconds {
+		return false
+	}
+	if this.DeclinesLeadership != that.DeclinesLeadership {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -790,6 +814,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 	if !this.Counters.EqualVT(that.Counters) {
 		return false
 	}
+	if this.DeclinesLeadership != that.DeclinesLeadership {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -822,6 +849,12 @@ func (this *MemberProgress) EqualVT(that *MemberProgress) bool {
 		return false
 	}
 	if this.SilentNanoseconds != that.SilentNanoseconds {
+		return false
+	}
+	if this.CallDelayNanoseconds != that.CallDelayNanoseconds {
+		return false
+	}
+	if this.Slow != that.Slow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -868,6 +901,9 @@ func (this *ReplicaCounters) EqualVT(that *ReplicaCounters) bool {
 		return false
 	}
 	if this.StallHandovers != that.StallHandovers {
+		return false
+	}
+	if this.SlowHandovers != that.SlowHandovers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1224,6 +1260,56 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeclinesLeadership {
+		i--
+		if m.DeclinesLeadership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.RoundTripNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripNanoseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LocalDelayNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LocalDelayNanoseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.RequestsRoundTrip {
+		i--
+		if m.RequestsRoundTrip {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.GrantsLease {
+		i--
+		if m.GrantsLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RegionHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RegionHash))
@@ -1560,6 +1646,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeclinesLeadership {
+		i--
+		if m.DeclinesLeadership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Counters != nil {
 		size, err := m.Counters.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1685,6 +1783,25 @@ func (m *MemberProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.CallDelayNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallDelayNanoseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SilentNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentNanoseconds))
 		i--
@@ -1762,6 +1879,13 @@ func (m *ReplicaCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SlowHandovers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowHandovers))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.StallHandovers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallHandovers))
@@ -2084,6 +2208,21 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.RegionHash != 0 {
 		n += 10
 	}
+	if m.GrantsLease {
+		n += 3
+	}
+	if m.RequestsRoundTrip {
+		n += 3
+	}
+	if m.LocalDelayNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LocalDelayNanoseconds))
+	}
+	if m.RoundTripNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundTripNanoseconds))
+	}
+	if m.DeclinesLeadership {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2221,6 +2360,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		l = m.Counters.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DeclinesLeadership {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2248,6 +2390,12 @@ func (m *MemberProgress) SizeVT() (n int) {
 	}
 	if m.SilentNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentNanoseconds))
+	}
+	if m.CallDelayNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallDelayNanoseconds))
+	}
+	if m.Slow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2288,6 +2436,9 @@ func (m *ReplicaCounters) SizeVT() (n int) {
 	}
 	if m.StallHandovers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StallHandovers))
+	}
+	if m.SlowHandovers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowHandovers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3347,6 +3498,104 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RegionHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantsLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GrantsLease = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsRoundTrip", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsRoundTrip = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalDelayNanoseconds", wireType)
+			}
+			m.LocalDelayNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LocalDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripNanoseconds", wireType)
+			}
+			m.RoundTripNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesLeadership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeclinesLeadership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4115,6 +4364,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesLeadership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeclinesLeadership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4283,6 +4552,45 @@ func (m *MemberProgress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallDelayNanoseconds", wireType)
+			}
+			m.CallDelayNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4520,6 +4828,25 @@ func (m *ReplicaCounters) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StallHandovers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowHandovers", wireType)
+			}
+			m.SlowHandovers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowHandovers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

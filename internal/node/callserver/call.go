@@ -11,28 +11,27 @@ import (
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/node/admission"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 type ticket = admission.Ticket[*call]
 
 // call holds what each layer needs for one call, in one pooled object.
 type call struct {
-	sender     *replySender
-	executor   *executor
-	message    callpb.Call
-	ticket     ticket
-	cellCall   cell.Call
-	reply      callpb.Reply
-	leadership callpb.Leadership
+	stream   *transport.Stream
+	executor *executor
+	message  callpb.Call
+	ticket   ticket
+	cellCall cell.Call
+	reply    callpb.Reply
 }
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
 // newCall returns a call that is valid until its reply is sent.
-func newCall(sender *replySender) *call {
+func newCall(stream *transport.Stream) *call {
 	c := callPool.Get().(*call)
-	c.sender = sender
-	sender.pendingCallCount.Add(1)
+	c.stream = stream
 	return c
 }
 
@@ -71,7 +70,6 @@ func (c *call) prepare(executor *executor, hasher routing.Hasher, size int, now 
 		GeneratedID:       c.message.RequestId != "",
 		GeneratedDeadline: c.message.CommitDeadline != 0,
 		HandoffProof:      c.message.HandoffProof,
-		AllowUnconfirmed:  c.message.AllowUnconfirmed,
 		FollowerReadCount: int(min(c.message.FollowerReadCount, callpb.MaxFollowerReadCount)),
 		Completer:         c,
 	}
@@ -85,23 +83,24 @@ func (c *call) CompleteCall(result *cell.Result) {
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()
 	}
-	if claim := result.Unconfirmed; claim != nil {
-		c.leadership = callpb.Leadership{Incarnation: claim.Incarnation, Term: claim.Term, Leader: claim.ReplicaID, Voters: claim.Voters}
-		c.reply.Unconfirmed = &c.leadership
-	}
-	c.sendReply()
+	response := result.Response
+	c.sendReply(&c.reply)
+	index.RecycleResponse(response)
 }
 
 // fail answers a call that admission does not count as active.
 func (c *call) fail(failure *cellindexv1.Error) {
 	c.reply.Error = failure
-	c.sendReply()
+	c.sendReply(&c.reply)
 }
 
-func (c *call) sendReply() {
-	c.reply.Id, c.reply.Cell = c.message.Id, c.message.Cell
-	c.sender.sendReply(&c.reply)
-	index.RecycleResponse(c.reply.Response)
+// sendReply ends the call, which the caller must not use afterwards.
+func (c *call) sendReply(reply *callpb.Reply) {
+	reply.Id, reply.Cell = c.message.Id, c.message.Cell
+	// The client retries the calls of a closed stream, but would wait for a dropped reply.
+	if err := c.stream.Send(reply); err != nil {
+		c.stream.Close()
+	}
 	*c = call{}
 	callPool.Put(c)
 }

@@ -14,10 +14,10 @@ import (
 
 // connection is the transport.Receiver of one client.
 type connection struct {
-	server        *Server
-	stream        *transport.Stream
-	caller        caller
-	lastFrameTime time.Time
+	server *Server
+	stream *transport.Stream
+	caller caller
+	clock  clientClock
 	// frame is reused by each Receive, and replaced when one stalls.
 	frame *frame
 	// followerReads holds the calls of the current Receive that bypass frame.
@@ -29,14 +29,11 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		c.frame = &frame{connection: c}
 	}
 	now := time.Now()
-	c.server.congestion.recordFrame(c.lastFrameTime, now)
-	c.lastFrameTime = now
-	sender := &replySender{stream: c.stream, congestion: &c.server.congestion}
 	for _, message := range messages {
 		if len(message) > callpb.MaxCallSize {
 			return fmt.Errorf("call has %d bytes, expected at most %d", len(message), callpb.MaxCallSize)
 		}
-		received := newCall(sender)
+		received := newCall(c.stream)
 		if err := received.message.UnmarshalVT(message); err != nil {
 			return fmt.Errorf("decode call: %w", err)
 		}
@@ -48,7 +45,7 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		case callpb.Call_PROBE:
 			c.answerProbe(received)
 		case callpb.Call_PING:
-			received.sendReply()
+			received.sendReply(&received.reply)
 		default:
 			received.fail(cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED, "call has unknown kind %d", kind))
 		}
@@ -74,7 +71,13 @@ func (c *connection) addToFrame(received *call, size int, now time.Time) *cellin
 	if executor == nil || routingMap == nil {
 		return newNotHostedError(cellID)
 	}
+	if received.message.Relay && c.server.relay.forwardCall(received, c.server.config.FindCell(cellID)) {
+		return nil
+	}
 	received.prepare(executor, routingMap.Hasher(), size, now)
+	if c.server.config.UseLeases {
+		received.cellCall.EarliestLeaseStart = c.clock.recordCall(time.Duration(received.message.SendTime), now)
+	}
 	executor.demand.arrivedCost.Add(int64(received.ticket.Cost))
 	if received.message.AllowFollower {
 		c.followerReads = append(c.followerReads, received)
@@ -87,7 +90,7 @@ func (c *connection) addToFrame(received *call, size int, now time.Time) *cellin
 func (c *connection) answerProbe(probe *call) {
 	cellID, regionID := routing.CellID(probe.message.Cell), probe.message.RegionId
 	hosted, routingMap := c.server.config.FindCell(cellID), c.server.config.Maps.Current()
-	answer := &callpb.ReplicaState{}
+	answer := &callpb.ReplicaState{CanRelay: true}
 	probe.reply.Replica = answer
 	switch {
 	case routingMap != nil && regionID != "" && regionID != routingMap.RegionID():
@@ -95,13 +98,15 @@ func (c *connection) answerProbe(probe *call) {
 			"the node at %s belongs to region %q, expected %q", c.server.config.Address, routingMap.RegionID(), regionID))
 	case hosted == nil || routingMap == nil:
 		probe.fail(newNotHostedError(cellID))
+	case probe.message.Relay && c.server.relay.forwardCall(probe, hosted):
 	default:
 		state := hosted.TermState()
 		answer.Incarnation, answer.Term, answer.ReplicaId, answer.IsLeader = state.Incarnation, state.Term, state.ReplicaID, state.Serving
 		if regionID != "" && !state.Serving {
 			answer.LeaderAddress = state.Leader.GetAddress()
 		}
-		probe.sendReply()
+		answer.Relayed = probe.message.Relay && !state.Serving
+		probe.sendReply(&probe.reply)
 	}
 }
 

@@ -40,7 +40,7 @@ func (e *executor) Execute(calls []*call) {
 		switch {
 		case hosted == nil:
 			c.CompleteCall(&cell.Result{Error: newNotHostedError(e.id)})
-		case c.ticket.Cost > 1 && c.sender.stream.QueuedSize() > maxUnsentReplySize:
+		case c.ticket.Cost > 1 && c.stream.QueuedSize() > maxUnsentReplySize:
 			c.CompleteCall(&cell.Result{Error: errSlowClient})
 		default:
 			cellCalls = append(cellCalls, &c.cellCall)

@@ -30,6 +30,8 @@ type Cell interface {
 	PrepareFollowerReads(calls []*cell.Call, submit func())
 	// TermState must not block.
 	TermState() *replica.TermState
+	// ReportLeaderUnreachable must not block; see replica.Replica.
+	ReportLeaderUnreachable()
 }
 
 // Config configures a Server.
@@ -42,13 +44,15 @@ type Config struct {
 	// Dialer and Address, the node's own, serve to forward unary calls.
 	Dialer  transport.Dialer
 	Address string
+	// UseLeases lets a lease replace the confirmation of a read; see replica.NodeConfig.GrantLeases.
+	UseLeases bool
 }
 
 // Server serves the calls of all cells of one node.
 type Server struct {
 	config     Config
 	controller *admission.Controller
-	congestion congestionControl
+	relay      *relay
 
 	executors concurrent.Map[routing.CellID, *executor]
 	// creationMutex serializes additions to executors.
@@ -61,7 +65,7 @@ type Server struct {
 
 // New returns a server. Register Accept for callpb.Protocol, and Do as the IndexService.
 func New(config Config) *Server {
-	return &Server{config: config, controller: admission.NewController()}
+	return &Server{config: config, controller: admission.NewController(), relay: newRelay(config.Dialer)}
 }
 
 // Accept is the transport.Acceptor of client streams.
@@ -114,6 +118,7 @@ func (s *Server) Close() {
 		e.queue.Close()
 	}
 	s.controller.Close()
+	s.relay.leaders.Close()
 
 	s.forwarderMutex.Lock()
 	defer s.forwarderMutex.Unlock()

@@ -67,6 +67,7 @@ type Config struct {
 	Shipping       *shipping.Service
 	NewApplication func(Environment) Application
 	Logger         *slog.Logger
+	Replicas       replica.NodeConfig
 	// InspectedKeyspaces hold the state of an Application that a recovery must correct.
 	InspectedKeyspaces []byte
 

@@ -155,6 +155,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		StateMachine: application,
 		Network:      replicaNetwork{r},
 		ScrubLimiter: r.host.scrubs.readLimiter,
+		Node:         r.host.config.Replicas,
 		FinishScrub:  r.rewriteManifest,
 		Logger:       r.logger,
 	})

@@ -33,7 +33,8 @@ type Options struct {
 	VoterCount     int
 	InitialEffects kv.Batch
 	// Latency delays every message.
-	Latency time.Duration
+	Latency     time.Duration
+	GrantLeases bool
 	// NewStateMachine is called at each start of a node, whose Store is open. The
 	// default keeps no state.
 	NewStateMachine func(*Node) replica.StateMachine

@@ -156,6 +156,7 @@ func (n *Node) startReplica() {
 		ReplicaID: n.replicaID, Descriptor: n.descriptor, Log: n.log, Store: n.store,
 		StateMachine: StatelessMachine{}, Network: endpoint{n, n.disk, n.Member().Address},
 	}
+	config.Node.GrantLeases = options.GrantLeases
 	if options.NewStateMachine != nil {
 		config.StateMachine = options.NewStateMachine(n)
 	}

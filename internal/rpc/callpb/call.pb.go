@@ -95,16 +95,18 @@ type Call struct {
 	HandoffProof []byte `protobuf:"bytes,8,opt,name=handoff_proof,json=handoffProof,proto3" json:"handoff_proof,omitempty"`
 	// Asks for Reply.span.
 	ReportSpan bool `protobuf:"varint,9,opt,name=report_span,json=reportSpan,proto3" json:"report_span,omitempty"`
-	// Allows the leader to answer a read without confirming its leadership. The
-	// client probes followers at the same time; see Reply.unconfirmed.
-	AllowUnconfirmed bool `protobuf:"varint,10,opt,name=allow_unconfirmed,json=allowUnconfirmed,proto3" json:"allow_unconfirmed,omitempty"`
+	// The client's monotonic time in nanoseconds, no earlier than the start of the call.
+	// A lease covers a read only if it is valid by this clock too.
+	SendTime int64 `protobuf:"fixed64,14,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// Allows a follower to answer an object read, after it has caught up with the leader.
 	AllowFollower bool `protobuf:"varint,12,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	// The reads that the client has sent to followers since its previous read on the
 	// leader, at most 32. The leader attributes them to this read's bucket.
 	FollowerReadCount uint32 `protobuf:"varint,13,opt,name=follower_read_count,json=followerReadCount,proto3" json:"follower_read_count,omitempty"`
 	// With PROBE, if set: a node of any other region answers with an error.
-	RegionId      string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	RegionId string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	// Asks a follower to forward the call or probe to its leader.
+	Relay         bool `protobuf:"varint,15,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,11 +204,11 @@ func (x *Call) GetReportSpan() bool {
 	return false
 }
 
-func (x *Call) GetAllowUnconfirmed() bool {
+func (x *Call) GetSendTime() int64 {
 	if x != nil {
-		return x.AllowUnconfirmed
+		return x.SendTime
 	}
-	return false
+	return 0
 }
 
 func (x *Call) GetAllowFollower() bool {
@@ -230,6 +232,13 @@ func (x *Call) GetRegionId() string {
 	return ""
 }
 
+func (x *Call) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
+}
+
 type Reply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -240,13 +249,8 @@ type Reply struct {
 	// replica is not the leader of the cell that owns it.
 	SpanTime int64    `protobuf:"varint,5,opt,name=span_time,json=spanTime,proto3" json:"span_time,omitempty"`
 	Span     *v1.Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
-	// If set, response or error is valid only if a majority of the voters,
-	// counting the leader, had no later term after the call began.
-	Unconfirmed *Leadership `protobuf:"bytes,7,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// From the leader: asks the client to send reads to followers.
 	Busy bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
-	// From a congested node: the time to leave between two frames to it.
-	FrameIntervalMicroseconds uint32 `protobuf:"varint,10,opt,name=frame_interval_microseconds,json=frameIntervalMicroseconds,proto3" json:"frame_interval_microseconds,omitempty"`
 	// How long the call waited in the cell's queue before it was executed.
 	QueueDelayMilliseconds uint32 `protobuf:"varint,11,opt,name=queue_delay_milliseconds,json=queueDelayMilliseconds,proto3" json:"queue_delay_milliseconds,omitempty"`
 	// Set in every reply to PROBE. It is empty if error is set.
@@ -327,25 +331,11 @@ func (x *Reply) GetSpan() *v1.Span {
 	return nil
 }
 
-func (x *Reply) GetUnconfirmed() *Leadership {
-	if x != nil {
-		return x.Unconfirmed
-	}
-	return nil
-}
-
 func (x *Reply) GetBusy() bool {
 	if x != nil {
 		return x.Busy
 	}
 	return false
-}
-
-func (x *Reply) GetFrameIntervalMicroseconds() uint32 {
-	if x != nil {
-		return x.FrameIntervalMicroseconds
-	}
-	return 0
 }
 
 func (x *Reply) GetQueueDelayMilliseconds() uint32 {
@@ -362,76 +352,6 @@ func (x *Reply) GetReplica() *ReplicaState {
 	return nil
 }
 
-// Leadership is the claim under which a replica served a read.
-type Leadership struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Term        uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// Replica IDs. voters includes leader.
-	Leader        uint64   `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Leadership) Reset() {
-	*x = Leadership{}
-	mi := &file_internal_rpc_callpb_call_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Leadership) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Leadership) ProtoMessage() {}
-
-func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_callpb_call_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
-func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Leadership) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *Leadership) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Leadership) GetLeader() uint64 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
-func (x *Leadership) GetVoters() []uint64 {
-	if x != nil {
-		return x.Voters
-	}
-	return nil
-}
-
 type ReplicaState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -440,13 +360,17 @@ type ReplicaState struct {
 	IsLeader    bool                   `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// Set by a follower that knows its leader, if Call.region_id is set.
 	LeaderAddress string `protobuf:"bytes,5,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	// The node understands Call.relay.
+	CanRelay bool `protobuf:"varint,6,opt,name=can_relay,json=canRelay,proto3" json:"can_relay,omitempty"`
+	// The state is that of the leader to which the node has forwarded the probe.
+	Relayed       bool `protobuf:"varint,7,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_internal_rpc_callpb_call_proto_msgTypes[3]
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +382,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_callpb_call_proto_msgTypes[3]
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +395,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaState) GetIncarnation() uint64 {
@@ -509,11 +433,25 @@ func (x *ReplicaState) GetLeaderAddress() string {
 	return ""
 }
 
+func (x *ReplicaState) GetCanRelay() bool {
+	if x != nil {
+		return x.CanRelay
+	}
+	return false
+}
+
+func (x *ReplicaState) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
+}
+
 var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x99\x04\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xa5\x04\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -525,42 +463,37 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x0fcommit_deadline\x18\a \x01(\x03R\x0ecommitDeadline\x12#\n" +
 	"\rhandoff_proof\x18\b \x01(\fR\fhandoffProof\x12\x1f\n" +
 	"\vreport_span\x18\t \x01(\bR\n" +
-	"reportSpan\x12+\n" +
-	"\x11allow_unconfirmed\x18\n" +
-	" \x01(\bR\x10allowUnconfirmed\x12%\n" +
+	"reportSpan\x12\x1b\n" +
+	"\tsend_time\x18\x0e \x01(\x10R\bsendTime\x12%\n" +
 	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12.\n" +
 	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12\x1b\n" +
-	"\tregion_id\x18\v \x01(\tR\bregionId\"(\n" +
+	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x14\n" +
+	"\x05relay\x18\x0f \x01(\bR\x05relay\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +
-	"\x04PING\x10\x02\"\xd9\x03\n" +
+	"\x04PING\x10\x02J\x04\b\n" +
+	"\x10\v\"\xe4\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
 	"\bresponse\x18\x03 \x01(\v2\x16.cellindex.v1.ResponseR\bresponse\x12)\n" +
 	"\x05error\x18\x04 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x12\x1b\n" +
 	"\tspan_time\x18\x05 \x01(\x03R\bspanTime\x12&\n" +
-	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12?\n" +
-	"\vunconfirmed\x18\a \x01(\v2\x1d.cellindex.call.v1.LeadershipR\vunconfirmed\x12\x12\n" +
-	"\x04busy\x18\t \x01(\bR\x04busy\x12>\n" +
-	"\x1bframe_interval_microseconds\x18\n" +
-	" \x01(\rR\x19frameIntervalMicroseconds\x128\n" +
+	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
+	"\x04busy\x18\t \x01(\bR\x04busy\x128\n" +
 	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x129\n" +
-	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplica\"r\n" +
-	"\n" +
-	"Leadership\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12\x16\n" +
-	"\x06voters\x18\x04 \x03(\x04R\x06voters\"\xa7\x01\n" +
+	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplicaJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\x10\v\"\xde\x01\n" +
 	"\fReplicaState\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1b\n" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12%\n" +
-	"\x0eleader_address\x18\x05 \x01(\tR\rleaderAddressB1Z/github.com/vokara/cellindex/internal/rpc/callpbb\x06proto3"
+	"\x0eleader_address\x18\x05 \x01(\tR\rleaderAddress\x12\x1b\n" +
+	"\tcan_relay\x18\x06 \x01(\bR\bcanRelay\x12\x18\n" +
+	"\arelayed\x18\a \x01(\bR\arelayedB1Z/github.com/vokara/cellindex/internal/rpc/callpbb\x06proto3"
 
 var (
 	file_internal_rpc_callpb_call_proto_rawDescOnce sync.Once
@@ -575,31 +508,29 @@ func file_internal_rpc_callpb_call_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_callpb_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_callpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_rpc_callpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_rpc_callpb_call_proto_goTypes = []any{
 	(Call_Kind)(0),       // 0: cellindex.call.v1.Call.Kind
 	(*Call)(nil),         // 1: cellindex.call.v1.Call
 	(*Reply)(nil),        // 2: cellindex.call.v1.Reply
-	(*Leadership)(nil),   // 3: cellindex.call.v1.Leadership
-	(*ReplicaState)(nil), // 4: cellindex.call.v1.ReplicaState
-	(*v1.Request)(nil),   // 5: cellindex.v1.Request
-	(*v1.Response)(nil),  // 6: cellindex.v1.Response
-	(*v1.Error)(nil),     // 7: cellindex.v1.Error
-	(*v1.Span)(nil),      // 8: cellindex.v1.Span
+	(*ReplicaState)(nil), // 3: cellindex.call.v1.ReplicaState
+	(*v1.Request)(nil),   // 4: cellindex.v1.Request
+	(*v1.Response)(nil),  // 5: cellindex.v1.Response
+	(*v1.Error)(nil),     // 6: cellindex.v1.Error
+	(*v1.Span)(nil),      // 7: cellindex.v1.Span
 }
 var file_internal_rpc_callpb_call_proto_depIdxs = []int32{
 	0, // 0: cellindex.call.v1.Call.kind:type_name -> cellindex.call.v1.Call.Kind
-	5, // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
-	6, // 2: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
-	7, // 3: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
-	8, // 4: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
-	3, // 5: cellindex.call.v1.Reply.unconfirmed:type_name -> cellindex.call.v1.Leadership
-	4, // 6: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
+	5, // 2: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
+	6, // 3: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
+	7, // 4: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
+	3, // 5: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_callpb_call_proto_init() }
@@ -613,7 +544,7 @@ func file_internal_rpc_callpb_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_callpb_call_proto_rawDesc), len(file_internal_rpc_callpb_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

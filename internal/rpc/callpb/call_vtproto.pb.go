@@ -5,6 +5,7 @@
 package callpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	v1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -32,10 +33,11 @@ func (m *Call) CloneVT() *Call {
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
 	r.ReportSpan = m.ReportSpan
-	r.AllowUnconfirmed = m.AllowUnconfirmed
+	r.SendTime = m.SendTime
 	r.AllowFollower = m.AllowFollower
 	r.FollowerReadCount = m.FollowerReadCount
 	r.RegionId = m.RegionId
+	r.Relay = m.Relay
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Request }); ok {
 			r.Request = vtpb.CloneVT()
@@ -67,9 +69,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Id = m.Id
 	r.Cell = m.Cell
 	r.SpanTime = m.SpanTime
-	r.Unconfirmed = m.Unconfirmed.CloneVT()
 	r.Busy = m.Busy
-	r.FrameIntervalMicroseconds = m.FrameIntervalMicroseconds
 	r.QueueDelayMilliseconds = m.QueueDelayMilliseconds
 	r.Replica = m.Replica.CloneVT()
 	if rhs := m.Response; rhs != nil {
@@ -104,30 +104,6 @@ func (m *Reply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Leadership) CloneVT() *Leadership {
-	if m == nil {
-		return (*Leadership)(nil)
-	}
-	r := new(Leadership)
-	r.Incarnation = m.Incarnation
-	r.Term = m.Term
-	r.Leader = m.Leader
-	if rhs := m.Voters; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Voters = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Leadership) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *ReplicaState) CloneVT() *ReplicaState {
 	if m == nil {
 		return (*ReplicaState)(nil)
@@ -138,6 +114,8 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.ReplicaId = m.ReplicaId
 	r.IsLeader = m.IsLeader
 	r.LeaderAddress = m.LeaderAddress
+	r.CanRelay = m.CanRelay
+	r.Relayed = m.Relayed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -186,9 +164,6 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.ReportSpan != that.ReportSpan {
 		return false
 	}
-	if this.AllowUnconfirmed != that.AllowUnconfirmed {
-		return false
-	}
 	if this.RegionId != that.RegionId {
 		return false
 	}
@@ -196,6 +171,12 @@ func (this *Call) EqualVT(that *Call) bool {
 		return false
 	}
 	if this.FollowerReadCount != that.FollowerReadCount {
+		return false
+	}
+	if this.SendTime != that.SendTime {
+		return false
+	}
+	if this.Relay != that.Relay {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -244,16 +225,10 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	} else if !proto.Equal(this.Span, that.Span) {
 		return false
 	}
-	if !this.Unconfirmed.EqualVT(that.Unconfirmed) {
-		return false
-	}
 	if !this.Replica.EqualVT(that.Replica) {
 		return false
 	}
 	if this.Busy != that.Busy {
-		return false
-	}
-	if this.FrameIntervalMicroseconds != that.FrameIntervalMicroseconds {
 		return false
 	}
 	if this.QueueDelayMilliseconds != that.QueueDelayMilliseconds {
@@ -264,40 +239,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 
 func (this *Reply) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Reply)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *Leadership) EqualVT(that *Leadership) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Incarnation != that.Incarnation {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
-	}
-	if this.Leader != that.Leader {
-		return false
-	}
-	if len(this.Voters) != len(that.Voters) {
-		return false
-	}
-	for i, vx := range this.Voters {
-		vy := that.Voters[i]
-		if vx != vy {
-			return false
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Leadership) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Leadership)
 	if !ok {
 		return false
 	}
@@ -322,6 +263,12 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 		return false
 	}
 	if this.LeaderAddress != that.LeaderAddress {
+		return false
+	}
+	if this.CanRelay != that.CanRelay {
+		return false
+	}
+	if this.Relayed != that.Relayed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -364,6 +311,22 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Relay {
+		i--
+		if m.Relay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.SendTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendTime))
+		i--
+		dAtA[i] = 0x71
+	}
 	if m.FollowerReadCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowerReadCount))
 		i--
@@ -385,16 +348,6 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RegionId)))
 		i--
 		dAtA[i] = 0x5a
-	}
-	if m.AllowUnconfirmed {
-		i--
-		if m.AllowUnconfirmed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.ReportSpan {
 		i--
@@ -505,11 +458,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.FrameIntervalMicroseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameIntervalMicroseconds))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.Busy {
 		i--
 		if m.Busy {
@@ -529,16 +477,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
-	}
-	if m.Unconfirmed != nil {
-		size, err := m.Unconfirmed.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3a
 	}
 	if m.Span != nil {
 		if vtmsg, ok := interface{}(m.Span).(interface {
@@ -624,74 +562,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Leadership) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Leadership) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Leadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Voters) > 0 {
-		var pksize2 int
-		for _, num := range m.Voters {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Voters {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x22
-	}
-	if m.Leader != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Term != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Incarnation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *ReplicaState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -721,6 +591,26 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Relayed {
+		i--
+		if m.Relayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.CanRelay {
+		i--
+		if m.CanRelay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.LeaderAddress) > 0 {
 		i -= len(m.LeaderAddress)
@@ -799,9 +689,6 @@ func (m *Call) SizeVT() (n int) {
 	if m.ReportSpan {
 		n += 2
 	}
-	if m.AllowUnconfirmed {
-		n += 2
-	}
 	l = len(m.RegionId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -811,6 +698,12 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.FollowerReadCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowerReadCount))
+	}
+	if m.SendTime != 0 {
+		n += 9
+	}
+	if m.Relay {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -861,10 +754,6 @@ func (m *Reply) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Unconfirmed != nil {
-		l = m.Unconfirmed.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Replica != nil {
 		l = m.Replica.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -872,37 +761,8 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Busy {
 		n += 2
 	}
-	if m.FrameIntervalMicroseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FrameIntervalMicroseconds))
-	}
 	if m.QueueDelayMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMilliseconds))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Leadership) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Incarnation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
-	}
-	if m.Term != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
-	}
-	if m.Leader != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
-	}
-	if len(m.Voters) > 0 {
-		l = 0
-		for _, e := range m.Voters {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -929,6 +789,12 @@ func (m *ReplicaState) SizeVT() (n int) {
 	l = len(m.LeaderAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CanRelay {
+		n += 2
+	}
+	if m.Relayed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1188,26 +1054,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportSpan = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowUnconfirmed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowUnconfirmed = bool(v != 0)
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RegionId", wireType)
@@ -1279,6 +1125,36 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Relay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1519,42 +1395,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unconfirmed", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Unconfirmed == nil {
-				m.Unconfirmed = &Leadership{}
-			}
-			if err := m.Unconfirmed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replica", wireType)
@@ -1611,25 +1451,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Busy = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FrameIntervalMicroseconds", wireType)
-			}
-			m.FrameIntervalMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FrameIntervalMicroseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMilliseconds", wireType)
@@ -1648,190 +1469,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Leadership) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Leadership: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Leadership: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
-			}
-			m.Incarnation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Incarnation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
-			}
-			m.Leader = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Leader |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.Voters = append(m.Voters, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Voters) == 0 {
-					m.Voters = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Voters = append(m.Voters, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -1993,6 +1630,46 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanRelay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanRelay = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Relayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

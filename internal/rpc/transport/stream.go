@@ -48,6 +48,7 @@ var (
 // No method blocks on the network.
 type Stream struct {
 	peerAddress string
+	createTime  time.Time
 	tlsState    *tls.ConnectionState
 	// directWrites is shared by the streams of a Server or Mesh.
 	directWrites *scheduling.DutyCycleLimiter
@@ -74,12 +75,10 @@ type Stream struct {
 	// link. It gives the right up only when queue is empty or receiving is true.
 	writing bool
 	// receiving is true during Receive. The reader flushes afterwards.
-	receiving    bool
-	readerID     uint64
-	liveness     liveness
-	window       frameWindow
-	pacer        framePacer
-	delayedFlush delayedFlush
+	receiving bool
+	readerID  uint64
+	liveness  liveness
+	window    frameWindow
 }
 
 // newStream returns a stream that queues messages until run is called.
@@ -87,6 +86,7 @@ func newStream(peerAddress string, directWrites *scheduling.DutyCycleLimiter) *S
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Stream{
 		peerAddress:  peerAddress,
+		createTime:   time.Now(),
 		directWrites: directWrites,
 		ctx:          ctx,
 		cancel:       cancel,
@@ -112,6 +112,16 @@ func (s *Stream) Err() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.err
+}
+
+// ConnectingDuration returns how long the stream has waited for its connection, or 0 once it has one.
+func (s *Stream) ConnectingDuration() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.link != nil {
+		return 0
+	}
+	return time.Since(s.createTime)
 }
 
 // QueuedSize returns the number of bytes that wait for the next frame.
@@ -231,8 +241,6 @@ func (s *Stream) signalWriterLocked() {
 
 func (s *Stream) beginWriteLocked() (frame []byte) {
 	s.writing = true
-	s.delayedFlush.cancel()
-	s.window.paused = s.startPauseLocked()
 	frame, s.queue, s.spare = s.window.recordFrame(s.queue), s.spare, nil
 	return frame
 }

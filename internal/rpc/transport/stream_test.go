@@ -178,17 +178,3 @@ func openInMemoryStream(t *testing.T, acceptor Acceptor) *Stream {
 	stream, _ := openTestStream(t, Dialer{Network: network}, "peer")
 	return stream
 }
-
-func TestStream_SendWithinFlushesAtEarliestDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		batchSizes := make(slowReceiver)
-		stream := openInMemoryStream(t, func(*Stream) (Receiver, error) { return batchSizes, nil })
-		synctest.Wait()
-		startTime := time.Now()
-		for _, delay := range []time.Duration{9 * time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond} {
-			require.NoError(t, stream.SendWithin(textMessage("x"), delay))
-		}
-		require.Equal(t, 3, receiveValue(t, batchSizes))
-		require.Equal(t, 2*time.Millisecond, time.Since(startTime), "simulated time")
-	})
-}

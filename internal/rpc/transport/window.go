@@ -18,8 +18,6 @@ type frameWindow struct {
 	unanswered, closed bool
 	// delayed is true if the queue holds a message that met a closed window.
 	delayed bool
-	// paused replaces closed while a framePacer times the next frame.
-	paused bool
 }
 
 // EnableFrameWindow limits a busy stream to one frame in flight. That saves
@@ -31,12 +29,12 @@ func (s *Stream) EnableFrameWindow() {
 }
 
 func (w *frameWindow) holds(frame []byte) bool {
-	return (w.closed || w.paused) && len(frame) < maxHeldFrameSize
+	return w.closed && len(frame) < maxHeldFrameSize
 }
 
 func (w *frameWindow) isBusy() bool { return w.unanswered || w.delayed }
 
-func (w *frameWindow) recordMessage() { w.delayed = w.delayed || w.closed || w.paused }
+func (w *frameWindow) recordMessage() { w.delayed = w.delayed || w.closed }
 
 func (w *frameWindow) recordAnswer() { w.unanswered, w.closed = false, false }
 
@@ -45,7 +43,7 @@ func (w *frameWindow) recordFrame(frame []byte) []byte {
 	if hasPayload := len(frame) > recordHeaderSize; !w.enabled || !hasPayload {
 		return frame
 	}
-	w.closed = w.isBusy() && !w.paused
+	w.closed = w.isBusy()
 	w.unanswered, w.delayed = true, false
 	if w.closed {
 		return appendRecordHeader(frame, recordPing, 0)

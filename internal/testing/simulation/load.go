@@ -16,8 +16,8 @@ import (
 
 const callsPerSecondPerCell = 40
 
-// ClientHosts are the hosts of the clients of a Load. The first confirms its reads
-// itself, and the second has the leader do so.
+// ClientHosts are the hosts of the clients of a Load. The first reads from leaders,
+// and the second from followers.
 var ClientHosts = []string{"client-1", "client-2"}
 
 // Load is a recorded load on a versioned and an unversioned bucket in every cell.
@@ -31,14 +31,14 @@ type Load struct {
 func (r *Region) StartLoad(observedMachines ...*Machine) *Load {
 	config := load.Config{Seed: r.config.Seed, CallsPerSecond: float64(callsPerSecondPerCell * r.config.CellCount)}
 	for i, host := range ClientHosts {
-		config.Clients = append(config.Clients, r.connectClient(host, client.Config{Endpoints: r.listAddresses(), DisableTermCheck: i > 0}))
+		config.Clients = append(config.Clients, r.connectClient(host, client.Config{Endpoints: r.listAddresses(), FollowerReads: i > 0}))
 	}
 	for _, observed := range observedMachines {
 		host := "observer-of-" + observed.Name
 		for _, machine := range r.Machines {
 			r.Network.SetConditions(faultnet.Link{From: host, To: machine.Name}, faultnet.Conditions{Blocked: machine != observed})
 		}
-		config.Observers = append(config.Observers, r.connectClient(host, client.Config{Endpoints: []string{observed.getAddress()}, DisableTermCheck: true}))
+		config.Observers = append(config.Observers, r.connectClient(host, client.Config{Endpoints: []string{observed.getAddress()}}))
 	}
 	ctx, cancel := context.WithTimeout(r.t.Context(), RecoveryTimeout)
 	defer cancel()

@@ -11,30 +11,26 @@ import (
 )
 
 func TestReadSentToADeposedLeaderReturnsTheNewerWrite(t *testing.T) {
-	for name, disableTermCheck := range map[string]bool{"client confirms": false, "leader confirms": true} {
-		t.Run(name, func(t *testing.T) {
-			Run(t, Config{}, func(t *testing.T, region *Region) {
-				voters := region.WaitForVoters(faultedCell)
-				deposed, successor := voters[0], voters[1]
-				// The reader must not hear of the change from the successor itself.
-				revealSuccessor := region.Partition(ListHosts(successor), []string{"reader"})
-				reader := region.connectClient("reader", client.Config{Endpoints: []string{deposed.getAddress()}, DisableTermCheck: disableTermCheck})
-				_, err := reader.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
-				require.NoError(t, err)
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		voters := region.WaitForVoters(faultedCell)
+		deposed, successor := voters[0], voters[1]
+		// The reader must not hear of the change from the successor itself.
+		revealSuccessor := region.Partition(ListHosts(successor), []string{"reader"})
+		reader := region.connectClient("reader", client.Config{Endpoints: []string{deposed.getAddress()}})
+		_, err := reader.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+		require.NoError(t, err)
 
-				time.Sleep(100 * time.Millisecond)
-				region.Depose(deposed)
-				region.Partition(ListHosts(deposed), []string{"writer"})
-				time.Sleep(100 * time.Millisecond)
-				writer := region.connectClient("writer", client.Config{Endpoints: []string{region.ControlMachines()[0].getAddress()}})
-				_, err = writer.PutObject(t.Context(), &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "new"})
-				require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond)
+		region.Depose(deposed)
+		region.Partition(ListHosts(deposed), []string{"writer"})
+		time.Sleep(100 * time.Millisecond)
+		writer := region.connectClient("writer", client.Config{Endpoints: []string{region.ControlMachines()[0].getAddress()}})
+		_, err = writer.PutObject(t.Context(), &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "new"})
+		require.NoError(t, err)
 
-				require.True(t, deposed.process.node.Report().Replicas[0].Status.Serving, "the test needs two leaders at once")
-				time.AfterFunc(100*time.Millisecond, revealSuccessor)
-				_, err = reader.GetObject(t.Context(), &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key})
-				require.NoError(t, err)
-			})
-		})
-	}
+		require.True(t, deposed.process.node.Report().Replicas[0].Status.Serving, "the test needs two leaders at once")
+		time.AfterFunc(100*time.Millisecond, revealSuccessor)
+		_, err = reader.GetObject(t.Context(), &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key})
+		require.NoError(t, err)
+	})
 }

@@ -100,7 +100,7 @@ func startLoad(ctx context.Context, config Config, region *devcluster.Region, ne
 	for i := range clientCount + min(config.Region.NodeCount, maxObserverCount) {
 		clientConfig := region.ClientConfig()
 		// Reads are confirmed by the first client itself, and for the others by the leader.
-		clientConfig.Network, clientConfig.DisableTermCheck = network, i > 0
+		clientConfig.Network, clientConfig.FollowerReads = network, i > 0
 		if i >= clientCount {
 			clientConfig.Network = faults.SingleNodeNetwork{Address: region.Nodes[i-clientCount].Address}
 		}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+// After silenceTimeout without a result the session probes all replicas. It leaves a
+// leader that answers them only for one with a later term, so a slow leader causes no retries.
+const silenceTimeout = 200 * time.Millisecond
+
+var errLeaderReplaced = errors.New("a replica reported a later term or a better route")
+
+// progress tracks how long a session has waited for its cell.
+type progress struct {
+	// waitStartTime is when the session began to wait for a result, or 0.
+	waitStartTime time.Duration
+	// outageTime is the latest tick at which the cell was not serving.
+	outageTime time.Duration
+}
+
+func (p *progress) expectResult(now time.Duration) { p.waitStartTime = cmp.Or(p.waitStartTime, now) }
+
+func (p *progress) recordResult(now time.Duration, remainingCallCount int) {
+	p.waitStartTime = 0
+	if remainingCallCount > 0 {
+		p.waitStartTime = now
+	}
+}
+
+func (p *progress) getWaitDuration(now time.Duration) time.Duration {
+	return now - cmp.Or(p.waitStartTime, now)
+}
+
+func (s *session) isServingLocked() bool {
+	return s.search.leader != nil && s.progress.getWaitDuration(s.now) < rerouteTimeout
+}
+
+// checkProgressLocked looks for another leader, and then for another cell, while no results arrive.
+func (s *session) checkProgressLocked() {
+	waitDuration := s.progress.getWaitDuration(s.now)
+	if s.calls.len() == 0 || waitDuration < silenceTimeout {
+		return
+	}
+	s.search.probeMembers(s.now, waitDuration)
+	if waitDuration < rerouteTimeout {
+		return
+	}
+	s.progress.outageTime = s.now
+	if s.owners.isRoundOver(s.now, waitDuration) {
+		s.owners.startRound(s.now)
+		s.client.maps.requestPoll()
+	}
+}
+
+func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb.Reply) {
+	route := s.search.handleProbeReply(stream, reply, s.now, s.progress.getWaitDuration(s.now))
+	if route != nil {
+		s.dropLeaderLocked(errLeaderReplaced)
+		s.search.leader, s.search.failure = route, nil
+	}
+}
+
+// dropLeaderLocked queues the calls in flight again, for the next leader.
+func (s *session) dropLeaderLocked(cause error) {
+	if s.search.leader == nil {
+		return
+	}
+	s.client.counters.leadersLost.Add(1)
+	s.search.leader, s.search.failure = nil, cause
+	for _, c := range s.inFlight {
+		s.withdrawLocked(c)
+		s.enqueueLocked(c)
+	}
+}
+
+func (s *session) handleClosedStream(stream *transport.Stream, cause error) {
+	s.lock()
+	defer s.dispatchAndUnlock()
+	if s.search.leader != nil && s.search.leader.stream == stream {
+		s.dropLeaderLocked(cause)
+	}
+	closed := s.search.findMember(stream)
+	if closed == nil {
+		return
+	}
+	s.search.disconnectMember(closed, cause)
+	for _, c := range s.inFlight {
+		if c.follower == closed {
+			s.repeatAttemptLocked(c)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+)
+
+func delayMessages(g *group, isSlow func(sender *node) bool) {
+	g.SetFilter(func(from, _ *node, _ *peerpb.RaftMessage) fate {
+		if isSlow(from) {
+			return fate{Delay: 100 * time.Millisecond}
+		}
+		return fate{}
+	})
+}
+
+func TestSlowLeaderHandsOverAndIsNotChosenAgain(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, slow *node) {
+		delayMessages(g, func(sender *node) bool { return sender == slow })
+		time.Sleep(3 * time.Second)
+		require.False(t, slow.Replica().TermState().Serving)
+
+		successor := g.WaitForLeader(slow).Replica()
+		term := successor.TermState().Term
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, successor.TransferLeadership(newContext(t), slow.ReplicaID()), replica.ErrRefused)
+		require.Equal(t, term, successor.TermState().Term)
+
+		g.SetFilter(nil)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, successor.TransferLeadership(newContext(t), slow.ReplicaID()))
+	})
+}
+
+func TestLeaderStaysUnlessAnotherVoterIsMuchFaster(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowDuration       time.Duration
+		includesEveryVoter bool
+	}{
+		"every voter is slow":        {time.Minute, true},
+		"the leader is briefly slow": {700 * time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+				term := leader.Replica().TermState().Term
+				delayMessages(g, func(sender *node) bool { return sender == leader || test.includesEveryVoter })
+				time.Sleep(test.slowDuration)
+				g.SetFilter(nil)
+				time.Sleep(5 * time.Second)
+				require.Equal(t, term, g.WaitForLeader().Replica().TermState().Term)
+			})
+		})
+	}
+}
+
+func TestUnreachableLeaderHandsOverOnce(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, unreachable *node) {
+		time.Sleep(time.Second)
+		reporter := g.ListOthers(unreachable)[0]
+		reporter.Replica().ReportLeaderUnreachable()
+		time.Sleep(time.Second)
+		require.Same(t, reporter, g.WaitForLeader())
+
+		unreachable.Replica().ReportLeaderUnreachable()
+		time.Sleep(time.Second)
+		require.Same(t, reporter, g.WaitForLeader())
+	})
+}

@@ -1,0 +1,44 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+)
+
+func TestClientCallsAnUnreachableLeaderThroughAFollower(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		voters := region.WaitForVoters(faultedCell)
+		config := client.Config{Endpoints: region.listAddresses(), CallTimeout: 2 * time.Second}
+		connected := region.connectClient("connected", config)
+		_, err := connected.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+		require.NoError(t, err)
+		requireService := func(caller *client.Client) {
+			etag := client.NewRequestID()
+			put := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: etag}
+			_, err := caller.PutObject(t.Context(), put)
+			require.NoError(t, err)
+			get := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key}
+			actual, err := caller.GetObject(t.Context(), get)
+			require.NoError(t, err)
+			require.Equal(t, etag, actual.Object.Etag)
+		}
+
+		heal := region.Partition(ListHosts(voters[0]), []string{"connected", "new"})
+		for _, caller := range []*client.Client{connected, region.connectClient("new", config)} {
+			for range 10 {
+				requireService(caller)
+				time.Sleep(time.Second)
+			}
+		}
+		require.Same(t, voters[0], region.WaitForVoters(faultedCell)[0], "a client must cause no election")
+
+		heal()
+		region.Partition(ListHosts(voters[1:]...), []string{"connected"})
+		requireService(connected)
+	})
+}
