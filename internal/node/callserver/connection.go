@@ -9,6 +9,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -30,12 +31,14 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 	}
 	now := time.Now()
 	for _, message := range messages {
-		if len(message) > callpb.MaxCallSize {
-			return fmt.Errorf("call has %d bytes, expected at most %d", len(message), callpb.MaxCallSize)
-		}
 		received := newCall(c.stream)
-		if err := received.message.UnmarshalVT(message); err != nil {
+		rejection, err := requestlimit.DecodeCall(message, &received.message)
+		if err != nil {
 			return fmt.Errorf("decode call: %w", err)
+		}
+		if rejection != nil {
+			received.fail(rejection)
+			continue
 		}
 		switch kind := received.message.Kind; kind {
 		case callpb.Call_EXECUTE:
