@@ -116,7 +116,7 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 		return err
 	}
 	if !o.skipPreload {
-		if err := o.runJob(ctx, env, bench.Preload, "loaded"); err != nil {
+		if err := o.runJob(ctx, env, env.preloadByImport, "loaded"); err != nil {
 			return err
 		}
 	}

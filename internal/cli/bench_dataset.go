@@ -79,12 +79,36 @@ func (o *datasetOptions) runJob(ctx context.Context, env *environment, job datas
 }
 
 func newBenchPreloadCommand(env *environment) *cobra.Command {
-	return newDatasetCommand(env, "preload", "Create the buckets and objects of a data set", "loaded", bench.Preload)
+	var usesPut bool
+	preload := func(
+		ctx context.Context, target bench.RegionTarget, dataset *workload.Dataset, share bench.Share,
+		progress bench.ProgressFunc,
+	) error {
+		if usesPut {
+			return bench.Preload(ctx, target, dataset, share, progress)
+		}
+		return env.preloadByImport(ctx, target, dataset, share, progress)
+	}
+	command := newDatasetCommand(env, "preload", "Import the buckets and objects of a data set", "loaded", preload)
+	command.Flags().BoolVar(&usesPut, "put", false, "Write each object by PUT, as a region of an earlier release requires")
+	return command
+}
+
+func (e *environment) preloadByImport(
+	ctx context.Context, target bench.RegionTarget, dataset *workload.Dataset, share bench.Share,
+	progress bench.ProgressFunc,
+) error {
+	pool := e.newPool()
+	defer pool.Close()
+	return bench.PreloadByImport(ctx, target, pool, dataset, share, progress)
 }
 
 func newBenchAuditCommand(env *environment) *cobra.Command {
 	var usesListing bool
-	audit := func(ctx context.Context, target bench.Target, dataset *workload.Dataset, share bench.Share, progress bench.ProgressFunc) error {
+	audit := func(
+		ctx context.Context, target bench.RegionTarget, dataset *workload.Dataset, share bench.Share,
+		progress bench.ProgressFunc,
+	) error {
 		if usesListing {
 			return bench.AuditByListing(ctx, target, dataset, share, progress)
 		}
@@ -96,7 +120,7 @@ func newBenchAuditCommand(env *environment) *cobra.Command {
 }
 
 // datasetJob visits every object in a share of a data set.
-type datasetJob func(context.Context, bench.Target, *workload.Dataset, bench.Share, bench.ProgressFunc) error
+type datasetJob func(context.Context, bench.RegionTarget, *workload.Dataset, bench.Share, bench.ProgressFunc) error
 
 func newDatasetCommand(env *environment, name, summary, verb string, job datasetJob) *cobra.Command {
 	var options datasetOptions

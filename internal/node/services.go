@@ -7,6 +7,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/bulk"
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/control/bootstrap"
@@ -40,6 +41,7 @@ func (n *Node) registerServices() error {
 
 	server := n.server.GRPC()
 	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.calls.Do))
+	cellindexv1.RegisterBulkServiceServer(server, bulk.NewService(n.maps.Current, n.cells.Load))
 	cellindexv1.RegisterRoutingServiceServer(server, n.maps)
 	cellindexv1.RegisterStatusServiceServer(server, &status.Service{NodeName: n.self.Name, Maps: n.maps, Pool: n.pool})
 	cellindexv1.RegisterBootstrapServiceServer(server, &bootstrap.Service{Pool: n.pool})

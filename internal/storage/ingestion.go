@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -51,6 +52,9 @@ func (s *Store) SetIngestionBarrier() { s.ingestions.barrierIndex, _ = s.Applied
 // keys must be absent. Transactions see them only once the store has applied this one.
 func (t *Transaction) IngestTable(table kv.Table) { t.effects.IngestTable(table) }
 
+// IngestionEpoch serves kv.GetIngestionEpoch.
+func (v *View) IngestionEpoch() uint64 { return v.ingestionEpoch }
+
 // applyIngestion applies an operation of the entries that lead to state.
 func (s *Store) applyIngestion(state *storeState, table kv.Table) error {
 	err := classifyError(s.ingestFile(state, s.tables.getPath(table)))
@@ -84,6 +88,7 @@ func (s *Store) ingestFile(state *storeState, path string) error {
 	if err := vfs.LinkOrCopy(fs, path, linkPath); err != nil {
 		return err
 	}
+	s.ingestionEpoch.Store(rand.Uint64())
 	state.caches.recordIngestion(bounds, state.applied.index)
 	if err := s.db.Ingest(context.Background(), []string{linkPath}); err != nil {
 		return err

@@ -31,7 +31,9 @@ type Store struct {
 
 	memtableSize int
 	state        atomic.Pointer[storeState]
-	unflushed    unflushedCounter
+	// ingestionEpoch gets a random value before each ingestion.
+	ingestionEpoch atomic.Uint64
+	unflushed      unflushedCounter
 
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	sizeUntilFlush int

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -27,13 +28,19 @@ type View struct {
 	// is a clone without those memtables, or nil until it is needed.
 	filter        *memtableFilter
 	tableIterator *pebble.Iterator
+
+	ingestionEpoch uint64
 }
 
 // NewView returns a view that the caller must close. It never waits for Apply.
 func (s *Store) NewView() *View {
-	before := s.state.Load()
+	before, epoch := s.state.Load(), s.ingestionEpoch.Load()
 	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
 	after := s.state.Load()
+	view.ingestionEpoch = epoch
+	if s.ingestionEpoch.Load() != epoch {
+		view.ingestionEpoch = rand.Uint64()
+	}
 	if before == after && !before.isApplying {
 		view.caches, view.appliedIndex = before.caches, before.applied.index
 	} else if applied, err := view.readApplied(); err == nil && before.caches == after.caches {

@@ -65,3 +65,12 @@ func (b Batch) CompletesTable() bool {
 	}
 	return false
 }
+
+// GetIngestionEpoch returns a value that is equal for two views of a store only if
+// the store began no ingestion between their creations.
+func GetIngestionEpoch(view Reader) uint64 {
+	if stored, hasTables := view.(interface{ IngestionEpoch() uint64 }); hasTables {
+		return stored.IngestionEpoch()
+	}
+	return 0
+}

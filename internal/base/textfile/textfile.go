@@ -3,11 +3,17 @@ package textfile
 
 import (
 	"fmt"
+	"io"
 	"os"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
+
+// NewReader decodes input as Read does.
+func NewReader(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+}
 
 // Read returns the content of the file at path as UTF-8 without a byte order mark.
 func Read(path string) ([]byte, error) {

@@ -13,6 +13,9 @@ func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
 	if b.exists {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU, "bucket %q already exists in account %q", b.name, b.account)
 	}
+	if err := b.checkNoIncompleteImport(); err != nil {
+		return nil, err
+	}
 	b.exists, b.modified = true, true
 	b.generation = max(b.generation+1, b.minIdentifier)
 	b.versioning, b.creationTimeMs = cellindexv1.Bucket_UNVERSIONED, b.wallTimeMs
@@ -28,7 +31,8 @@ func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
 			"bucket %q has %d open uploads, and deletion aborts at most %d", b.name, b.usage.uploadCount, maxUploadsAbortedByDeletion)
 	}
-	if err := cmp.Or(b.abortAllUploads(), b.clearKeyspace(completionKeyspace, b.usage.completionCount)); err != nil {
+	err := cmp.Or(b.abortAllUploads(), b.clearKeyspace(completionKeyspace, b.usage.completionCount), b.forgetImport())
+	if err != nil {
 		return nil, err
 	}
 	b.usage.completionCount = 0

@@ -52,9 +52,12 @@ type bucketChange struct {
 func (c *BucketCache) RecordMutation(revision Revision, routingKey routing.Key, request *cellindexv1.Request) {
 	switch request.GetBody().(type) {
 	case *cellindexv1.Request_CreateBucket, *cellindexv1.Request_DeleteBucket, *cellindexv1.Request_PutBucketVersioning:
-	default:
-		return // No other request changes a listedBucket.
+		c.RecordChange(revision, routingKey) // No other request changes a listedBucket.
 	}
+}
+
+// RecordChange reports that the batch that creates revision may change a bucket.
+func (c *BucketCache) RecordChange(revision Revision, routingKey routing.Key) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.changes = append(c.changes, bucketChange{revision, routingKey}); len(c.changes) == maxRecordedChangeCount {

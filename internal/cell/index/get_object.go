@@ -38,7 +38,7 @@ func (r *Reader) getObject(view kv.Reader, routingKey routing.Key, request *cell
 // findRequestedEntry reads one storage key in the common case: the current
 // version of a key in a recently read bucket.
 func (r *Reader) findRequestedEntry(view kv.Reader, routingKey routing.Key, request *cellindexv1.GetObjectRequest) (entry, error) {
-	names := boundNames{routingKey, request.Account, request.Bucket}
+	names := bindNames(view, routingKey, request.Account, request.Bucket)
 	readCurrentFirst := request.VersionId == "" && r.names.contains(names)
 	if readCurrentFirst {
 		if current, err := readEntry(view, encodeCurrentKey(routingKey, request.Key)); err != nil || current.found {

@@ -51,8 +51,8 @@ func (b *bucketReader) findLatestMarker(key string) (entry, error) {
 	return readEntry(b.reader, encodeHistoryKey(b.routingKey, key, latestMarkerSlot))
 }
 
-func (b *bucketReader) findNoncurrent(key string, id sequence) (entry, error) {
-	result, err := readEntry(b.reader, encodeHistoryKey(b.routingKey, key, id))
+func (b *bucketReader) findNoncurrent(key, id string, slot sequence) (entry, error) {
+	result, err := readEntry(b.reader, encodeHistoryKey(b.routingKey, key, slot))
 	if err == nil && result.isNullPointer {
 		result, err = readEntry(b.reader, encodeHistoryKey(b.routingKey, key, result.sequence))
 	}
@@ -67,15 +67,15 @@ func (b *bucketReader) findEntry(key, versionID string) (entry, error) {
 	if versionID == "" {
 		return b.findLatest(key)
 	}
-	id, err := parseVersionID("version_id", versionID)
+	slot, err := b.resolveVersionID("version_id", key, versionID)
 	if err != nil {
 		return entry{}, err
 	}
 	latest, err := b.findLatest(key)
-	if err != nil || !latest.found || latest.hasID(id) {
+	if err != nil || !latest.found || latest.hasID(versionID) {
 		return latest, err
 	}
-	return b.findNoncurrent(key, id)
+	return b.findNoncurrent(key, versionID, slot)
 }
 
 // scanHistory visits the entries of key in the history keyspace, newest first, from firstSlot.
@@ -109,13 +109,17 @@ func (e *entry) needsNullPointer() bool { return e.isNull && !e.isLatest && e.se
 // countEntry adds sign times target to the usage.
 func (b *bucketWriter) countEntry(target *entry, sign int64) {
 	b.modified = true
+	b.usage.countEntry(target, sign)
+}
+
+func (u *usage) countEntry(target *entry, sign int64) {
 	switch {
 	case target.isDeleteMarker:
-		b.usage.deleteMarkerCount += sign
+		u.deleteMarkerCount += sign
 	case target.isLatest:
-		b.usage.current.add(tally{sign, sign * target.size})
+		u.current.add(tally{sign, sign * target.size})
 	default:
-		b.usage.noncurrent.add(tally{sign, sign * target.size})
+		u.noncurrent.add(tally{sign, sign * target.size})
 	}
 }
 
@@ -180,7 +184,7 @@ func (b *bucketWriter) supersedeLatest(key string, latest entry, next *version) 
 	if !next.isNull {
 		return nil
 	}
-	replaced, err := b.findNoncurrent(key, nullSlot)
+	replaced, err := b.findNoncurrent(key, nullVersionID, nullSlot)
 	if err != nil || !replaced.found {
 		return err
 	}

@@ -20,6 +20,8 @@ import (
 //	completion  upload sequence                 completionRecord
 //	garbage     sequence                        garbageChunk
 //	release     see release.go                  none
+//	import      none                            importRecord
+//	import      shifted key, 0x00, version ID   alias: a sequence
 //
 // Integers are big-endian. A shifted key has 1 added to each byte, which frees
 // 0x00 as a terminator and preserves the order. UTF-8 has no byte above 0xf4,
@@ -35,6 +37,7 @@ const (
 	completionKeyspace
 	garbageKeyspace
 	releaseKeyspace
+	importKeyspace
 )
 
 const (
@@ -69,7 +72,7 @@ const manifestPartNumber = 0
 func Keyspaces() []byte {
 	return []byte{
 		bucketKeyspace, currentKeyspace, historyKeyspace, uploadKeyspace,
-		partKeyspace, completionKeyspace, garbageKeyspace, releaseKeyspace,
+		partKeyspace, completionKeyspace, garbageKeyspace, releaseKeyspace, importKeyspace,
 	}
 }
 

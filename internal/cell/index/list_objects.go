@@ -13,7 +13,7 @@ func (r *Reader) listObjects(view kv.Reader, routingKey routing.Key, request *ce
 	if err != nil {
 		return nil, err
 	}
-	names := boundNames{routingKey, request.Account, request.Bucket}
+	names := bindNames(view, routingKey, request.Account, request.Bucket)
 	if len(response.Objects)+len(response.CommonPrefixes) == 0 || !r.names.contains(names) {
 		if err := bucket.open(view, routingKey, request.Account, request.Bucket); err != nil {
 			return nil, err

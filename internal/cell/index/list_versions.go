@@ -43,7 +43,7 @@ func (b *bucketReader) findMarkerSequence(key, versionID string) (sequence, erro
 		}
 		return marker.sequence, nil
 	default:
-		return parseVersionID("version_id_marker", versionID)
+		return b.resolveVersionID("version_id_marker", key, versionID)
 	}
 }
 
@@ -141,7 +141,7 @@ func (c *versionCursor) key() []byte {
 }
 
 func (c *versionCursor) collect() error {
-	c.lastCollected = version{sequence: c.selected.sequence, isNull: c.selected.isNull}
+	c.lastCollected = version{sequence: c.selected.sequence, isNull: c.selected.isNull, importedID: c.selected.importedID}
 	isLatest := c.atCurrent || c.historySlot == latestMarkerSlot
 	c.result.addSummary(c.key(), &c.selected, isLatest)
 	return nil

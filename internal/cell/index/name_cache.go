@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -13,7 +14,10 @@ const nameCacheSlotCount = 1 << 13
 // nameCache remembers names that a stored bucket record has confirmed, so that
 // GET and LIST need not read the record: a current version implies that its bucket
 // exists, and only a routing key collision remains to be excluded. A record's
-// names never change, so entries are never invalidated.
+// names never change.
+//
+// The tables of an incomplete import hold versions without a bucket. An entry is
+// therefore valid only for views with the same tables.
 //
 // It is direct-mapped and holds 64-bit fingerprints under a secret seed.
 type nameCache [nameCacheSlotCount]atomic.Uint64
@@ -21,6 +25,11 @@ type nameCache [nameCacheSlotCount]atomic.Uint64
 type boundNames struct {
 	routingKey      routing.Key
 	account, bucket string
+	ingestionEpoch  uint64
+}
+
+func bindNames(view kv.Reader, routingKey routing.Key, account, bucket string) boundNames {
+	return boundNames{routingKey, account, bucket, kv.GetIngestionEpoch(view)}
 }
 
 var fingerprintSeed = maphash.MakeSeed()

@@ -195,7 +195,7 @@ func checkListObjectVersions(request *cellindexv1.ListObjectVersionsRequest) err
 		if request.KeyMarker == "" {
 			return newInvalidArgument("version_id_marker is %s, expected none because key_marker is empty", quoteValue(marker))
 		}
-		if _, err := parseVersionID("version_id_marker", marker); err != nil {
+		if err := checkText("version_id_marker", marker, maxIdentifierSize); err != nil {
 			return err
 		}
 	}

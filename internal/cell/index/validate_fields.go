@@ -115,13 +115,9 @@ func checkKey(key string) error {
 	return cmp.Or(checkSize("key", len(key), 1, maxKeySize), checkText("key", key, maxKeySize))
 }
 
+// checkVersionAddress accepts any syntax, because an imported version can have any ID.
 func checkVersionAddress(key, versionID string) error {
-	if versionID != "" {
-		if _, err := parseVersionID("version_id", versionID); err != nil {
-			return err
-		}
-	}
-	return checkKey(key)
+	return cmp.Or(checkText("version_id", versionID, maxIdentifierSize), checkKey(key))
 }
 
 // checkUploadAddress accepts a malformed upload ID, whose result is NO_SUCH_UPLOAD.

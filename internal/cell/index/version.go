@@ -16,6 +16,8 @@ type version struct {
 	// the sequence of the key's null version.
 	isNullPointer  bool
 	lastModifiedMs int64
+	// importedID, unless it is empty, replaces the ID that sequence implies.
+	importedID string
 
 	size     int64
 	etag     storedETag
@@ -34,7 +36,7 @@ const (
 	deleteMarkerFlag = 1 << 4
 	nullPointerFlag  = 1 << 5
 	multipartFlag    = 1 << 6
-	reservedFlag     = 1 << 7
+	importedIDFlag   = 1 << 7
 )
 
 func selectFlag(isSet bool, flag byte) byte {
@@ -50,7 +52,11 @@ func (v *version) encode(buffer []byte) []byte {
 		selectFlag(v.isNull, nullFlag)|
 		selectFlag(v.isDeleteMarker, deleteMarkerFlag)|
 		selectFlag(v.isNullPointer, nullPointerFlag)|
-		selectFlag(v.partCount > 0, multipartFlag))
+		selectFlag(v.partCount > 0, multipartFlag)|
+		selectFlag(v.importedID != "", importedIDFlag))
+	if v.importedID != "" {
+		buffer = appendField(buffer, v.importedID)
+	}
 	if v.sequence != 0 {
 		buffer = appendInteger(buffer, v.sequence)
 	}
@@ -76,8 +82,8 @@ func (v *version) decode(encoded []byte) error {
 		isDeleteMarker: flags&deleteMarkerFlag != 0,
 		isNullPointer:  flags&nullPointerFlag != 0,
 	}
-	if flags&reservedFlag != 0 {
-		d.fail()
+	if flags&importedIDFlag != 0 {
+		v.importedID = d.readString()
 	}
 	if flags&sequenceFlag != 0 {
 		v.sequence = d.readSequence()
@@ -104,17 +110,14 @@ func (v *version) writeID() sequence {
 	return cmp.Or(v.sequence, sequence(max(v.lastModifiedMs*microsecondsPerMillisecond, 1)))
 }
 
-// hasID reports whether id, as returned by parseVersionID, identifies v.
-func (v *version) hasID(id sequence) bool {
-	if v.isNull {
-		return id == nullSlot
-	}
-	return id == v.sequence
-}
+func (v *version) hasID(id string) bool { return v.formatID() == id }
 
 func (v *version) formatID() string {
 	if v.isNull {
 		return nullVersionID
+	}
+	if v.importedID != "" {
+		return v.importedID
 	}
 	return v.sequence.String()
 }
@@ -122,6 +125,9 @@ func (v *version) formatID() string {
 func (v *version) appendID(buffer []byte) []byte {
 	if v.isNull {
 		return append(buffer, nullVersionID...)
+	}
+	if v.importedID != "" {
+		return append(buffer, v.importedID...)
 	}
 	return v.sequence.appendText(buffer)
 }

@@ -56,7 +56,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 func startRegion(t *testing.T) *region {
 	nodeNames := []string{"node-1", "node-2", "node-3"}
 	r := &region{t: t, cells: map[routing.CellID]*celltest.Cell{}, nodes: map[string]*fakeNode{}}
-	network, routingMap := transporttest.NewNetwork(), newRoutingMap(t, nodeNames)
+	network, routingMap := transporttest.NewNetwork(), celltest.NewRoutingMap(t)
 	pool := transport.NewPool(transport.Dialer{Network: network})
 	t.Cleanup(func() { pool.Close() })
 	r.config = Config{
@@ -84,19 +84,6 @@ func startRegion(t *testing.T) *region {
 	r.cells[1] = celltest.Start(t, celltest.Options{ID: 1, Spans: []routing.Span{routing.FullSpan}, Lead: r.lead})
 	r.cells[2] = celltest.Start(t, celltest.Options{ID: 2, Lead: r.lead})
 	return r
-}
-
-func newRoutingMap(t *testing.T, nodeNames []string) *routing.Map {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
-	require.NoError(t, err)
-	config := routing.MapConfig{RegionID: "test", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher, Routes: routing.InitialRoutes(1)}
-	for id, name := range nodeNames {
-		config.Nodes = append(config.Nodes, routing.Node{Name: name, Rack: name, Address: name + ":1"})
-		config.Cells = append(config.Cells, routing.Cell{ID: routing.CellID(id), Nodes: nodeNames})
-	}
-	routingMap, err := routing.NewMap(config)
-	require.NoError(t, err)
-	return routingMap
 }
 
 func newMove(span routing.Span, source routing.CellID, epoch routing.Epoch) ownership.Move {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -44,9 +45,9 @@ func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation a
 	}
 	for i, method := range service.Streams {
 		limited.Streams[i].Handler = func(server any, stream grpc.ServerStream) error {
-			received := s.newReceiver(stream.Context())
-			defer received.reservation.Release()
-			return method.Handler(server, limitedStream{stream, received})
+			wrapped := &limitedStream{ServerStream: stream, received: s.newReceiver(stream.Context())}
+			context.AfterFunc(stream.Context(), wrapped.releaseReservation)
+			return method.Handler(server, wrapped)
 		}
 	}
 	s.Server.RegisterService(&limited, implementation)
@@ -54,10 +55,25 @@ func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation a
 
 type limitedStream struct {
 	grpc.ServerStream
+	// mutex guards received, because a RecvMsg on another goroutine can outlive its handler.
+	mutex    sync.Mutex
 	received *receiver
 }
 
-func (s limitedStream) RecvMsg(message any) error { return s.received.receiveMessage(message) }
+func (s *limitedStream) RecvMsg(message any) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.Context().Err(); err != nil {
+		return err
+	}
+	return s.received.receiveMessage(message)
+}
+
+func (s *limitedStream) releaseReservation() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.received.reservation.Release()
+}
 
 // messageSource has the methods by which gRPC's own parser reads a transport stream.
 // They are not part of gRPC's stable API: without them, every call in every test fails.

@@ -13,6 +13,7 @@ var policy = map[string][]Permission{
 	"/cellindex.v1.RoutingService": {Discover},
 
 	"/cellindex.v1.IndexService": {AccessData},
+	"/cellindex.v1.BulkService":  {AccessData},
 
 	"/cellindex.v1.StatusService":   {Observe},
 	"/cellindex.v1.RecoveryService": {Administer},

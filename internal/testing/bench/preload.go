@@ -29,10 +29,13 @@ type chunk struct {
 	first, end  uint64
 }
 
-// Preload creates a share of the objects of dataset, and their buckets.
+// Preload creates a share of the objects of dataset by PUT, and their buckets.
 // Running it again rewrites the same records.
 func Preload(ctx context.Context, target Target, dataset *workload.Dataset, share Share, progress ProgressFunc) error {
-	chunks := listChunks(dataset, share, chunkSize)
+	return putChunks(ctx, target, dataset, listChunks(dataset, share, chunkSize), progress)
+}
+
+func putChunks(ctx context.Context, target Target, dataset *workload.Dataset, chunks []chunk, progress ProgressFunc) error {
 	for _, newRequest := range []func(*workload.Bucket) *cellindexv1.Request{newCreateBucketRequest, newVersioningRequest} {
 		if err := runCalls(ctx, target, iterateBucketCalls(dataset, chunks, newRequest)); err != nil {
 			return err

@@ -1,0 +1,232 @@
+package bulk
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/celltest"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
+)
+
+const (
+	account, bucket = "acme", "photos"
+	// versionCount fills several batches of testBatchSize.
+	versionCount, testBatchSize = 300, 1000
+)
+
+var errInterrupted = errors.New("interrupted")
+
+// region is one replicated cell whose nodes run the Service over gRPC. It is a Router.
+type region struct {
+	*celltest.Cell
+	t          *testing.T
+	routingMap *routing.Map
+	client     *Client
+}
+
+func runInRegion(t *testing.T, test func(*testing.T, *region)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := &region{t: t, Cell: celltest.Start(t, celltest.Options{ID: 1, Spans: []routing.Span{routing.FullSpan}})}
+		r.routingMap = celltest.NewRoutingMap(t)
+		network := transporttest.NewNetwork()
+		for _, node := range r.Nodes() {
+			server := grpc.NewServer()
+			cellindexv1.RegisterBulkServiceServer(server, NewService(r.Map, func(routing.CellID) *cell.Cell { return r.On(node) }))
+			listener, err := network.Listen(node.Member().Address)
+			require.NoError(t, err)
+			go func() { _ = server.Serve(listener) }()
+			t.Cleanup(server.Stop)
+		}
+		pool := transport.NewPool(transport.Dialer{Network: network})
+		t.Cleanup(pool.Close)
+		r.client = NewClient(r, pool)
+		r.client.batchSize = testBatchSize
+		test(t, r)
+	})
+}
+
+func (r *region) Map() *routing.Map                 { return r.routingMap }
+func (r *region) RefreshMap(context.Context) error  { return nil }
+func (r *region) Locate(_, _ string) routing.CellID { return 1 }
+
+func (r *region) GetBucket(_ context.Context, request *cellindexv1.GetBucketRequest) (*cellindexv1.GetBucketResponse, error) {
+	return r.callCell(request).Response.GetGetBucket(), nil
+}
+
+func (r *region) callCell(body cellindexv1.RequestBody) cell.Result {
+	request := body.Envelope()
+	if request.IsMutation() {
+		request.SetRequestID(rand.Text())
+		request.SetCommitDeadline(int64(r.getObject(0).SpanTime + time.Minute))
+	}
+	return r.Do(cell.Call{Request: request, Key: r.routingMap.Hasher().Key(account, request.Bucket())})
+}
+
+func (r *region) getObject(index int) cell.Result {
+	return r.callCell(&cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: formatKey(index)})
+}
+
+func formatKey(index int) string { return fmt.Sprintf("key-%06d", index) }
+
+func newSource(name string, count int) Source {
+	versions := func(yield func(*cellindexv1.ObjectVersion, error) bool) {
+		for i := range count {
+			if !yield(&cellindexv1.ObjectVersion{Key: formatKey(i), Size: int64(i)}, nil) {
+				return
+			}
+		}
+	}
+	return Source{Account: account, Bucket: name, ID: "input", Versions: versions}
+}
+
+// importBucket returns the number of versions that it has added.
+func (r *region) importBucket(count int, afterBatch func() error) (addedCount int64, _ error) {
+	sources := slices.Values([]Source{newSource(bucket, count)})
+	err := r.client.Import(r.t.Context(), sources, func(result *cellindexv1.ImportResult) error {
+		if result.Error != nil {
+			return result.Error
+		}
+		addedCount += result.AddedVersionCount
+		return afterBatch()
+	})
+	return addedCount, err
+}
+
+func continueImport() error  { return nil }
+func interruptImport() error { return errInterrupted }
+
+// requireVersions runs afterPage while the export is open.
+func (r *region) requireVersions(name string, expectedCount int, afterPage ...func()) {
+	r.t.Helper()
+	count := 0
+	require.NoError(r.t, r.client.Export(r.t.Context(), account, name, func(page *cellindexv1.ExportBucketResponse) error {
+		for _, version := range page.Versions {
+			require.Equal(r.t, formatKey(count), version.Key)
+			count++
+		}
+		for _, run := range afterPage {
+			run()
+		}
+		return nil
+	}))
+	require.Equal(r.t, expectedCount, count)
+}
+
+func TestImportContinuesAfterAPowerLossAtEachBatch(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		_, err := r.importBucket(versionCount, func() error {
+			for _, node := range r.Nodes() {
+				node.Crash()
+			}
+			for _, node := range r.Nodes() {
+				node.Restart()
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		r.requireVersions(bucket, versionCount)
+		r.RequireEqualDigests()
+	})
+}
+
+func TestInterruptedImportIsHiddenAndResumes(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		require.Nil(t, r.callCell(&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Error)
+		require.ErrorIs(t, r.getObject(0).Error, cellindexv1.Error_NO_SUCH_KEY, "this caches that the bucket exists")
+		firstCount, err := r.importBucket(versionCount, interruptImport)
+		require.ErrorIs(t, err, errInterrupted)
+		require.ErrorIs(t, r.getObject(0).Error, cellindexv1.Error_NO_SUCH_BUCKET)
+		listing := r.callCell(&cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket})
+		require.ErrorIs(t, listing.Error, cellindexv1.Error_NO_SUCH_BUCKET)
+
+		r.WaitForLeader().Crash()
+		secondCount, err := r.importBucket(versionCount, continueImport)
+		require.NoError(t, err)
+		require.Positive(t, firstCount)
+		require.EqualValues(t, versionCount, firstCount+secondCount)
+		require.Nil(t, r.getObject(0).Error)
+		r.requireVersions(bucket, versionCount)
+	})
+}
+
+func TestCanceledImportLeavesNothing(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		_, err := r.importBucket(versionCount, interruptImport)
+		require.ErrorIs(t, err, errInterrupted)
+		isCanceled, err := r.client.CancelImport(t.Context(), account, bucket)
+		require.NoError(t, err)
+		require.True(t, isCanceled)
+		_, err = r.importBucket(2, continueImport)
+		require.NoError(t, err)
+		r.requireVersions(bucket, 2)
+	})
+}
+
+func TestImportWaitsForAMoveAndIsRefusedByAFullDisk(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		r.IsDiskFull.Store(true)
+		_, err := r.importBucket(1, continueImport)
+		require.ErrorIs(t, err, cellindexv1.Error_DISK_FULL)
+		r.IsDiskFull.Store(false)
+
+		move := ownership.Move{ID: "move", Span: routing.FullSpan, Source: 1, Destination: 2, Epoch: 2}
+		cancelTime := time.Now().Add(2 * outageTimeout)
+		require.NoError(t, r.FindLeader().RunAsLeader(t.Context(), func(ctx context.Context, leader *cell.Leader) error {
+			time.AfterFunc(time.Until(cancelTime), func() { leader.Cancel(move.ID, "test") })
+			return leader.StartMove(move).Wait(ctx)
+		}))
+		_, err = r.importBucket(1, continueImport)
+		require.NoError(t, err)
+		require.False(t, time.Now().Before(cancelTime))
+	})
+}
+
+func TestSmallBucketsShareLogEntries(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		const sizeOfEach = 5
+		var sources []Source
+		for i := range maxBatchBucketCount + 1 {
+			sources = append(sources, newSource(fmt.Sprint("bucket-", i), sizeOfEach))
+		}
+		hasher := r.routingMap.Hasher()
+		slices.SortFunc(sources, func(a, b Source) int { return hasher.Key(account, a.Bucket).Compare(hasher.Key(account, b.Bucket)) })
+		leader := r.WaitForLeader().Replica()
+		earlierCount := leader.Status().Counters.EntriesProposed
+		r.client.batchSize = maxBatchSize / 2
+		require.NoError(t, r.client.Import(t.Context(), slices.Values(sources), func(*cellindexv1.ImportResult) error { return nil }))
+		require.Equal(t, earlierCount+2, leader.Status().Counters.EntriesProposed)
+		r.requireVersions(sources[0].Bucket, sizeOfEach)
+		r.requireVersions(sources[maxBatchBucketCount].Bucket, sizeOfEach)
+	})
+}
+
+func TestExportIsASnapshotAndOutlivesTheLeadership(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		// The versions exceed what gRPC buffers, so the node is still reading after the first page.
+		const count = 250_000
+		r.client.batchSize = maxBatchSize / 2
+		_, err := r.importBucket(count, continueImport)
+		require.NoError(t, err)
+		r.requireVersions(bucket, count, sync.OnceFunc(func() {
+			deletion := &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: formatKey(count - 1)}
+			require.Nil(t, r.callCell(deletion).Error)
+			require.NoError(t, r.WaitForLeader().Replica().TransferLeadership(t.Context(), 0))
+		}))
+	})
+}

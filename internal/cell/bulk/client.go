@@ -1,0 +1,128 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+const (
+	// outageTimeout is how long a Client tolerates a cell that gives no answer. It
+	// outlasts the restart of a region.
+	outageTimeout = 2 * time.Minute
+	// attemptTimeout leaves the detection of a dead node to the connection's keepalive.
+	attemptTimeout = 90 * time.Second
+	retryDelay     = 200 * time.Millisecond
+)
+
+// Router locates buckets. A *client.Client is one.
+type Router interface {
+	Map() *routing.Map
+	RefreshMap(context.Context) error
+	Locate(account, bucket string) routing.CellID
+	// GetBucket follows redirects, which Locate then reflects.
+	GetBucket(context.Context, *cellindexv1.GetBucketRequest) (*cellindexv1.GetBucketResponse, error)
+}
+
+// Client calls the Service of each bucket's leader, across failovers and moves. It is
+// safe for concurrent use.
+type Client struct {
+	router Router
+	caller *peer.Caller
+	// batchSize is the size of versions at which a batch ends.
+	batchSize int
+}
+
+// NewClient returns a Client that takes its connections from pool.
+func NewClient(router Router, pool *transport.Pool) *Client {
+	return &Client{router: router, caller: peer.NewCaller(pool), batchSize: maxBatchSize / 2}
+}
+
+type serviceCall func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error
+
+// callLeader repeats call until the leader of a bucket's cell gives a final answer.
+func (c *Client) callLeader(ctx context.Context, account, bucket string, call serviceCall) error {
+	for answerTime := time.Now(); ; {
+		target := peer.TargetIn(c.router.Map(), c.router.Locate(account, bucket))
+		target.AttemptTimeout, target.MaxAttemptCount = attemptTimeout, len(target.Nodes)
+		_, err := peer.CallLeader(ctx, c.caller, target, func(ctx context.Context, node *grpc.ClientConn) (struct{}, error) {
+			return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
+		})
+		if status.Code(err) == codes.Unimplemented && !errors.Is(cellindexv1.AsError(err), cellindexv1.Error_NOT_IMPLEMENTED) {
+			return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
+				"a node of %v cannot import or export; finish the upgrade first", target.Cell)
+		}
+		switch cellindexv1.AsError(err).GetReason() {
+		case cellindexv1.Error_REASON_UNSPECIFIED:
+			return nil
+		case cellindexv1.Error_MOVING, cellindexv1.Error_OVERLOADED:
+			answerTime = time.Now()
+		case cellindexv1.Error_WRONG_CELL, cellindexv1.Error_NOT_LEADER, cellindexv1.Error_UNAVAILABLE,
+			cellindexv1.Error_OUTCOME_UNKNOWN:
+			// If these fail, the next attempt uses the same route.
+			_ = c.router.RefreshMap(ctx)
+			_, _ = c.router.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
+		default:
+			return cellindexv1.AsError(err)
+		}
+		if time.Since(answerTime) > outageTimeout {
+			return fmt.Errorf("%v has been unavailable for %v: %w", target.Cell, outageTimeout, cellindexv1.AsError(err))
+		}
+		if !concurrent.Sleep(ctx, retryDelay) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Export passes the pages of one snapshot of a bucket to visit. It fails if the
+// node that holds the snapshot fails after the first page.
+func (c *Client) Export(
+	ctx context.Context, account, bucket string, visit func(*cellindexv1.ExportBucketResponse) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var stream cellindexv1.BulkService_ExportBucketClient
+	var page *cellindexv1.ExportBucketResponse
+	open := func(_ context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) (err error) {
+		request := &cellindexv1.ExportBucketRequest{Cell: uint32(cell), Account: account, Bucket: bucket}
+		stream, err = service.ExportBucket(ctx, request)
+		if err == nil {
+			page, err = stream.Recv()
+		}
+		return err
+	}
+	err := c.callLeader(ctx, account, bucket, open)
+	for ; err == nil; page, err = stream.Recv() {
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// CancelImport deletes the incomplete import of a bucket, and reports whether there was one.
+func (c *Client) CancelImport(ctx context.Context, account, bucket string) (isCanceled bool, _ error) {
+	call := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
+		request := &cellindexv1.CancelImportRequest{Cell: uint32(cell), Account: account, Bucket: bucket}
+		response, err := service.CancelImport(ctx, request)
+		isCanceled = response.GetCanceled()
+		return err
+	}
+	err := c.callLeader(ctx, account, bucket, call)
+	return isCanceled, err
+}

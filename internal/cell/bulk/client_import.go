@@ -1,0 +1,183 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// versionsField is the number of ImportSegment.versions.
+const versionsField = 6
+
+// Source is the content of a bucket to import.
+type Source struct {
+	Account, Bucket string
+	// ID identifies the content. An import continues an earlier one with the same ID.
+	ID         string
+	Versioning cellindexv1.Bucket_Versioning
+	// Versions yields by key and then newest first. It may reuse the version that it has yielded.
+	Versions iter.Seq2[*cellindexv1.ObjectVersion, error]
+}
+
+// Import creates the buckets of sources, which ascend by routing key. Small buckets share
+// tables and log entries. After each batch, report gets the result of each bucket in
+// it; it must check ImportResult.Error, and its own error ends the import.
+func (c *Client) Import(ctx context.Context, sources iter.Seq[Source], report func(*cellindexv1.ImportResult) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	batches := make(chan []*cellindexv1.ImportSegment)
+	builder := &batchBuilder{batchSize: c.batchSize, output: batches}
+	tasks.Go(func() error {
+		defer close(batches)
+		for source := range sources {
+			if err := builder.addSource(ctx, source); err != nil {
+				return err
+			}
+		}
+		return builder.flushBatch(ctx)
+	})
+	tasks.Go(func() error {
+		for segments := range batches {
+			results, err := c.sendSegments(ctx, segments)
+			for _, result := range results {
+				builder.lastResult.Store(result)
+				err = errors.Join(err, report(result))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return tasks.Wait()
+}
+
+// sendSegments sends one batch for each run of segments that belong to the same cell.
+func (c *Client) sendSegments(
+	ctx context.Context, segments []*cellindexv1.ImportSegment,
+) (results []*cellindexv1.ImportResult, err error) {
+	sendRun := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
+		count := 1
+		for count < len(segments) && c.router.Locate(segments[count].Account, segments[count].Bucket) == cell {
+			count++
+		}
+		segments[0].Cell = uint32(cell)
+		response, err := sendBatch(ctx, service, segments[:count])
+		if err == nil {
+			results, segments = append(results, response.Results...), segments[count:]
+		}
+		return err
+	}
+	for len(segments) > 0 && err == nil {
+		err = c.callLeader(ctx, segments[0].Account, segments[0].Bucket, sendRun)
+	}
+	return results, err
+}
+
+func sendBatch(
+	ctx context.Context, service cellindexv1.BulkServiceClient, segments []*cellindexv1.ImportSegment,
+) (*cellindexv1.ImportBatchResponse, error) {
+	stream, err := service.ImportBatch(ctx)
+	for i := 0; i < len(segments) && err == nil; i++ {
+		err = stream.Send(segments[i])
+	}
+	// gRPC reports why a stream ended only to its receiver.
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return stream.CloseAndRecv()
+}
+
+// batchBuilder encodes the next batch while the previous one is in flight.
+type batchBuilder struct {
+	batchSize int
+	output    chan<- []*cellindexv1.ImportSegment
+	// lastResult tells how many versions a resumed import can skip.
+	lastResult atomic.Pointer[cellindexv1.ImportResult]
+
+	segments          []*cellindexv1.ImportSegment
+	size, bucketCount int
+	// encoded holds the versions of the next segment in the wire format, which takes a
+	// third of their memory. The first has position offset in its import.
+	encoded []byte
+	offset  int64
+}
+
+func (b *batchBuilder) addSource(ctx context.Context, source Source) error {
+	b.offset = 0
+	var versionCount int64
+	for version, err := range source.Versions {
+		if err != nil {
+			return err
+		}
+		versionCount++
+		if versionCount <= b.offset {
+			continue
+		}
+		if err := b.encodeVersion(version); err != nil {
+			return err
+		}
+		if len(b.encoded) < min(targetMessageSize, b.batchSize) {
+			continue
+		}
+		b.addSegment(source)
+		if err := b.flushIfFull(ctx); err != nil {
+			return err
+		}
+		b.offset = max(versionCount, b.countStoredVersions(source))
+	}
+	b.addSegment(source).IsLast = true
+	b.bucketCount++
+	return b.flushIfFull(ctx)
+}
+
+// countStoredVersions returns a lower bound.
+func (b *batchBuilder) countStoredVersions(source Source) int64 {
+	if result := b.lastResult.Load(); result.GetAccount() == source.Account && result.GetBucket() == source.Bucket {
+		return result.GetVersionCount()
+	}
+	return 0
+}
+
+func (b *batchBuilder) encodeVersion(version *cellindexv1.ObjectVersion) error {
+	size := version.SizeVT()
+	b.encoded = protowire.AppendVarint(protowire.AppendTag(b.encoded, versionsField, protowire.BytesType), uint64(size))
+	b.encoded = append(b.encoded, make([]byte, size)...)
+	_, err := version.MarshalToSizedBufferVT(b.encoded) // It fills the end of its buffer.
+	return err
+}
+
+// addSegment attaches the encoded versions as unknown fields, which marshalling copies verbatim.
+func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
+	segment := &cellindexv1.ImportSegment{
+		Account: source.Account, Bucket: source.Bucket, ImportId: source.ID, Versioning: source.Versioning, Offset: b.offset,
+	}
+	segment.ProtoReflect().SetUnknown(bytes.Clone(b.encoded))
+	b.segments, b.size, b.encoded = append(b.segments, segment), b.size+len(b.encoded), b.encoded[:0]
+	return segment
+}
+
+func (b *batchBuilder) flushIfFull(ctx context.Context) error {
+	if b.size < b.batchSize && b.bucketCount < maxBatchBucketCount {
+		return ctx.Err()
+	}
+	return b.flushBatch(ctx)
+}
+
+func (b *batchBuilder) flushBatch(ctx context.Context) error {
+	select {
+	case b.output <- b.segments:
+		b.segments, b.size, b.bucketCount = nil, 0, 0
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

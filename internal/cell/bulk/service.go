@@ -1,0 +1,235 @@
+// Package bulk exports and imports whole buckets: Service on a node, and Client for its callers.
+//
+// An import evaluates no call. The leader encodes each batch of sorted versions as
+// tables, ships them to its followers, and commits one small log entry that names them.
+// The cell stores an import's progress, so any later batch can continue it, also
+// after a failover or a move.
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/rpc/security"
+)
+
+const (
+	// targetMessageSize keeps the decoding of a message, which cannot yield to calls, under a millisecond.
+	targetMessageSize = 64 << 10
+	// maxBatchSize bounds the memory of a batch, and maxBatchBucketCount the time for which
+	// its log entry delays other writes.
+	maxBatchSize        = 64 << 20
+	maxBatchBucketCount = 1000
+
+	maxConcurrentExportCount = 4
+	maxConcurrentBatchCount  = 8
+	// slotTimeout bounds the requests that wait with buffered messages.
+	slotTimeout = 5 * time.Second
+	// idleTimeout frees the slot of a caller that has stopped. An export gets more
+	// time, because its output may be a pipe to a slower program.
+	importIdleTimeout = 30 * time.Second
+	exportIdleTimeout = 10 * time.Minute
+)
+
+// Service implements cellindexv1.BulkServiceServer for the cells that one node leads.
+type Service struct {
+	cellindexv1.UnimplementedBulkServiceServer
+
+	// getMap and findCell may return nil.
+	getMap                  func() *routing.Map
+	findCell                func(routing.CellID) *cell.Cell
+	exportSlots, batchSlots *semaphore.Weighted
+}
+
+// NewService returns a Service. It encodes a batch on each core while one more is being replicated.
+func NewService(getMap func() *routing.Map, findCell func(routing.CellID) *cell.Cell) *Service {
+	return &Service{
+		getMap:      getMap,
+		findCell:    findCell,
+		exportSlots: semaphore.NewWeighted(maxConcurrentExportCount),
+		batchSlots:  semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0)+1, maxConcurrentBatchCount))),
+	}
+}
+
+// bucketRequest is a request for one bucket in one cell.
+type bucketRequest interface {
+	GetCell() uint32
+	GetAccount() string
+	GetBucket() string
+}
+
+// authorizeBucket returns the routing key of a bucket that the caller may access.
+func (s *Service) authorizeBucket(ctx context.Context, request bucketRequest) (routing.Key, error) {
+	if err := security.IdentifyCaller(ctx).AuthorizeAccount(request.GetAccount()); err != nil {
+		return routing.Key{}, cellindexv1.NewError(cellindexv1.Error_PERMISSION_DENIED, err.Error())
+	}
+	routingMap := s.getMap()
+	if routingMap == nil {
+		return routing.Key{}, cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "the node has no routing map")
+	}
+	key := routingMap.Hasher().Key(request.GetAccount(), request.GetBucket())
+	return key, index.ValidateBucketName(request.GetAccount(), request.GetBucket())
+}
+
+type leaderTask func(ctx context.Context, leader *cell.Leader, key routing.Key) error
+
+// runAsLeader runs task with one of slots.
+func (s *Service) runAsLeader(ctx context.Context, request bucketRequest, slots *semaphore.Weighted, task leaderTask) error {
+	key, err := s.authorizeBucket(ctx, request)
+	if err != nil {
+		return err
+	}
+	cellID := routing.CellID(request.GetCell())
+	hosted := s.findCell(cellID)
+	if hosted == nil {
+		return cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node has no running replica of %v", cellID)
+	}
+	return hosted.RunAsLeader(ctx, func(ctx context.Context, leader *cell.Leader) error {
+		slotContext, cancel := context.WithTimeout(ctx, slotTimeout)
+		defer cancel()
+		if err := slots.Acquire(slotContext, 1); err != nil {
+			return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
+				"other imports or exports have occupied the node for %v", slotTimeout)
+		}
+		defer slots.Release(1)
+		return task(ctx, leader, key)
+	})
+}
+
+// ExportBucket implements cellindexv1.BulkServiceServer.
+func (s *Service) ExportBucket(
+	request *cellindexv1.ExportBucketRequest, stream cellindexv1.BulkService_ExportBucketServer,
+) error {
+	task := func(ctx context.Context, leader *cell.Leader, key routing.Key) error {
+		return leader.ExportBucket(ctx, key, request, func(export *index.BucketExport) error {
+			return sendVersions(ctx, export, stream)
+		})
+	}
+	return s.runAsLeader(stream.Context(), request, s.exportSlots, task)
+}
+
+func sendVersions(ctx context.Context, export *index.BucketExport, stream cellindexv1.BulkService_ExportBucketServer) error {
+	var versions []*cellindexv1.ObjectVersion
+	size := 0
+	flush := func() error {
+		response := &cellindexv1.ExportBucketResponse{Versions: versions, TotalVersionCount: export.CountVersions()}
+		versions, size = nil, 0
+		return waitForCaller(ctx, exportIdleTimeout, func() error { return stream.Send(response) })
+	}
+	err := export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {
+		versions, size = append(versions, version), size+version.SizeVT()
+		if size < targetMessageSize {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// ImportBatch implements cellindexv1.BulkServiceServer.
+func (s *Service) ImportBatch(stream cellindexv1.BulkService_ImportBatchServer) error {
+	first, err := receiveSegment(stream.Context(), stream)
+	if first == nil {
+		return cmp.Or(err, error(cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, "the batch has no segment")))
+	}
+	response := &cellindexv1.ImportBatchResponse{}
+	task := func(ctx context.Context, leader *cell.Leader, _ routing.Key) error {
+		batch, err := leader.NewImportBatch()
+		if err != nil {
+			return err
+		}
+		defer batch.Close()
+		if err := s.addSegments(ctx, batch, first, stream); err != nil {
+			return err
+		}
+		response.Results, err = batch.Commit(ctx)
+		return err
+	}
+	if err := s.runAsLeader(stream.Context(), first, s.batchSlots, task); err != nil {
+		return err
+	}
+	return stream.SendAndClose(response)
+}
+
+// addSegments adds segment and the rest of stream to batch.
+func (s *Service) addSegments(
+	ctx context.Context, batch *cell.ImportBatch, segment *cellindexv1.ImportSegment,
+	stream cellindexv1.BulkService_ImportBatchServer,
+) error {
+	size, buckets := 0, map[routing.Key]bool{}
+	for segment != nil {
+		key, err := s.authorizeBucket(ctx, segment)
+		if err := cmp.Or(err, index.ValidateSegment(segment)); err != nil {
+			return err
+		}
+		size, buckets[key] = size+segment.SizeVT(), true
+		if size > maxBatchSize || len(buckets) > maxBatchBucketCount {
+			return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT,
+				"the batch has reached %d bytes in %d buckets, expected at most %d in %d",
+				size, len(buckets), maxBatchSize, maxBatchBucketCount)
+		}
+		if err := batch.AddSegment(ctx, key, segment); err != nil {
+			return err
+		}
+		segment, err = receiveSegment(ctx, stream)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receiveSegment returns nil at the end of stream.
+func receiveSegment(ctx context.Context, stream cellindexv1.BulkService_ImportBatchServer) (*cellindexv1.ImportSegment, error) {
+	segment := &cellindexv1.ImportSegment{}
+	err := waitForCaller(ctx, importIdleTimeout, func() error { return stream.RecvMsg(segment) })
+	switch {
+	case err == nil:
+		return segment, nil
+	case errors.Is(err, io.EOF):
+		return nil, nil
+	default:
+		return nil, err
+	}
+}
+
+// CancelImport implements cellindexv1.BulkServiceServer.
+func (s *Service) CancelImport(
+	ctx context.Context, request *cellindexv1.CancelImportRequest,
+) (*cellindexv1.CancelImportResponse, error) {
+	response := &cellindexv1.CancelImportResponse{}
+	task := func(ctx context.Context, leader *cell.Leader, key routing.Key) (err error) {
+		response.Canceled, err = leader.CancelImport(ctx, key, request)
+		return err
+	}
+	return response, s.runAsLeader(ctx, request, s.batchSlots, task)
+}
+
+// waitForCaller runs an operation of a server's stream, but returns once ctx ends. Only
+// the return of its handler interrupts the operation, so a caller could otherwise keep
+// a replica from stopping.
+func waitForCaller(ctx context.Context, timeout time.Duration, operation func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(timeout):
+		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the caller was idle for %v", timeout)
+	case <-ctx.Done():
+		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "the call was canceled or the replica has stopped")
+	}
+}

@@ -1,0 +1,29 @@
+package celltest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// NewRoutingMap returns a map in which the nodes of a Cell host cells 0 to 2, and cell 1 owns every key.
+func NewRoutingMap(t testing.TB) *routing.Map {
+	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
+	require.NoError(t, err)
+	config := routing.MapConfig{
+		RegionID: "test",
+		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
+		Hasher:   hasher,
+		Routes:   routing.InitialRoutes(1),
+	}
+	nodeNames := []string{"node-1", "node-2", "node-3"}
+	for id, name := range nodeNames {
+		config.Nodes = append(config.Nodes, routing.Node{Name: name, Rack: name, Address: name + ":1"})
+		config.Cells = append(config.Cells, routing.Cell{ID: routing.CellID(id), Nodes: nodeNames})
+	}
+	routingMap, err := routing.NewMap(config)
+	require.NoError(t, err)
+	return routingMap
+}

@@ -1,0 +1,219 @@
+package index
+
+import (
+	"cmp"
+	"errors"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// ErrImportUnprepared reports that Evaluator.PrepareImport must be applied first.
+var ErrImportUnprepared = errors.New("the routing key has held a bucket")
+
+// BucketImport is one bucket's share of a batch of imported versions. It turns them into
+// rows outside the log; an Evaluator then commits its progress together with those rows.
+// It is not safe for concurrent use, and is of no use after an error.
+type BucketImport struct {
+	routingKey    routing.Key
+	account, name string
+	// stored is the record from which the batch starts. The encoder holds the next one.
+	stored  importRecord
+	encoder importEncoder
+}
+
+// OpenImport begins or continues the import of segment, whose rows go to output.
+func OpenImport(view kv.Reader, scope Scope, segment *cellindexv1.ImportSegment, output RowWriter) (*BucketImport, error) {
+	var bucket bucketReader
+	if err := bucket.load(view, scope.Key); err != nil {
+		return nil, err
+	}
+	stored, next, err := bucket.selectImport(scope, segment)
+	if err != nil {
+		return nil, err
+	}
+	if next != stored && bucket.generation != 0 {
+		return nil, ErrImportUnprepared
+	}
+	encoder := importEncoder{
+		importRecord: next,
+		routingKey:   scope.Key,
+		output:       output,
+		wallTimeMs:   scope.WallTime.UnixMilli(),
+		sequences:    map[string]sequence{},
+	}
+	return &BucketImport{scope.Key, segment.Account, segment.Bucket, stored, encoder}, nil
+}
+
+// selectImport returns the stored record, and the one to which segment adds. They
+// differ if segment begins an import.
+func (b *bucketReader) selectImport(scope Scope, segment *cellindexv1.ImportSegment) (stored, next importRecord, _ error) {
+	stored, err := b.readImport()
+	if err == nil {
+		err = b.checkNames(segment.Account, segment.Bucket)
+	}
+	versionCount := b.usage.countVersions()
+	switch {
+	case err != nil:
+	case stored.id == segment.ImportId && stored.versioning == segment.Versioning && (!b.exists || versionCount > 0):
+		next = stored
+	case stored.isIncomplete():
+		err = b.checkNoIncompleteImport()
+	case versionCount > 0 || b.usage.uploadCount > 0:
+		err = cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
+			"bucket %q has %d versions and %d open uploads, expected none", b.name, versionCount, b.usage.uploadCount)
+	default:
+		next = importRecord{id: segment.ImportId, hidesBucket: b.exists, versioning: segment.Versioning}
+		next.baseSequence = max(b.lastSequence+1, sequence(scope.MinIdentifier), minKeptSequence)
+		next.lastSequence = next.baseSequence
+		err = next.checkOffset(segment)
+	}
+	return stored, next, err
+}
+
+func (r *importRecord) checkOffset(segment *cellindexv1.ImportSegment) error {
+	if storedCount := r.usage.countVersions(); segment.Offset > storedCount {
+		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"the import of bucket %q has %d versions, expected at least %d; it may have been canceled",
+			segment.Bucket, storedCount, segment.Offset)
+	}
+	return nil
+}
+
+// AddSegment encodes the versions of segment that the import lacks.
+func (i *BucketImport) AddSegment(view kv.Reader, segment *cellindexv1.ImportSegment) error {
+	encoder := &i.encoder
+	if segment.ImportId != encoder.id {
+		return newInvalidArgument("import_id is %s, expected %q as in the previous segment",
+			quoteValue(segment.ImportId), encoder.id)
+	}
+	if err := encoder.checkOffset(segment); err != nil || encoder.isComplete {
+		return err
+	}
+	for position := int(encoder.usage.countVersions() - segment.Offset); position < len(segment.Versions); position++ {
+		err := i.addVersion(view, segment.Versions[position])
+		if _, isRejection := errors.AsType[*cellindexv1.Error](err); isRejection {
+			return qualifyField("versions", position, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	encoder.isComplete = segment.IsLast
+	return nil
+}
+
+func (i *BucketImport) addVersion(view kv.Reader, imported *cellindexv1.ObjectVersion) error {
+	if err := ValidateVersion(imported); err != nil {
+		return err
+	}
+	if imported.Key == i.stored.cursorKey {
+		earlier := bucketReader{bucketRecord: bucketRecord{usage: i.stored.usage}, reader: view, routingKey: i.routingKey}
+		duplicate, err := earlier.findEntry(imported.Key, GetVersionID(imported))
+		if duplicate.found {
+			return newDuplicateVersionError(imported)
+		}
+		if err != nil && !errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) {
+			return err
+		}
+	}
+	return i.encoder.addVersion(imported)
+}
+
+// Close writes the last rows, and describes the import as it will be once committed.
+func (i *BucketImport) Close() *cellindexv1.ImportResult {
+	i.encoder.finishKey()
+	count := i.encoder.usage.countVersions()
+	return &cellindexv1.ImportResult{
+		Account: i.account, Bucket: i.name, VersionCount: count, AddedVersionCount: count - i.stored.usage.countVersions(),
+	}
+}
+
+// IsIncomplete reports whether the bucket remains hidden after the batch.
+func (i *BucketImport) IsIncomplete() bool { return i.encoder.isIncomplete() }
+
+// RoutingKey returns that of the bucket.
+func (i *BucketImport) RoutingKey() routing.Key { return i.routingKey }
+
+// PrepareImport begins the import of segment at a routing key that has held a bucket.
+// It hides an empty bucket, and clears the tombstones and aliases of earlier versions.
+func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, segment *cellindexv1.ImportSegment) error {
+	bucket, err := e.loadBucket(transaction, scope.Key)
+	if err != nil {
+		return err
+	}
+	stored, next, err := bucket.selectImport(scope, segment)
+	if err != nil || next == stored {
+		return err
+	}
+	bucket.deleteImportedVersions()
+	bucket.exists, bucket.modified = false, true
+	bucket.set(encodeImportKey(scope.Key), next.encode(bucket.valueBuffer))
+	return nil
+}
+
+func (b *bucketWriter) deleteImportedVersions() {
+	for _, space := range []keyspace{currentKeyspace, historyKeyspace, importKeyspace} {
+		b.writer.DeleteRange(encodeSpanRange(space, routing.SingleKeySpan(b.routingKey)))
+	}
+}
+
+// CheckImport rejects an import whose bucket has changed since OpenImport. It writes nothing.
+func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) error {
+	bucket, err := e.loadBucket(transaction, i.routingKey)
+	if err != nil {
+		return err
+	}
+	stored, err := bucket.readImport()
+	if err == nil && (stored != i.stored || (stored.id == "" && bucket.generation != 0)) {
+		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "bucket %q changed during a batch of its import", i.name)
+	}
+	return err
+}
+
+// CommitImport stores the progress of an import that has passed CheckImport.
+func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) {
+	bucket, next := e.batch[i.routingKey], i.encoder.importRecord
+	if next == i.stored {
+		return
+	}
+	bucket.account, bucket.name, bucket.modified = []byte(i.account), []byte(i.name), true
+	bucket.lastSequence = max(bucket.lastSequence, next.lastSequence)
+	if next.isComplete {
+		if !next.hidesBucket {
+			bucket.generation = max(bucket.generation+1, scope.MinIdentifier)
+			bucket.creationTimeMs, bucket.versioning = scope.WallTime.UnixMilli(), cellindexv1.Bucket_UNVERSIONED
+		}
+		// A bucket never returns to UNVERSIONED.
+		bucket.exists, bucket.versioning = true, cmp.Or(next.versioning, bucket.versioning)
+		bucket.usage.current, bucket.usage.noncurrent = next.usage.current, next.usage.noncurrent
+		bucket.usage.deleteMarkerCount = next.usage.deleteMarkerCount
+		next.cursorKey = ""
+	}
+	bucket.set(encodeImportKey(i.routingKey), next.encode(bucket.valueBuffer))
+}
+
+// CancelImport deletes an incomplete import, and reports whether there was one.
+func (e *Evaluator) CancelImport(
+	transaction kv.Transaction, routingKey routing.Key, request *cellindexv1.CancelImportRequest,
+) (bool, error) {
+	bucket, err := e.loadBucket(transaction, routingKey)
+	if err != nil {
+		return false, err
+	}
+	stored, err := bucket.readImport()
+	if err != nil || !stored.isIncomplete() {
+		return false, err
+	}
+	if err := bucket.checkNames(request.Account, request.Bucket); err != nil {
+		return false, err
+	}
+	bucket.deleteImportedVersions()
+	// Garbage records own the parts of earlier uploads.
+	parts := encodeSpanRange(partKeyspace, routing.SingleKeySpan(routingKey))
+	parts.Start = encodeSequenceKey(partKeyspace, routingKey, stored.baseSequence+1)
+	transaction.DeleteRange(parts)
+	bucket.exists, bucket.modified = stored.hidesBucket, true
+	return true, nil
+}

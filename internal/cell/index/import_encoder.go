@@ -1,0 +1,144 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// An imported version ID becomes a sequence only in this range, which holds the IDs that an
+// index assigns until the year 2112. That leaves room for older and for future versions.
+const (
+	minKeptSequence sequence = 1 << 32
+	maxKeptSequence sequence = 1 << 52
+)
+
+const maxReusedMapSize = 8
+
+// RowWriter receives the rows of imports. Those of one keyspace come in ascending order.
+type RowWriter interface {
+	// Set copies its arguments.
+	Set(key, value []byte)
+}
+
+// importEncoder turns versions into the rows that evaluating their writes would have left.
+type importEncoder struct {
+	importRecord
+	routingKey routing.Key
+	output     RowWriter
+	wallTimeMs int64
+
+	// sequences holds the versions of cursorKey in this batch, by ID.
+	sequences map[string]sequence
+	// aliasedIDs and nullPointer are the rows of cursorKey that follow its versions.
+	aliasedIDs  []string
+	nullPointer version
+
+	valueBuffer, attributeBuffer []byte
+}
+
+// addVersion requires that imported has passed ValidateVersion.
+func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
+	id := GetVersionID(imported)
+	next := entry{isLatest: imported.Key != e.cursorKey}
+	next.isNull, next.isDeleteMarker = id == nullVersionID, imported.DeleteMarker
+	if imported.Key < e.cursorKey {
+		return newInvalidArgument("key is %s, expected at least the preceding %s", quoteValue(imported.Key), quoteValue(e.cursorKey))
+	}
+	if e.versioning == cellindexv1.Bucket_UNVERSIONED && NeedsVersioning(imported) {
+		return newInvalidArgument("key %s has a version ID or delete marker, but versioning is UNVERSIONED", quoteValue(imported.Key))
+	}
+	if next.isLatest {
+		e.finishKey()
+		e.cursorKey, e.cursorSequence = imported.Key, latestMarkerSlot
+	}
+	if _, isDuplicate := e.sequences[id]; isDuplicate {
+		return newDuplicateVersionError(imported)
+	}
+	e.assignSequence(&next.version, id)
+	next.lastModifiedMs = cmp.Or(imported.LastModifiedMs, e.wallTimeMs)
+	if !next.isDeleteMarker {
+		e.encodeContent(&next.version, imported)
+	}
+	if next.needsNullPointer() {
+		e.nullPointer = version{isNullPointer: true, sequence: next.sequence}
+	}
+	e.usage.countEntry(&next, +1)
+	bucket := bucketReader{routingKey: e.routingKey}
+	e.writeRow(bucket.encodeEntryKey(imported.Key, &next), next.encode(e.valueBuffer))
+	return nil
+}
+
+// assignSequence gives next a sequence below that of the key's previous version. That is
+// the one in id if possible, so a bucket that an index has exported needs no alias.
+func (e *importEncoder) assignSequence(next *version, id string) {
+	parsed, isKept := parseSequence(id)
+	isKept = isKept && parsed >= minKeptSequence && parsed <= maxKeptSequence
+	if isKept {
+		e.lastSequence = max(e.lastSequence, parsed)
+	}
+	switch {
+	case e.versioning == cellindexv1.Bucket_UNVERSIONED:
+	case isKept && parsed < e.cursorSequence:
+		next.sequence = parsed
+	default:
+		next.sequence = min(e.cursorSequence-1, e.baseSequence)
+		if !next.isNull {
+			next.importedID, e.aliasedIDs = id, append(e.aliasedIDs, id)
+		}
+	}
+	e.cursorSequence, e.sequences[id] = next.sequence, next.sequence
+}
+
+// encodeContent also writes the rows of the parts.
+func (e *importEncoder) encodeContent(next *version, imported *cellindexv1.ObjectVersion) {
+	requested := getAttributes(imported)
+	e.attributeBuffer = requested.encode(e.attributeBuffer[:0])
+	next.size, next.etag = imported.Size, parseETag(imported.Etag)
+	next.location, next.attributes = imported.Location, e.attributeBuffer
+	if len(imported.Parts) == 0 {
+		return
+	}
+	e.lastSequence++
+	next.upload, next.partCount = e.lastSequence, int64(len(imported.Parts))
+	var listed manifest
+	for _, part := range imported.Parts {
+		listed = listed.appendPart(&partRecord{number: part.PartNumber, size: part.Size})
+	}
+	e.output.Set(encodePartKey(e.routingKey, next.upload, manifestPartNumber), listed)
+	for _, part := range imported.Parts {
+		record := partRecord{
+			size:           part.Size,
+			lastModifiedMs: cmp.Or(part.LastModifiedMs, next.lastModifiedMs),
+			etag:           parseETag(part.Etag),
+			location:       part.Location,
+			checksum:       []byte(part.Checksum),
+		}
+		e.writeRow(encodePartKey(e.routingKey, next.upload, part.PartNumber), record.encode(e.valueBuffer))
+	}
+}
+
+// finishKey ends the versions of cursorKey in this batch.
+func (e *importEncoder) finishKey() {
+	if e.nullPointer.isNullPointer {
+		e.writeRow(encodeHistoryKey(e.routingKey, e.cursorKey, nullSlot), e.nullPointer.encode(e.valueBuffer))
+	}
+	slices.Sort(e.aliasedIDs)
+	for _, id := range e.aliasedIDs {
+		e.writeRow(encodeAliasKey(e.routingKey, e.cursorKey, id), appendInteger(e.valueBuffer, e.sequences[id]))
+	}
+	e.aliasedIDs, e.nullPointer.isNullPointer = e.aliasedIDs[:0], false
+	// Clearing takes time in proportion to a map's largest size.
+	if len(e.sequences) > maxReusedMapSize {
+		e.sequences = map[string]sequence{}
+	}
+	clear(e.sequences)
+}
+
+// writeRow writes a value that was appended to valueBuffer.
+func (e *importEncoder) writeRow(storageKey, value []byte) {
+	e.output.Set(storageKey, value)
+	e.valueBuffer = value[:0]
+}

@@ -1,0 +1,105 @@
+package index
+
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// importRecord is the progress of the import that is creating a bucket, or has created it.
+//
+// Invariant: while an import is incomplete, its bucket does not exist and cannot be
+// created. No request therefore reads or writes the import's rows.
+type importRecord struct {
+	id         string
+	isComplete bool
+	// hidesBucket is set if an empty bucket existed when the import began.
+	hidesBucket bool
+	versioning  cellindexv1.Bucket_Versioning
+	// usage counts the stored versions and delete markers.
+	usage usage
+	// The import's uploads follow baseSequence. lastSequence is the highest that it has used.
+	baseSequence, lastSequence sequence
+	// cursorKey and cursorSequence identify the last stored version.
+	cursorKey      string
+	cursorSequence sequence
+}
+
+func encodeImportKey(routingKey routing.Key) []byte {
+	return encodeKeyPrefix(importKeyspace, routingKey, 0)
+}
+
+func (r *importRecord) encode(buffer []byte) []byte {
+	buffer = appendField(buffer, r.id)
+	buffer = append(buffer, selectFlag(r.isComplete, 1), selectFlag(r.hidesBucket, 1), byte(r.versioning))
+	buffer = appendInteger(r.usage.noncurrent.encode(r.usage.current.encode(buffer)), r.usage.deleteMarkerCount)
+	buffer = appendInteger(appendInteger(buffer, r.baseSequence), r.lastSequence)
+	return appendInteger(appendField(buffer, r.cursorKey), r.cursorSequence)
+}
+
+// readImport returns the zero importRecord if none is stored.
+func (b *bucketReader) readImport() (importRecord, error) {
+	encoded, found, err := b.reader.Get(encodeImportKey(b.routingKey))
+	if !found {
+		return importRecord{}, err
+	}
+	d := decoder{remaining: encoded}
+	record := importRecord{
+		id:             d.readString(),
+		isComplete:     d.readByte() != 0,
+		hidesBucket:    d.readByte() != 0,
+		versioning:     cellindexv1.Bucket_Versioning(d.readByte()),
+		usage:          usage{current: d.readTally(), noncurrent: d.readTally(), deleteMarkerCount: d.readInteger()},
+		baseSequence:   d.readSequence(),
+		lastSequence:   d.readSequence(),
+		cursorKey:      d.readString(),
+		cursorSequence: d.readSequence(),
+	}
+	return record, d.finish("import record", encoded)
+}
+
+func (r *importRecord) isIncomplete() bool { return r.id != "" && !r.isComplete }
+
+// countVersions includes delete markers.
+func (u *usage) countVersions() int64 {
+	return u.current.count + u.noncurrent.count + u.deleteMarkerCount
+}
+
+// checkNoIncompleteImport guards the creation of a bucket.
+func (b *bucketReader) checkNoIncompleteImport() error {
+	record, err := b.readImport()
+	if err != nil || !record.isIncomplete() {
+		return err
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU,
+		"bucket %q of account %q has an incomplete import of %d versions; finish it with its input, or cancel it",
+		b.name, b.account, record.usage.countVersions())
+}
+
+// forgetImport deletes the import record and the aliases of a bucket that is being deleted.
+func (b *bucketWriter) forgetImport() error {
+	record, err := b.readImport()
+	if record.id != "" {
+		b.writer.DeleteRange(encodeSpanRange(importKeyspace, routing.SingleKeySpan(b.routingKey)))
+	}
+	return err
+}
+
+// An alias maps a version ID that another system has assigned to the version's sequence.
+// It outlives the version, so that the ID remains a valid version_id_marker.
+func encodeAliasKey(routingKey routing.Key, key, versionID string) []byte {
+	return append(append(encodeShiftedKey(importKeyspace, routingKey, key), 0), versionID...)
+}
+
+// resolveVersionID is parseVersionID for a key that may have imported versions.
+func (b *bucketReader) resolveVersionID(field, key, versionID string) (sequence, error) {
+	encoded, isAlias, err := b.reader.Get(encodeAliasKey(b.routingKey, key, versionID))
+	if err != nil {
+		return 0, err
+	}
+	if !isAlias {
+		return parseVersionID(field, versionID)
+	}
+	d := decoder{remaining: encoded}
+	aliased := d.readSequence()
+	return aliased, d.finish("alias", encoded)
+}

@@ -1,0 +1,99 @@
+package index
+
+import (
+	"cmp"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// maxObjectSize is what a multipart upload can reach.
+const maxObjectSize = maxUploadSize * maxPartNumber
+
+// maxLastModifiedMs is in the year 2100. It rejects times in microseconds.
+const maxLastModifiedMs = 4_102_444_800_000
+
+// ValidateBucketName checks the names that address a bucket.
+func ValidateBucketName(account, bucket string) error {
+	return cmp.Or(checkAccount(account), checkBucketName(bucket))
+}
+
+// ValidateSegment checks every field of segment except its versions.
+func ValidateSegment(segment *cellindexv1.ImportSegment) error {
+	return cmp.Or(
+		ValidateBucketName(segment.Account, segment.Bucket),
+		checkSize("import_id", len(segment.ImportId), 1, maxIdentifierSize),
+		checkRange("versioning", int64(segment.Versioning), 0, int64(cellindexv1.Bucket_SUSPENDED)),
+		checkNotNegative("offset", segment.Offset))
+}
+
+// ValidateVersion checks everything about an imported version that depends on no other.
+func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
+	err := cmp.Or(
+		checkKey(imported.Key),
+		checkText("version_id", imported.VersionId, maxIdentifierSize),
+		checkRange("last_modified_ms", imported.LastModifiedMs, 0, maxLastModifiedMs),
+		checkNoUnknownFields(imported.ProtoReflect().GetUnknown()))
+	if imported.DeleteMarker {
+		return cmp.Or(err, checkMarkerHasNoContent(imported))
+	}
+	return cmp.Or(
+		err,
+		checkRange("size", imported.Size, 0, maxObjectSize),
+		checkText("etag", imported.Etag, maxETagSize),
+		checkSize("location", len(imported.Location), 0, maxLocationSize),
+		checkAttributes(getAttributes(imported)),
+		checkImportedParts(imported))
+}
+
+func checkMarkerHasNoContent(marker *cellindexv1.ObjectVersion) error {
+	if marker.Size != 0 || marker.Etag != "" || marker.ContentType != "" || marker.SystemMetadata != nil ||
+		len(marker.Location)+len(marker.UserMetadata)+len(marker.Tags)+len(marker.Parts) > 0 {
+		return newInvalidArgument("delete_marker is set together with a size, ETag, location, metadata, tag or part")
+	}
+	return nil
+}
+
+func checkImportedParts(imported *cellindexv1.ObjectVersion) error {
+	if len(imported.Parts) == 0 {
+		return nil
+	}
+	if len(imported.Location) > 0 {
+		return newInvalidArgument("location and parts are both set, expected at most one of them")
+	}
+	var previousNumber, totalSize int64
+	for i, part := range imported.Parts {
+		err := cmp.Or(
+			checkRange("part_number", int64(part.GetPartNumber()), previousNumber+1, maxPartNumber),
+			checkContent(part.GetSize(), part.GetEtag()),
+			checkSize("location", len(part.GetLocation()), 1, maxLocationSize),
+			checkText("checksum", part.GetChecksum(), maxChecksumSize),
+			checkNotNegative("last_modified_ms", part.GetLastModifiedMs()))
+		if err != nil {
+			return qualifyField("parts", i, err)
+		}
+		previousNumber, totalSize = int64(part.PartNumber), totalSize+part.Size
+	}
+	if imported.Size != totalSize {
+		return newInvalidArgument("size is %d, expected the total of its parts, %d", imported.Size, totalSize)
+	}
+	return nil
+}
+
+// GetVersionID returns the ID that an imported version has in the index.
+func GetVersionID(imported *cellindexv1.ObjectVersion) string {
+	return cmp.Or(imported.VersionId, nullVersionID)
+}
+
+// NeedsVersioning reports whether an unversioned bucket cannot hold an imported version.
+func NeedsVersioning(imported *cellindexv1.ObjectVersion) bool {
+	return imported.DeleteMarker || GetVersionID(imported) != nullVersionID
+}
+
+func getAttributes(imported *cellindexv1.ObjectVersion) attributes {
+	return attributes{imported.ContentType, imported.SystemMetadata, imported.UserMetadata, imported.Tags}
+}
+
+func newDuplicateVersionError(imported *cellindexv1.ObjectVersion) error {
+	return newInvalidArgument("version_id %s repeats an earlier one of key %s",
+		quoteValue(GetVersionID(imported)), quoteValue(imported.Key))
+}

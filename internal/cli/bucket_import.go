@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/bulk"
+	"github.com/vokara/cellindex/internal/cli/bucketfile"
+)
+
+func newBucketImportCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "import " + string(bucketAddress) + " FILE",
+		Short: "Create a bucket from versions in JSON Lines",
+		Long: `Create a bucket, or fill an empty one, from the output of 'bucket export' or from
+another system's versions in that format. - is the standard input. The lines may be
+in any order. All are checked, and sorted in TMPDIR, before anything is changed.
+
+The bucket appears only once it is complete. If the command is interrupted, run it
+again with the same input to continue, or run 'bucket cancel-import'.`,
+		Example: "  cellindex bucket import acme/photos photos.jsonl",
+		Args:    cobra.ExactArgs(2),
+		RunE:    newBulkRunner(env, (*bulkCommand).importBucket),
+	}
+}
+
+func newBucketCancelImportCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:     "cancel-import " + string(bucketAddress),
+		Short:   "Delete what an interrupted import has stored",
+		Example: "  cellindex bucket cancel-import acme/photos",
+		Args:    cobra.ExactArgs(1),
+		RunE:    newBulkRunner(env, (*bulkCommand).cancelImport),
+	}
+}
+
+func (c *bulkCommand) importBucket(ctx context.Context) error {
+	file, err := c.readInput(ctx)
+	if err != nil {
+		return fmt.Errorf("read %s: %w. Nothing was changed", c.path, err)
+	}
+	defer file.Close()
+	source := bulk.Source{
+		Account: c.account, Bucket: c.bucket, ID: file.Digest, Versioning: file.Versioning, Versions: file.Versions,
+	}
+	var addedCount int64
+	err = c.bulk.Import(ctx, slices.Values([]bulk.Source{source}), func(result *cellindexv1.ImportResult) error {
+		if result.Error != nil {
+			return result.Error
+		}
+		addedCount += result.AddedVersionCount
+		c.reportProgress("imported %s of %s versions", result.VersionCount, file.VersionCount)
+		return nil
+	})
+	if err == nil && addedCount == 0 && file.VersionCount > 0 {
+		return c.confirmEarlierImport(ctx, file.VersionCount)
+	}
+	if err != nil {
+		return fmt.Errorf("import %s: %w", c.formatBucket(), err)
+	}
+	return c.printSummary("Imported", file.VersionCount)
+}
+
+func (c *bulkCommand) readInput(ctx context.Context) (*bucketfile.SortedFile, error) {
+	reportProgress := func(lineCount int64) { c.reportProgress("checked %s lines", lineCount) }
+	if c.path == standardStreamPath {
+		return bucketfile.Read(ctx, os.Stdin, reportProgress)
+	}
+	input, err := os.Open(c.path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	return bucketfile.Read(ctx, input, reportProgress)
+}
+
+// confirmEarlierImport lets a command succeed whose previous run was interrupted after
+// its last batch, but not one that is expected to bring deleted versions back.
+func (c *bulkCommand) confirmEarlierImport(ctx context.Context, expectedCount int64) error {
+	usage, err := c.region.GetBucketUsage(ctx, &cellindexv1.GetBucketUsageRequest{Account: c.account, Bucket: c.bucket})
+	if err != nil {
+		return err
+	}
+	if count := usage.ObjectCount + usage.NoncurrentVersionCount + usage.DeleteMarkerCount; count != expectedCount {
+		return fmt.Errorf("%s is not empty: it was imported from this input earlier, and now has %d versions instead of %d",
+			c.formatBucket(), count, expectedCount)
+	}
+	return c.printSummary("Changed nothing: an earlier run imported", expectedCount)
+}
+
+func (c *bulkCommand) cancelImport(ctx context.Context) error {
+	isCanceled, err := c.bulk.CancelImport(ctx, c.account, c.bucket)
+	if err != nil {
+		return err
+	}
+	summary := c.formatBucket() + " has no incomplete import"
+	if isCanceled {
+		summary = "Canceled the import of " + c.formatBucket()
+	}
+	return printResult(c.env, &cellindexv1.CancelImportResponse{Canceled: isCanceled}, printLine(summary))
+}

@@ -1,0 +1,82 @@
+package workload
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+const (
+	// maxSortedGroupCount is the number of groups after which the digits of {group} repeat.
+	maxSortedGroupCount = 1_000_000
+	// firstPreloadedVersionID has the size of the IDs that a cell assigns, and precedes them.
+	firstPreloadedVersionID = 1 << 50
+)
+
+// IdentifyContent returns a digest of what determines the preloaded objects of a bucket.
+func (d *Dataset) IdentifyContent(bucketIndex int) string {
+	spec := &d.Spec
+	description := fmt.Sprintln(d.Buckets[bucketIndex].ObjectCount, spec.KeyTemplate, spec.ObjectsPerDirectory,
+		spec.DirectoriesPerGroup, spec.ContentType, spec.LocationBytes, spec.UserMetadataBytes)
+	return fmt.Sprintf("%x", xxhash.Sum64String(description))
+}
+
+// IterateVersions yields the preloaded objects of a bucket in the order of their keys.
+func (d *Dataset) IterateVersions(bucketIndex int) iter.Seq2[*cellindexv1.ObjectVersion, error] {
+	type object struct {
+		key   string
+		index uint64
+	}
+	return func(yield func(*cellindexv1.ObjectVersion, error) bool) {
+		objectCount := d.Buckets[bucketIndex].ObjectCount
+		runLength := d.getUnsortedRunLength(objectCount)
+		run, buffer := make([]object, 0, min(runLength, objectCount)), []byte(nil)
+		for first := uint64(0); first < objectCount; first += runLength {
+			run = run[:0]
+			for index := first; index < min(first+runLength, objectCount); index++ {
+				buffer = d.appendKey(buffer[:0], newPreloadedID(bucketIndex, index))
+				run = append(run, object{string(buffer), index})
+			}
+			slices.SortFunc(run, func(a, b object) int { return strings.Compare(a.key, b.key) })
+			for _, next := range run {
+				if !yield(d.newPreloadedVersion(newPreloadedID(bucketIndex, next.index), next.key), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// getUnsortedRunLength returns a number of consecutive objects whose keys precede those of the next ones.
+func (d *Dataset) getUnsortedRunLength(objectCount uint64) uint64 {
+	groupSize := uint64(d.Spec.ObjectsPerDirectory * d.Spec.DirectoriesPerGroup)
+	_, fields, _ := strings.Cut(d.Spec.KeyTemplate, "{")
+	startsWithGroup := strings.HasPrefix(fields, "group}") && objectCount <= groupSize*maxSortedGroupCount
+	if startsWithGroup || strings.HasPrefix(fields, "index}") {
+		return groupSize
+	}
+	return objectCount
+}
+
+func (d *Dataset) newPreloadedVersion(id objectID, key string) *cellindexv1.ObjectVersion {
+	put := d.newPutRequest(id, key, preloadWriteID).GetPutObject()
+	version := &cellindexv1.ObjectVersion{
+		Key:          key,
+		Size:         put.Size,
+		Etag:         put.Etag,
+		Location:     put.Location,
+		ContentType:  put.ContentType,
+		UserMetadata: put.UserMetadata,
+	}
+	if d.Buckets[id.bucketIndex].IsVersioned {
+		version.VersionId = hex.EncodeToString(binary.BigEndian.AppendUint64(nil, firstPreloadedVersionID+id.index))
+	}
+	return version
+}
