@@ -39,7 +39,8 @@ its leaderships before it exits.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Credentials, config.Logger, config.BuildVersion = env.credentials, env.logger, getBuildVersion()
 			if faultRuleFile != "" {
-				config.FS, config.Network = faults.NewPowerLossFS(), faults.NewNetwork(command.Context(), faultRuleFile, config.ListenAddress)
+				config.FS = faults.NewFS(command.Context(), faultRuleFile)
+				config.Network = faults.NewNetwork(command.Context(), faultRuleFile, config.ListenAddress)
 				config.Logger = faults.WithBreakpoints(config.Logger, faultRuleFile)
 			}
 			budget, err := resources.NewMemoryBudget(memoryBudgetBytes, config.CacheSizeBytes)

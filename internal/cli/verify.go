@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,9 +12,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
-	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/verify"
+	"github.com/vokara/cellindex/internal/testing/verify/check"
 	"github.com/vokara/cellindex/internal/testing/verify/faults"
 )
 
@@ -23,43 +23,65 @@ import (
 const maxPrintedViolationCount = 5
 
 func newVerifyCommand(env *environment) *cobra.Command {
-	config := verify.Config{Region: devcluster.Config{Layout: devcluster.Layout{RackCount: 3, GarbageGracePeriod: time.Millisecond}}}
+	config := verify.Config{HasObservers: true}
+	config.Region.RackCount, config.Region.GarbageGracePeriod = 3, time.Millisecond
+	var duration time.Duration
 	var faultNames []string
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Inject faults into a local region and check every answer",
 		Long: `Start a new region on this machine and run clients against it while its nodes
-fail. Then check the recorded calls: linearizability per key, exactly-once
-writes, a final audit of every write and location, and equal replica digests.
+fail. Then check the recorded calls: linearizability per key and per LIST page,
+exactly-once writes, availability, a final audit of every write and location,
+and equal replica digests.
 
 The command exits 1 on a violation, on a checker timeout, and if the region does
 not recover from a fault. It never touches the region at --endpoints; for that,
 see "verify record" and "verify check".`,
 		Example: "  cellindex verify --duration 5m --faults kill,pause,partition",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			config.Faults, err = faults.ParseKinds(faultNames)
+		RunE: func(command *cobra.Command, _ []string) error {
+			kinds, err := faults.ParseKinds(faultNames)
 			if err := cmp.Or(err, config.Region.Validate()); err != nil {
 				return withExitCode(exitUsage, err)
 			}
-			return runVerification(command.Context(), env, config)
+			return runVerification(env, config, func(config verify.Config) error {
+				result, err := verify.RunRandomFaults(command.Context(), config, kinds, duration)
+				if result == nil {
+					return err
+				}
+				return errors.Join(printVerification(env, result), err)
+			})
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&faultNames, "faults", faults.ListKinds(), "`KIND,...` of faults to inject")
-	flags.DurationVar(&config.Duration, "duration", time.Minute, "Minimum `DURATION` of the load; every kind of fault occurs at least once")
+	flags.DurationVar(&duration, "duration", time.Minute,
+		"Minimum `DURATION` of the load; every kind of fault occurs at least once")
 	flags.Float64Var(&config.CallsPerSecond, "rate", 2000, "`CALLS` per second")
-	flags.Uint64Var(&config.Seed, "seed", 0, "`SEED` of the calls and faults (default random)")
 	flags.IntVar(&config.Region.NodeCount, "nodes", 6, "`COUNT` of data nodes")
 	flags.IntVar(&config.Region.CellCount, "cells", 4, "`COUNT` of data cells")
 	flags.IntVar(&config.Region.BasePort, "base-port", 0, "First `PORT` of the region (default free ports)")
 	flags.BoolVar(&config.Region.TLS, "tls", false, "Use mutual TLS")
-	flags.StringVar(&config.Region.DataDirectory, "data-dir", "", "New `DIR` for data, logs and history (default temporary, kept on failure)")
+	addExperimentFlags(flags, &config)
 	command.AddCommand(newVerifyRecordCommand(env), newVerifyCheckCommand(env))
 	return command
 }
 
-func runVerification(ctx context.Context, env *environment, config verify.Config) (err error) {
+func addExperimentFlags(flags *pflag.FlagSet, config *verify.Config) {
+	flags.Uint64Var(&config.Seed, "seed", 0, "`SEED` of the calls and faults (default random)")
+	flags.StringVar(&config.Region.DataDirectory, "data-dir", "",
+		"New `DIR` for data, logs and history (default temporary, kept on failure)")
+	addMaxCallDurationFlag(flags, &config.MaxCallDuration)
+}
+
+func addMaxCallDurationFlag(flags *pflag.FlagSet, duration *time.Duration) {
+	flags.DurationVar(duration, "max-call-duration", check.DefaultMaxCallDuration,
+		"`DURATION` above which an answered call counts as a violation")
+}
+
+// runVerification completes config with this binary, a seed and a data directory, and passes it to run.
+func runVerification(env *environment, config verify.Config, run func(verify.Config) error) (err error) {
 	directory := &config.Region.DataDirectory
 	if entries, _ := os.ReadDir(*directory); len(entries) > 0 {
 		return newUsageError("--data-dir", *directory, "a new or empty directory, because the faults destroy data")
@@ -79,18 +101,15 @@ func runVerification(ctx context.Context, env *environment, config verify.Config
 	}
 	config.Seed, config.Region.Logger = cmp.Or(config.Seed, rand.Uint64()), env.logger
 	env.logger.Info("starting a region", "seed", config.Seed, "directory", *directory)
-	result, err := verify.Run(ctx, config)
-	if result != nil {
-		err = errors.Join(printVerification(env, result), err)
-	}
-	return err
+	return run(config)
 }
 
 // printVerification returns an error if result has a violation.
 func printVerification(env *environment, result *verify.Result) error {
 	total := result.Total
 	rows := table{
-		{"Calls:", fmt.Sprintf("%d, of which %d failed and %d have an unknown outcome", total.CallCount, total.FailedCallCount, total.UnknownOutcomeCount)},
+		{"Calls:", fmt.Sprintf("%d, of which %d failed and %d have an unknown outcome",
+			total.CallCount, total.FailedCallCount, total.UnknownOutcomeCount)},
 		{"Acknowledged writes:", fmt.Sprint(total.AcknowledgedWriteCount)},
 		{"Slowest call:", total.SlowestCall.Round(time.Millisecond).String()},
 	}

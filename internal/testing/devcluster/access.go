@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os/exec"
 	"slices"
-	"strings"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -22,12 +20,25 @@ const (
 )
 
 // Endpoints returns the address of every node.
-func (r *Region) Endpoints() []string {
-	addresses := make([]string, len(r.Nodes))
-	for i, node := range r.Nodes {
-		addresses[i] = node.Address
+func (r *Region) Endpoints() []string { return ListAddresses(r.Nodes...) }
+
+// ListAddresses returns the address of each process.
+func ListAddresses(processes ...*Process) []string {
+	addresses := make([]string, len(processes))
+	for i, process := range processes {
+		addresses[i] = process.Address
 	}
 	return addresses
+}
+
+// FindCell returns the status of a data or control cell, or nil.
+func FindCell(status *cellindexv1.RegionStatus, id string) *cellindexv1.CellStatus {
+	for _, cell := range append(status.Cells, status.Control) {
+		if cell.GetId() == id {
+			return cell
+		}
+	}
+	return nil
 }
 
 // FindNode returns the node called name, or nil.
@@ -43,13 +54,6 @@ func (r *Region) FindNode(name string) *Process {
 // ClientConfig returns the settings of a client with the operator's role.
 func (r *Region) ClientConfig() client.Config {
 	return client.Config{Endpoints: r.Endpoints(), GetTLS: r.Credentials.ClientConfig, Logger: r.config.Logger}
-}
-
-// NewCommand returns a cellindex command that addresses the region as its operator.
-func (r *Region) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := newCommand(ctx, append([]string{r.config.Binary}, arguments...))
-	command.Env = append(command.Env, "CELLINDEX_ENDPOINTS="+strings.Join(r.Endpoints(), ","), "CELLINDEX_CERTS_DIR="+r.CertsDirectory)
-	return command
 }
 
 // FetchStatus returns the status as seen from the first node that answers.

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -102,23 +101,16 @@ func (r *Region) NewClient() *client.Client {
 }
 
 // Result is the outcome of a command.
-type Result struct {
-	ExitCode       int
-	Stdout, Stderr string
-}
+type Result = devcluster.CommandResult
 
 // RunCLI runs a cellindex command against the region.
 func (r *Region) RunCLI(arguments ...string) Result {
 	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.t.Context(), Timeout)
 	defer cancel()
-	var stdout, stderr strings.Builder
-	command := r.NewCommand(ctx, arguments...)
-	command.Stdout, command.Stderr = &stdout, &stderr
-	if err := command.Run(); err != nil {
-		require.ErrorAs(r.t, err, new(*exec.ExitError))
-	}
-	return Result{command.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+	result, err := r.RunCommand(ctx, arguments...)
+	require.GreaterOrEqual(r.t, result.ExitCode, 0, "%v", err)
+	return result
 }
 
 // RequireCLI returns the standard output of a command that must succeed.
@@ -143,11 +135,7 @@ func (r *Region) WaitUntil(condition func(*cellindexv1.RegionStatus) bool) *cell
 func (r *Region) WaitForCell(id routing.CellID) (found *cellindexv1.CellStatus) {
 	r.t.Helper()
 	r.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
-		for _, cell := range append(status.Cells, status.Control) {
-			if cell.GetId() == id.String() {
-				found = cell
-			}
-		}
+		found = devcluster.FindCell(status, id.String())
 		return found.GetServing()
 	})
 	return found

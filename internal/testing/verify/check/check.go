@@ -21,6 +21,14 @@ type Guarantee string
 const (
 	// Linearizability: the calls on each key, with listings and the audit as reads, have a serial order.
 	Linearizability Guarantee = "linearizability"
+	// ListSnapshot: each page of a listing shows all of its keys at one point of that order.
+	ListSnapshot Guarantee = "list-snapshot"
+	// Availability: every call is answered in time, unless its cell has a declared outage.
+	Availability Guarantee = "availability"
+	// Isolation: Availability holds during the outage of another cell.
+	Isolation Guarantee = "isolation"
+	// MovePause: Availability holds while the call's bucket moves.
+	MovePause Guarantee = "move-pause"
 	// ExactlyOnce: a mutation takes effect at most once, and its duplicate gets the same result.
 	ExactlyOnce Guarantee = "exactly-once"
 	// Durability: the audit finds the effect of every acknowledged write.
@@ -80,8 +88,8 @@ func (s *Statistics) addCall(call *history.Call) {
 // DefaultTimeout suits the argument of Histories.
 const DefaultTimeout = time.Minute
 
-// Histories checks histories whose keys are disjoint. keyTimeout limits the search
-// for an order of one key's calls; exceeding it is a violation.
+// Histories checks the results in histories whose keys are disjoint. keyTimeout limits
+// the search for an order of one key's calls; exceeding it is a violation.
 func Histories(keyTimeout time.Duration, histories ...*history.History) *Report {
 	report := &Report{Violations: []Violation{}, Cells: map[string]*Statistics{}}
 	var checks []*bucketCheck

@@ -153,3 +153,25 @@ func TestCheckerTimeoutIsAViolation(t *testing.T) {
 	s.addGet("never-written")
 	require.Equal(t, "conclusive", s.listViolatedGuarantees(t, 10*time.Millisecond))
 }
+
+// A listing overlaps a PUT of g/1 and a later PUT of g/2, so each key alone may be present or absent.
+func TestListPageIsASnapshot(t *testing.T) {
+	first, second := newVersion("A"), newVersion("B")
+	first.IsLatest, second.IsLatest, second.Key = true, true, "g/2"
+	for _, test := range []struct {
+		listed   []history.Version
+		expected string
+	}{
+		{nil, ""},
+		{[]history.Version{first}, ""},
+		{[]history.Version{first, second}, ""},
+		{[]history.Version{second}, "list-snapshot"},
+	} {
+		s := scenario{audit: history.Bucket{AuditTime: time.Second, Versions: []history.Version{first, second}}}
+		listing := s.addCall(history.List, "g/", "")
+		listing.End, listing.Listed = 100, test.listed
+		s.addPut("A")
+		s.addCall(history.Put, second.Key, "B")
+		require.Equal(t, test.expected, s.listViolatedGuarantees(t, DefaultTimeout))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -13,20 +14,53 @@ import (
 	"github.com/vokara/cellindex/internal/testing/verify/history"
 )
 
-func (c *bucketCheck) checkLinearizability(keyTimeout time.Duration) {
-	accesses := c.collectAccesses()
+// checkLinearizability checks each key, and then the keys of each directory together.
+// The load lists one directory at a time.
+func (c *bucketCheck) checkLinearizability(timeout time.Duration) {
+	accesses, directories := c.collectAccesses(), map[string][]string{}
 	for _, key := range slices.Sorted(maps.Keys(accesses)) {
-		var operations []porcupine.Operation
-		for _, a := range accesses[key] {
-			operations = append(operations, a.newOperation())
+		directories[path.Dir(key)] = append(directories[path.Dir(key)], key)
+	}
+	for _, directory := range slices.Sorted(maps.Keys(directories)) {
+		keys, violationCount := directories[directory], len(c.violations)
+		for _, key := range keys {
+			c.checkOrder(Linearizability, []string{key}, accesses, timeout)
+			accesses[key] = dropUnobservedWrites(accesses[key])
 		}
-		switch porcupine.CheckOperationsTimeout(registerModel, operations, keyTimeout) {
-		case porcupine.Illegal:
-			c.reportf(Linearizability, "the calls on key %q have no serial order:%s", key, describeAccesses(accesses[key]))
-		case porcupine.Unknown:
-			c.reportf(Conclusive, "the search for an order of the %d calls on key %q exceeded %v", len(operations), key, keyTimeout)
+		if len(keys) > 1 && len(c.violations) == violationCount {
+			c.checkOrder(ListSnapshot, keys, accesses, timeout)
 		}
 	}
+}
+
+// checkOrder requires a serial order of the calls on keys in which each call is one step.
+func (c *bucketCheck) checkOrder(
+	guarantee Guarantee, keys []string, accesses map[string][]access, timeout time.Duration,
+) {
+	operations := newOperations(keys, accesses)
+	switch porcupine.CheckOperationsTimeout(newModel(len(keys)), operations, timeout) {
+	case porcupine.Illegal:
+		c.reportf(guarantee, "the calls on %q have no serial order:%s", keys, describeOperations(operations))
+	case porcupine.Unknown:
+		c.reportf(Conclusive, "the search for an order of %d calls on %q exceeded %v", len(operations), keys, timeout)
+	}
+}
+
+// dropUnobservedWrites removes the writes of unknown outcome whose value no other call
+// names, each of which doubles the search. Only a failed precondition can depend on
+// such a write, so the remaining accesses have an order if all of them have one.
+func dropUnobservedWrites(accesses []access) []access {
+	isObserved := map[register]bool{absent: true}
+	for _, a := range accesses {
+		if a.call.Method.WritesKey() {
+			isObserved[register(a.call.IfMatch)] = true
+		} else {
+			isObserved[a.value] = true
+		}
+	}
+	return slices.DeleteFunc(accesses, func(a access) bool {
+		return a.call.Reason == preconditionFailed || a.call.Outcome == history.Unknown && !isObserved[a.value]
+	})
 }
 
 // collectAccesses groups the calls by key. A listing reads every key in the range
@@ -80,11 +114,20 @@ func (c *bucketCheck) convertAudit() *history.Call {
 	return listing
 }
 
-func describeAccesses(accesses []access) string {
-	slices.SortFunc(accesses, func(a, b access) int { return cmp.Compare(a.call.Start, b.call.Start) })
+func describeOperations(operations []porcupine.Operation) string {
+	slices.SortFunc(operations, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
 	var description strings.Builder
-	for _, a := range accesses {
-		fmt.Fprintf(&description, "\n  %-8.8s %s", cmp.Or(a.value, "absent"), describeCall(a.call))
+	for _, operation := range operations {
+		var call *history.Call
+		description.WriteString("\n ")
+		for _, a := range operation.Input.(step) {
+			value := register("")
+			if a.call != nil {
+				call, value = a.call, cmp.Or(a.value, "absent")
+			}
+			fmt.Fprintf(&description, " %-8.8s", value)
+		}
+		description.WriteString(" " + describeCall(call))
 	}
 	return description.String()
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 
 	"github.com/anishathalye/porcupine"
 
@@ -53,14 +54,50 @@ func findRejection(write *history.Call, state register) (reason string) {
 	}
 }
 
-var registerModel = porcupine.Model{
-	Init: func() any { return absent },
-	Step: func(state, input, _ any) (bool, any) { return input.(access).apply(state.(register)) },
+// step holds the accesses of one call, by the index of their key. It has the zero
+// access for each key that the call does not concern.
+type step []access
+
+func (s step) apply(state []register) (isLegal bool, next []register) {
+	next = slices.Clone(state)
+	for i, a := range s {
+		if a.call == nil {
+			continue
+		}
+		isLegal, next[i] = a.apply(state[i])
+		if !isLegal {
+			return false, nil
+		}
+	}
+	return true, next
 }
 
-func (a access) newOperation() porcupine.Operation {
-	operation := porcupine.Operation{Input: a, Call: int64(a.call.Start), Return: int64(a.call.End)}
-	if a.call.Outcome == history.Unknown {
+func newModel(keyCount int) porcupine.Model {
+	return porcupine.Model{
+		Init:  func() any { return make([]register, keyCount) },
+		Step:  func(state, input, _ any) (bool, any) { return input.(step).apply(state.([]register)) },
+		Equal: func(a, b any) bool { return slices.Equal(a.([]register), b.([]register)) },
+	}
+}
+
+// newOperations returns one operation for each call on keys.
+func newOperations(keys []string, accesses map[string][]access) (operations []porcupine.Operation) {
+	steps := map[*history.Call]step{}
+	for i, key := range keys {
+		for _, a := range accesses[key] {
+			if steps[a.call] == nil {
+				steps[a.call] = make(step, len(keys))
+				operations = append(operations, newOperation(a.call, steps[a.call]))
+			}
+			steps[a.call][i] = a
+		}
+	}
+	return operations
+}
+
+func newOperation(call *history.Call, input step) porcupine.Operation {
+	operation := porcupine.Operation{Input: input, Call: int64(call.Start), Return: int64(call.End)}
+	if call.Outcome == history.Unknown {
 		operation.Return = math.MaxInt64
 	}
 	return operation

@@ -11,63 +11,56 @@ import (
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
-func (i *Injector) wipeDisk(_ context.Context, target *devcluster.Process) error {
-	target.Kill()
-	return errors.Join(os.RemoveAll(target.DataDirectory), target.Start())
+func (f *fault) wipeDisk(context.Context) error {
+	return f.restartAfter(func() error { return os.RemoveAll(f.target.DataDirectory) })
 }
 
-// rollBackDisk restarts target on a copy of its disk that lacks writes which it has acknowledged.
-func (i *Injector) rollBackDisk(ctx context.Context, target *devcluster.Process) error {
-	oldCopy := target.DataDirectory + ".old"
-	target.Kill()
-	if err := errors.Join(os.CopyFS(oldCopy, os.DirFS(target.DataDirectory)), target.Start()); err != nil {
-		return err
+func (f *fault) getCopyPath() string { return f.target.DataDirectory + ".old" }
+
+func (f *fault) copyDisk(ctx context.Context) error {
+	err := f.restartAfter(func() error { return os.CopyFS(f.getCopyPath(), os.DirFS(f.target.DataDirectory)) })
+	if err == nil {
+		_, err = f.waitForRecovery(ctx)
 	}
-	if _, err := i.waitForRecovery(ctx); err != nil {
-		return err
-	}
-	i.holdFault(ctx)
-	target.Kill()
-	return errors.Join(os.RemoveAll(target.DataDirectory), os.Rename(oldCopy, target.DataDirectory), target.Start())
+	return err
 }
 
-// corruptDisk inverts one byte of a file. It then scrubs the target's cells,
-// because corruption that nothing has read would outlast the fault.
-func (i *Injector) corruptDisk(ctx context.Context, target *devcluster.Process) error {
-	target.Kill()
-	if err := errors.Join(i.corruptFile(target.DataDirectory), target.Start()); err != nil {
-		return err
-	}
-	status, err := i.waitForRecovery(ctx)
+// rollBackDisk restarts the target on the copy of its disk, which lacks writes that it has acknowledged.
+func (f *fault) rollBackDisk(context.Context) error {
+	return f.restartAfter(func() error {
+		return errors.Join(os.RemoveAll(f.target.DataDirectory), os.Rename(f.getCopyPath(), f.target.DataDirectory))
+	})
+}
+
+func (f *fault) corruptDisk(context.Context) error { return f.restartAfter(f.corruptFile) }
+
+// scrubCells scrubs the target's cells, because corruption that nothing has read would outlast the round.
+func (f *fault) scrubCells(ctx context.Context) error {
+	status, err := f.waitForRecovery(ctx)
 	if err != nil {
 		return err
 	}
 	for _, cell := range append(status.Cells, status.Control) {
-		if slices.Contains(slices.Concat(cell.Voters, cell.Learners), target.Name) {
-			if err := i.scrubCell(ctx, cell.Id); err != nil {
-				return fmt.Errorf("scrub %s: %w", cell.Id, err)
-			}
+		if !slices.Contains(slices.Concat(cell.Voters, cell.Learners), f.target.Name) {
+			continue
+		}
+		id, err := routing.ParseCellID(cell.Id)
+		if err == nil {
+			err = f.CompareDigests(ctx, id)
+		}
+		if err != nil {
+			return fmt.Errorf("scrub %s: %w", cell.Id, err)
 		}
 	}
 	return nil
 }
 
-func (i *Injector) scrubCell(ctx context.Context, name string) error {
-	cell, err := routing.ParseCellID(name)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	return i.CompareDigests(ctx, cell)
-}
-
-func (i *Injector) corruptFile(directory string) error {
+// corruptFile inverts one byte of one of the target's files.
+func (f *fault) corruptFile() error {
 	var paths []string
-	err := filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+	err := filepath.Walk(f.target.DataDirectory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			paths = append(paths, path)
 		}
@@ -76,14 +69,14 @@ func (i *Injector) corruptFile(directory string) error {
 	if err != nil {
 		return err
 	}
-	path := choose(i.Random, paths)
+	path := choose(f.random, paths)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	// Preallocated space holds no data to corrupt.
-	offset := i.Random.IntN(max(1, len(bytes.TrimRight(content, "\x00"))))
+	offset := f.random.IntN(max(1, len(bytes.TrimRight(content, "\x00"))))
 	content[offset] ^= 0xff
-	i.Logger.Info("corrupting file", "path", path, "offset", offset)
+	f.Logger.Info("corrupting file", "path", path, "offset", offset)
 	return os.WriteFile(path, content, 0)
 }

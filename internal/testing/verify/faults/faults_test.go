@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,15 +49,16 @@ func TestOneWayPartitionHoldsBytesUntilItHeals(t *testing.T) {
 		return errors.Join(writeErr, readErr)
 	}
 
-	for _, blocked := range []link{{ClientAddress, address}, {address, ClientAddress}} {
-		require.NoError(t, writeRules(ruleFile, []link{blocked}))
-		require.Eventually(t, func() bool { return (*network.blocked.Load())[blocked] }, time.Minute, time.Millisecond)
+	for _, blocked := range []Link{{ClientAddress, address}, {address, ClientAddress}} {
+		require.NoError(t, writeRules(ruleFile, Rules{BlockedLinks: []Link{blocked}}))
+		isBlocked := func() bool { return slices.Contains(network.rules.Load().BlockedLinks, blocked) }
+		require.Eventually(t, isBlocked, time.Minute, time.Millisecond)
 		held := make(chan error, 1)
-		go func() { held <- transferByte(blocked.from, blocked.to) }()
-		require.NoError(t, transferByte(blocked.to, blocked.from))
+		go func() { held <- transferByte(blocked.From, blocked.To) }()
+		require.NoError(t, transferByte(blocked.To, blocked.From))
 		time.Sleep(10 * rulePollInterval)
 		require.Empty(t, held)
-		require.NoError(t, writeRules(ruleFile, nil))
+		require.NoError(t, writeRules(ruleFile, Rules{}))
 		require.NoError(t, <-held)
 	}
 }

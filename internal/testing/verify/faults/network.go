@@ -4,31 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"net"
-	"os"
-	"strings"
+	"slices"
 	"sync/atomic"
 	"syscall"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-const (
-	rulePollInterval = 5 * time.Millisecond
-	// maxQueuedWriteCount stands in for the socket buffer of a blocked connection.
-	maxQueuedWriteCount = 1024
-)
-
-// link is one direction between two processes, which are named by their addresses.
-type link struct {
-	from, to string
-}
+// maxQueuedWriteCount stands in for the socket buffer of a blocked connection.
+const maxQueuedWriteCount = 1024
 
 // Network is TCP with the partitions that a rule file lists. A partition holds
 // bytes until it heals, as TCP does. Every process of a region filters both
@@ -36,41 +22,16 @@ type link struct {
 type Network struct {
 	transport.TCP
 	localAddress string
-	blocked      atomic.Pointer[map[link]bool]
+	rules        *atomic.Pointer[Rules]
 }
 
 // NewNetwork returns the network of the process at localAddress. It follows ruleFile until ctx ends.
 func NewNetwork(ctx context.Context, ruleFile, localAddress string) *Network {
-	n := &Network{localAddress: localAddress}
-	n.loadRules(ruleFile)
-	go func() {
-		for concurrent.Sleep(ctx, rulePollInterval) {
-			n.loadRules(ruleFile)
-		}
-	}()
-	return n
+	return &Network{localAddress: localAddress, rules: followRules(ctx, ruleFile)}
 }
 
-func (n *Network) loadRules(ruleFile string) {
-	content, _ := os.ReadFile(ruleFile) // A missing file blocks nothing.
-	blocked := map[link]bool{}
-	for line := range strings.Lines(string(content)) {
-		from, to, _ := strings.Cut(strings.TrimSpace(line), " ")
-		blocked[link{from, to}] = true
-	}
-	n.blocked.Store(&blocked)
-}
-
-func writeRules(ruleFile string, blocked []link) error {
-	var content []byte
-	for _, l := range blocked {
-		content = fmt.Appendln(content, l.from, l.to)
-	}
-	return atomicfile.Write(vfs.Default, ruleFile, content)
-}
-
-func (n *Network) waitForLink(ctx context.Context, l link) error {
-	for (*n.blocked.Load())[l] {
+func (n *Network) waitForLink(ctx context.Context, link Link) error {
+	for slices.Contains(n.rules.Load().BlockedLinks, link) {
 		if !concurrent.Sleep(ctx, rulePollInterval) {
 			return context.Cause(ctx)
 		}
@@ -80,7 +41,7 @@ func (n *Network) waitForLink(ctx context.Context, l link) error {
 
 // Dial implements transport.Network.
 func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
-	c := &filteredConn{network: n, outgoing: link{n.localAddress, address}, incoming: link{address, n.localAddress}}
+	c := &filteredConn{network: n, outgoing: Link{n.localAddress, address}, incoming: Link{address, n.localAddress}}
 	err := cmp.Or(n.waitForLink(ctx, c.outgoing), n.waitForLink(ctx, c.incoming))
 	if err == nil {
 		c.Conn, err = n.TCP.Dial(ctx, address)
@@ -91,13 +52,14 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.writes = make(chan []byte, maxQueuedWriteCount)
 	go c.forwardWrites()
+	go c.closeOnReset()
 	return c, nil
 }
 
 type filteredConn struct {
 	net.Conn
 	network            *Network
-	outgoing, incoming link
+	outgoing, incoming Link
 	writes             chan []byte
 	// ctx ends with Close.
 	ctx    context.Context
@@ -130,6 +92,21 @@ func (c *filteredConn) forwardWrites() {
 			if c.network.waitForLink(c.ctx, c.outgoing) == nil {
 				_, _ = c.Conn.Write(data) // Read reports a broken connection.
 			}
+		}
+	}
+}
+
+// closeOnReset ends the connection for both processes once the rules reset it.
+func (c *filteredConn) closeOnReset() {
+	for {
+		rules := c.network.rules.Load()
+		if slices.Contains(rules.ResetLinks, c.outgoing) {
+			c.Close()
+		}
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-rules.replaced:
 		}
 	}
 }

@@ -11,9 +11,12 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
-// PowerLossSignal makes a process that uses NewPowerLossFS lose power.
+// PowerLossSignal makes a process that uses NewFS lose power.
 const PowerLossSignal = syscall.SIGUSR2
 
 // powerLossFS is the real file system, plus what is needed to undo each write
@@ -21,7 +24,8 @@ const PowerLossSignal = syscall.SIGUSR2
 // survives it. Directory operations are not undone.
 type powerLossFS struct {
 	vfs.FS
-	// mutex is held during each write, and forever once the power is lost.
+	// power is held for reading during each write, and exclusively once the power is lost.
+	power sync.RWMutex
 	mutex sync.Mutex
 	// unsynced is in order of execution.
 	unsynced   []undoRecord
@@ -43,10 +47,17 @@ type undoTarget struct {
 	identity fs.FileInfo
 }
 
-// NewPowerLossFS returns the file system of a node under test. On PowerLossSignal
-// the process reverts its unsynced writes and exits.
-func NewPowerLossFS() vfs.FS {
-	f := &powerLossFS{FS: vfs.Default}
+func openUndoTarget(name string) (*undoTarget, error) {
+	file, err := os.OpenFile(name, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := file.Stat()
+	return &undoTarget{file, identity}, err
+}
+
+// exitOnPowerLoss makes the process revert its unsynced writes and exit on PowerLossSignal.
+func (f *powerLossFS) exitOnPowerLoss() {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, PowerLossSignal)
 	go func() {
@@ -54,16 +65,56 @@ func NewPowerLossFS() vfs.FS {
 		slog.Warn("simulated power loss", "error", f.losePower())
 		os.Exit(1)
 	}()
-	return f
 }
 
 func (f *powerLossFS) losePower() (err error) {
+	f.power.Lock()
 	f.mutex.Lock()
 	for _, record := range slices.Backward(f.unsynced) {
 		_, writeErr := record.target.WriteAt(record.oldContent, record.offset)
 		err = errors.Join(err, writeErr, record.target.Truncate(record.oldSize))
 	}
 	return err
+}
+
+// recordUndo precedes a write of size bytes at offset.
+func (f *powerLossFS) recordUndo(target *undoTarget, offset int64, size int) error {
+	info, err := target.Stat()
+	if err != nil {
+		return err
+	}
+	oldContent := make([]byte, max(0, min(int64(size), info.Size()-offset)))
+	if _, err := target.ReadAt(oldContent, offset); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.writeCount++
+	f.unsynced = append(f.unsynced, undoRecord{f.writeCount, target, offset, oldContent, info.Size()})
+	return nil
+}
+
+// InterceptDirectWrites implements directio.Interceptor. A direct write is durable only
+// if the kernel reports O_DSYNC for its file; otherwise it may be in the disk's cache.
+func (f *powerLossFS) InterceptDirectWrites(write directio.WriteFunc) directio.WriteFunc {
+	return func(file *os.File, data []byte, offset int64) error {
+		f.power.RLock()
+		defer f.power.RUnlock()
+		flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+		if err != nil {
+			return err
+		}
+		if flags&unix.O_DSYNC == 0 {
+			target, err := openUndoTarget(file.Name())
+			if err != nil {
+				return err
+			}
+			if err := f.recordUndo(target, offset, len(data)); err != nil {
+				return err
+			}
+		}
+		return write(file, data, offset)
+	}
 }
 
 func (f *powerLossFS) Unwrap() vfs.FS { return f.FS }
@@ -73,7 +124,9 @@ func (f *powerLossFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return f.wrapFile(name, file, err)
 }
 
-func (f *powerLossFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *powerLossFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(name, category, options...)
 	return f.wrapFile(name, file, err)
 }
@@ -87,10 +140,7 @@ func (f *powerLossFS) wrapFile(name string, file vfs.File, err error) (vfs.File,
 	if err != nil {
 		return nil, err
 	}
-	target := &undoTarget{}
-	if target.File, err = os.OpenFile(name, os.O_RDWR, 0); err == nil {
-		target.identity, err = target.Stat()
-	}
+	target, err := openUndoTarget(name)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -112,18 +162,11 @@ func (f *powerLossFile) Write(data []byte) (int, error) {
 }
 
 func (f *powerLossFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.fs.mutex.Lock()
-	defer f.fs.mutex.Unlock()
-	info, err := f.target.Stat()
-	if err != nil {
+	f.fs.power.RLock()
+	defer f.fs.power.RUnlock()
+	if err := f.fs.recordUndo(f.target, offset, len(data)); err != nil {
 		return 0, err
 	}
-	oldContent := make([]byte, max(0, min(int64(len(data)), info.Size()-offset)))
-	if _, err := f.target.ReadAt(oldContent, offset); err != nil {
-		return 0, err
-	}
-	f.fs.writeCount++
-	f.fs.unsynced = append(f.fs.unsynced, undoRecord{f.fs.writeCount, f.target, offset, oldContent, info.Size()})
 	return f.File.WriteAt(data, offset)
 }
 

@@ -3,66 +3,92 @@ package faults
 import (
 	"context"
 	"errors"
-	"sync"
+	"slices"
 	"syscall"
+	"time"
 
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
-func (i *Injector) killNode(ctx context.Context, target *devcluster.Process) error {
-	target.Kill()
-	i.holdFault(ctx)
-	return target.Start()
+const (
+	// A fault lasts long enough, most of the time, to cause an election.
+	minFaultDuration, maxFaultDuration = 200 * time.Millisecond, 3 * time.Second
+	// One in longFaultPeriod lasts so long that a call which waits for its end fails.
+	longFaultDuration = client.DefaultCallTimeout + time.Second
+	longFaultPeriod   = 4
+)
+
+func (f *fault) drawDuration(minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(f.random.Int64N(int64(maximum-minimum)))
 }
 
-func (i *Injector) pauseNode(ctx context.Context, target *devcluster.Process) error {
-	err := target.Signal(syscall.SIGSTOP)
-	i.holdFault(ctx)
-	return errors.Join(err, target.Signal(syscall.SIGCONT))
-}
-
-func (i *Injector) cutRegionPower(context.Context, *devcluster.Process) (err error) {
-	var exits sync.WaitGroup
-	for _, node := range i.Region.Nodes {
-		exits.Go(func() { node.Terminate(PowerLossSignal) })
+func (f *fault) holdFault(ctx context.Context) error {
+	duration := f.drawDuration(minFaultDuration, maxFaultDuration)
+	if f.random.IntN(longFaultPeriod) == 0 {
+		duration = longFaultDuration
 	}
-	exits.Wait()
-	for _, node := range i.Region.Nodes {
-		err = errors.Join(err, node.Start())
-	}
-	return err
+	concurrent.Sleep(ctx, duration)
+	return ctx.Err()
 }
 
-func (i *Injector) partitionNode(ctx context.Context, target *devcluster.Process) error {
-	outgoing, incoming := i.chooseLinks(target)
-	return i.blockLinks(ctx, append(outgoing, incoming...))
+// restartAfter kills the target, runs action and starts the target.
+func (f *fault) restartAfter(action func() error) error {
+	f.processes.RLock()
+	defer f.processes.RUnlock()
+	f.target.Kill()
+	return errors.Join(action(), f.target.Start())
 }
 
-func (i *Injector) partitionNodeOneWay(ctx context.Context, target *devcluster.Process) error {
-	outgoing, incoming := i.chooseLinks(target)
-	return i.blockLinks(ctx, choose(i.Random, [][]link{outgoing, incoming}))
+func (f *fault) killNode(ctx context.Context) error {
+	return f.restartAfter(func() error { return f.holdFault(ctx) })
 }
 
-// chooseLinks returns the links between target and all other nodes or about half
+func (f *fault) pauseNode(ctx context.Context) error {
+	f.processes.RLock()
+	defer f.processes.RUnlock()
+	return errors.Join(f.target.Signal(syscall.SIGSTOP), f.holdFault(ctx), f.target.Signal(syscall.SIGCONT))
+}
+
+func (f *fault) cutRegionPower(context.Context) error {
+	f.processes.Lock()
+	defer f.processes.Unlock()
+	devcluster.TerminateAll(PowerLossSignal, f.Region.Nodes...)
+	return devcluster.StartAll(f.Region.Nodes...)
+}
+
+func (f *fault) partitionNode(ctx context.Context) error {
+	return f.holdRules(ctx, Rules{BlockedLinks: f.chooseLinks()})
+}
+
+func (f *fault) partitionNodeOneWay(ctx context.Context) error {
+	keepsOutgoing := f.random.IntN(2) == 0
+	isKept := func(link Link) bool { return (link.From == f.target.Address) == keepsOutgoing }
+	return f.holdRules(ctx, Rules{BlockedLinks: slices.DeleteFunc(f.chooseLinks(), isKept)})
+}
+
+// deposeNode cuts the target off from the other nodes and closes its connections. Their
+// replicas then replace its leaders at once, while those lead on until their own timeout.
+func (f *fault) deposeNode(ctx context.Context) error {
+	links := ListLinks([]string{f.target.Address}, f.Region.Endpoints())
+	return f.holdRules(ctx, Rules{BlockedLinks: links, ResetLinks: links})
+}
+
+// chooseLinks returns the links between the target and all other nodes or about half
 // of them. In half of the cases it adds the links to the clients.
-func (i *Injector) chooseLinks(target *devcluster.Process) (outgoing, incoming []link) {
-	addPeer := func(address string) {
-		outgoing, incoming = append(outgoing, link{target.Address, address}), append(incoming, link{address, target.Address})
+func (f *fault) chooseLinks() []Link {
+	peers := f.Region.Endpoints()
+	if f.random.IntN(3) == 0 {
+		peers = slices.DeleteFunc(peers, func(string) bool { return f.random.IntN(2) == 0 })
 	}
-	isPartial := i.Random.IntN(3) == 0
-	for _, node := range i.Region.Nodes {
-		if node != target && (!isPartial || i.Random.IntN(2) == 0) {
-			addPeer(node.Address)
-		}
+	if f.random.IntN(2) == 0 {
+		peers = append(peers, ClientAddress)
 	}
-	if i.Random.IntN(2) == 0 {
-		addPeer(ClientAddress)
-	}
-	return outgoing, incoming
+	return ListLinks([]string{f.target.Address}, peers)
 }
 
-func (i *Injector) blockLinks(ctx context.Context, blocked []link) error {
-	err := writeRules(i.RuleFile, blocked)
-	i.holdFault(ctx)
-	return errors.Join(err, writeRules(i.RuleFile, nil))
+func (f *fault) holdRules(ctx context.Context, rules Rules) error {
+	f.Logger.Info("blocking links", "links", rules.BlockedLinks)
+	return f.Rules.ApplyDuring(rules, func() error { return f.holdFault(ctx) })
 }

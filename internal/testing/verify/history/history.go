@@ -11,8 +11,11 @@ import (
 
 // History is the record of one run. Its times count from the run's start on one monotonic clock.
 type History struct {
-	Seed    uint64   `json:"seed"`
-	Buckets []Bucket `json:"buckets"`
+	Seed uint64 `json:"seed"`
+	// StartTime relates the run's times to those of Outages.
+	StartTime time.Time `json:"start_time"`
+	Outages   []Outage  `json:"outages,omitempty"`
+	Buckets   []Bucket  `json:"buckets"`
 	// Calls are stored one per line after the other fields.
 	Calls []Call `json:"-"`
 }
@@ -54,6 +57,8 @@ type Call struct {
 	Worker int           `json:"worker"`
 	Start  time.Duration `json:"start"`
 	End    time.Duration `json:"end"`
+	// Cell is the client's route to Bucket at End.
+	Cell string `json:"cell,omitempty"`
 
 	// Key is the prefix of a listing.
 	Key         string `json:"key,omitempty"`

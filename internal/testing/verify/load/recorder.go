@@ -159,7 +159,7 @@ func (r *Recorder) Finish(ctx context.Context) (*history.History, error) {
 		target.isAudited = err == nil
 		return err
 	})
-	recorded := &history.History{Seed: r.config.Seed, Calls: r.calls}
+	recorded := &history.History{Seed: r.config.Seed, StartTime: r.startTime, Calls: r.calls}
 	for _, target := range r.buckets {
 		if target.isAudited {
 			recorded.Buckets = append(recorded.Buckets, target.result)

@@ -71,6 +71,7 @@ func (w *worker) timeCall(call *history.Call, request *cellindexv1.Request) *cel
 	call.Start = w.recorder.readClock()
 	response, err := w.client.Do(ctx, request)
 	call.End, call.Outcome = w.recorder.readClock(), history.Succeeded
+	call.Cell = w.client.Locate(w.account, w.name).String()
 	if failure := cellindexv1.AsError(err); failure != nil {
 		call.Outcome, call.Reason = history.Outcome(failure.Outcome.String()), failure.Reason.String()
 		if call.Outcome != history.Rejected {

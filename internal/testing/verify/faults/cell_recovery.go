@@ -1,0 +1,66 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+)
+
+// destroyAndRecoverCell deletes two of a cell's three replicas and runs "cell recover".
+//
+// It stops the second only once the cell has a leader without the first. That leader
+// has every committed entry and survives, so the recovery must lose no write.
+func (f *fault) destroyAndRecoverCell(ctx context.Context) error {
+	status, err := f.waitForRecovery(ctx)
+	if err != nil {
+		return err
+	}
+	cell := choose(f.random, status.Cells)
+	f.target = f.Region.FindNode(choose(f.random, cell.Voters))
+	f.target.Kill()
+	status, err = f.Region.WaitForStatus(ctx, devcluster.IsServing)
+	if err != nil {
+		return errors.Join(err, f.target.Start())
+	}
+	cell = devcluster.FindCell(status, cell.Id)
+	isFollower := func(voter string) bool { return voter != cell.Leader && voter != f.target.Name }
+	f.secondTarget = f.Region.FindNode(cell.Voters[slices.IndexFunc(cell.Voters, isFollower)])
+	f.secondTarget.Kill()
+	err = errors.Join(
+		deleteReplica(f.target, cell.Id),
+		deleteReplica(f.secondTarget, cell.Id),
+		devcluster.StartAll(f.target, f.secondTarget))
+	if err != nil {
+		return err
+	}
+	return f.recoverCell(ctx, cell.Id)
+}
+
+// recoverCell repeats the command while the nodes start. A cell that was replacing
+// one of the targets may still have a majority, and then needs no recovery.
+func (f *fault) recoverCell(ctx context.Context, cell string) error {
+	discardedNodes := f.target.Name + "," + f.secondTarget.Name
+	f.Logger.Info("recovering cell", "cell", cell, "discarded_nodes", discardedNodes)
+	var commandErr error
+	for concurrent.Sleep(ctx, minFaultDuration) {
+		_, commandErr = f.Region.RunCommand(ctx, "cell", "recover", cell, "--discard", discardedNodes)
+		status, err := f.Region.FetchStatus(ctx)
+		if commandErr == nil || err == nil && devcluster.IsFullyReplicated(status) {
+			return nil
+		}
+	}
+	return errors.Join(ctx.Err(), commandErr)
+}
+
+func deleteReplica(node *devcluster.Process, cell string) error {
+	directories, err := filepath.Glob(filepath.Join(node.DataDirectory, "replicas", cell+".*"))
+	for _, directory := range directories {
+		err = errors.Join(err, os.RemoveAll(directory))
+	}
+	return err
+}
