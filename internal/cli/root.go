@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -70,9 +71,18 @@ Exit codes: 0 success, 1 error, 2 invalid usage, 3 refused, 4 wait timeout`
 			return err
 		}
 		env.usageAccepted = true
+		if !usesCertificates(command) {
+			env.certsDirectory = ""
+		}
 		return env.initialize()
 	}
 	return root
+}
+
+// usesCertificates is false for the commands that must work before --certs-dir exists.
+func usesCertificates(command *cobra.Command) bool {
+	names := strings.Fields(command.CommandPath())
+	return len(names) > 1 && !slices.Contains([]string{"cert", "completion", "help", "version"}, names[1])
 }
 
 // newGroupCommand returns a command that only holds subcommands.

@@ -33,3 +33,20 @@ func TestCommandLineErrorsNameTheExpectedValue(t *testing.T) {
 		require.Contains(t, stderr.String(), test.expected)
 	}
 }
+
+func TestCertificatesCanBeIssuedBeforeTheirDirectoryExists(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("CELLINDEX_CERTS_DIR", "certs")
+	for _, step := range []struct {
+		commandLine string
+		expected    exitCode
+	}{
+		{"status", exitFailure},
+		{"version", exitSuccess},
+		{"cert create-ca ca", exitSuccess},
+		{"cert issue certs --ca-dir ca --role operator --name alice", exitSuccess},
+	} {
+		actual := Run(t.Context(), strings.Fields(step.commandLine), io.Discard, t.Output())
+		require.Equal(t, int(step.expected), actual, step.commandLine)
+	}
+}

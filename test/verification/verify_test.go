@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 	"github.com/vokara/cellindex/internal/testing/verify"
+	"github.com/vokara/cellindex/internal/testing/verify/check"
 	"github.com/vokara/cellindex/internal/testing/verify/faults"
 	"github.com/vokara/cellindex/internal/testing/verify/history"
+	"github.com/vokara/cellindex/internal/testing/verify/verifytest"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
@@ -40,7 +43,37 @@ func requireNoViolation(t *testing.T, faultNames []string, arguments ...string) 
 }
 
 func TestProcessAndNetworkFaults(t *testing.T) {
-	requireNoViolation(t, []string{"kill", "pause", "partition", "one-way", "power-loss"}, "--duration=0", "--nodes=3", "--cells=2", "--rate=500")
+	t.Parallel()
+	faultNames := []string{"kill", "pause", "partition", "one-way", "depose", "power-loss"}
+	requireNoViolation(t, faultNames, "--duration=0", "--nodes=3", "--cells=2", "--rate=500")
+}
+
+func TestCellChangesDuringMoves(t *testing.T) {
+	t.Parallel()
+	faultNames := []string{"add-cell", "remove-cell", "recover-cell", "wipe", "move"}
+	requireNoViolation(t, faultNames, "--duration=0", "--nodes=3", "--cells=3", "--rate=500")
+}
+
+func TestCheckAcceptsOnlyADeclaredOutage(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{})
+	load := verifytest.StartLoad(t, region)
+	start := time.Now()
+	require.NoError(t, devcluster.SignalAll(syscall.SIGSTOP, region.Nodes...))
+	time.Sleep(check.DefaultMaxCallDuration + time.Second)
+	require.NoError(t, devcluster.SignalAll(syscall.SIGCONT, region.Nodes...))
+	period := "@" + start.Format(time.RFC3339Nano) + "/" + time.Now().Format(time.RFC3339Nano)
+	recorded, err := load.Finish(t.Context())
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "history")
+	require.NoError(t, recorded.Save(path))
+
+	undeclared := region.RunCLI("verify", "check", path)
+	require.Equal(t, 1, undeclared.ExitCode)
+	require.Contains(t, undeclared.Stdout, check.Availability)
+	require.Contains(t, region.RunCLI("verify", "check", path, "--outage", "cell-001"+period).Stdout, check.Isolation)
+	region.RequireCLI("verify", "check", path, "--outage", "all"+period)
+	require.Equal(t, 2, region.RunCLI("verify", "check", path, "--outage", "all@noon").ExitCode)
 }
 
 func TestRecordAndCheckAgainstRunningRegion(t *testing.T) {

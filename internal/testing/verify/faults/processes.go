@@ -89,6 +89,6 @@ func (f *fault) chooseLinks() []Link {
 }
 
 func (f *fault) holdRules(ctx context.Context, rules Rules) error {
-	f.Logger.Info("blocking links", "links", rules.BlockedLinks)
+	f.Logger.Debug("blocking links", "links", rules.BlockedLinks)
 	return f.Rules.ApplyDuring(rules, func() error { return f.holdFault(ctx) })
 }
