@@ -59,7 +59,6 @@ func (o *datasetOptions) buildClientConfig(env *environment) client.Config {
 
 // connectGenerator returns the target of a generator. The caller closes it.
 func (o *datasetOptions) connectGenerator(ctx context.Context, env *environment) (bench.RegionTarget, error) {
-	tuneGeneratorHeap()
 	regionClient, err := connectClient(ctx, o.buildClientConfig(env))
 	return bench.RegionTarget{Client: regionClient}, err
 }
