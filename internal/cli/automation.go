@@ -24,10 +24,13 @@ func newAutomationCommand(env *environment) *cobra.Command {
 		}
 	}
 	limits := &cellindexv1.Automation{}
-	limitsCommand := newUpdateCommand("cell-limits", "Set the load and size above which the balancer moves buckets out of a cell", limits)
+	limitsCommand := newUpdateCommand("cell-limits",
+		"Set the load and size above which the balancer moves buckets out of a cell", limits)
 	limitsCommand.Example += " --calls-per-second 50000"
-	limitsCommand.Flags().Uint64Var(&limits.MaxCellCallsPerSecond, "calls-per-second", 0, "Limit of a cell's rate (default: unchanged)")
-	limitsCommand.Flags().Uint64Var(&limits.MaxCellRecordCount, "records", 0, "Limit of a cell's stored records (default: unchanged)")
+	limitsCommand.Flags().Uint64Var(&limits.MaxCellCallsPerSecond, "calls-per-second", 0,
+		"Limit of a cell's rate, besides the measured one (default: unchanged)")
+	limitsCommand.Flags().Uint64Var(&limits.MaxCellRecordCount, "records", 0,
+		"Limit of a cell's stored records (default: unchanged)")
 	return newGroupCommand("automation", "Pause, resume and tune repairs, drains and balancing",
 		newUpdateCommand("pause", "Start no further step of any operation, repair or balancing",
 			&cellindexv1.Automation{Paused: new(true)}),
@@ -65,6 +68,10 @@ func describeAutomation(automation *cellindexv1.Automation) string {
 	if automation.GetPaused() {
 		state = "paused"
 	}
-	return fmt.Sprintf("Automation is %s. The repair delay is %s, and cells are limited to %d calls/s and %d records.",
-		state, automation.RepairDelay.AsDuration(), automation.MaxCellCallsPerSecond, automation.MaxCellRecordCount)
+	limits := fmt.Sprintf("%d records", automation.MaxCellRecordCount)
+	if rate := automation.MaxCellCallsPerSecond; rate > 0 {
+		limits = fmt.Sprintf("%d calls/s and %s", rate, limits)
+	}
+	return fmt.Sprintf("Automation is %s. The repair delay is %s, and cells are limited to %s.",
+		state, automation.RepairDelay.AsDuration(), limits)
 }

@@ -1,9 +1,9 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -11,13 +11,19 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/balancer"
+	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const (
-	// overloadPeriod keeps a burst from causing a move. It restarts after each
-	// move of a cell, by when the cell's reports reflect that move.
-	overloadPeriod = time.Minute
+	// maxCellUtilization is the share of its strongest node that one cell may use. The
+	// rest is for the node's other replicas, and for the leaders that it may inherit.
+	maxCellUtilization = 0.6
+	// overloadPeriod keeps a burst from causing a move. It restarts after each move of a cell.
+	overloadPeriod = 10 * time.Second
+	// A cell that stays overloaded waits up to maxSourceDelay between moves, which also
+	// lets its periodic count of records reflect the last one.
+	maxSourceDelay = 2 * time.Minute
 	// bucketCooldown keeps a bucket whose load varies from moving back and forth.
 	bucketCooldown = time.Hour
 	// The balancer starts no move while maxBalancerMoves moves of any origin run.
@@ -26,81 +32,129 @@ const (
 	balancerBytesPerSecond = 20 << 20
 )
 
-// bucketBalancer moves buckets between cells.
+// bucketBalancer moves buckets out of cells that stay above their limits.
 type bucketBalancer struct {
 	*region
 	mover           *mover
-	overloadedSince map[routing.CellID]time.Time
+	resizer         *resizer
+	overloadedCells conditionTimer[routing.CellID]
+	sourceCells     backoff[routing.CellID]
 }
 
-// balanceBuckets moves buckets out of cells that stay above their limits.
+func newBucketBalancer(region *region, mover *mover, resizer *resizer) *bucketBalancer {
+	sourceCells := newBackoff[routing.CellID](overloadPeriod, maxSourceDelay)
+	return &bucketBalancer{region: region, mover: mover, resizer: resizer, sourceCells: sourceCells}
+}
+
 func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
-	limits := balancer.Usage{
-		balancer.CallsPerSecond: float64(b.state.Automation.MaxCellCallsPerSecond),
-		balancer.Records:        float64(b.state.Automation.MaxCellRecordCount),
-	}
-	var cells, overloaded []balancer.Cell
-	previous := b.overloadedSince
-	b.overloadedSince = map[routing.CellID]time.Time{}
-	for _, observed := range b.cells[1:] {
-		if !b.canMoveSpans(observed) || observed.Leader.Cell.GetContents() == nil {
-			continue
-		}
-		cell := describeUsage(observed)
-		cells = append(cells, cell)
-		if cell.Usage.Exceeds(limits) {
-			b.overloadedSince[cell.ID] = cmp.Or(previous[cell.ID], time.Now())
-			overloaded = append(overloaded, cell)
+	var overloaded []routing.CellID
+	for _, cell := range b.describeIdleCells() {
+		if cell.IsOverloaded() {
+			overloaded = append(overloaded, cell.ID)
 		}
 	}
-	for _, source := range overloaded {
-		if time.Since(b.overloadedSince[source.ID]) < overloadPeriod || b.mover.countRunningMoves() >= maxBalancerMoves || b.mover.countFreeMoveSlots() <= 0 {
+	for _, id := range b.overloadedCells.filterSustained(overloaded, overloadPeriod) {
+		if b.sourceCells.isDelayed(id) {
 			continue
 		}
-		source.Buckets = slices.DeleteFunc(listBuckets(b.findCell(source.ID).Leader.Cell), b.hasMovedRecently)
-		if move, found := balancer.PlanBucketMove(source, cells, limits); found {
-			cells = slices.DeleteFunc(cells, func(cell balancer.Cell) bool { return cell.ID == move.Destination })
-			delete(b.overloadedSince, source.ID)
-			err = errors.Join(err, b.mover.startMove(ctx, &cellindexv1.Move{
-				Span:           routing.SingleKeySpan(move.Bucket.Key).Proto(),
-				Account:        move.Bucket.Account,
-				Bucket:         move.Bucket.Name,
-				Destination:    move.Destination.String(),
-				BytesPerSecond: balancerBytesPerSecond,
-				Reason:         "balancer: " + move.Reason,
-			}))
+		if b.mover.countRunningMoves() >= maxBalancerMoves || b.mover.countFreeMoveSlots() <= 0 {
+			break
 		}
+		b.sourceCells.recordAction(id)
+		err = errors.Join(err, b.reduceUsage(ctx, b.findCell(id)))
 	}
 	return err
 }
 
-func describeUsage(cell *status.Cell) balancer.Cell {
-	return balancer.Cell{ID: cell.ID, Usage: balancer.Usage{
-		balancer.CallsPerSecond: cell.Status.CallsPerSecond,
-		balancer.Records:        float64(cell.Leader.Cell.Contents.RecordCount),
-	}}
+// describeIdleCells returns the cells that may take part in a new move.
+func (b *bucketBalancer) describeIdleCells() (cells []balancer.Cell) {
+	for _, observed := range b.listDataCells() {
+		if b.canMoveSpans(observed) && observed.Leader.Cell.GetContents() != nil {
+			cells = append(cells, describeUsage(b.region, observed))
+		}
+	}
+	return cells
+}
+
+func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.Cell) error {
+	source := describeUsage(b.region, observed)
+	source.Buckets = slices.DeleteFunc(listBuckets(observed.Leader.Cell), b.hasMovedRecently)
+	if bucket, isHot := source.FindHotBucket(); isHot {
+		err := b.resizer.startDedicatedCell(ctx, observed, bucket)
+		if err == nil || errors.Is(err, errNotLeading) {
+			return err
+		}
+		b.Logger.Info("a hot bucket gets no cell of its own", "cell", source.ID, "cause", err)
+	}
+	move, found := balancer.PlanBucketMove(source, b.describeIdleCells())
+	if !found {
+		return nil
+	}
+	return b.mover.startMove(ctx, &cellindexv1.Move{
+		Span:           routing.SingleKeySpan(move.Bucket.Key).Proto(),
+		Account:        move.Bucket.Account,
+		Bucket:         move.Bucket.Name,
+		Destination:    move.Destination.String(),
+		BytesPerSecond: balancerBytesPerSecond,
+		Reason:         "balancer: " + move.Reason,
+	})
+}
+
+func describeUsage(r *region, cell *status.Cell) balancer.Cell {
+	report := cell.Leader.GetCell()
+	described := balancer.Cell{
+		ID:          cell.ID,
+		BucketCount: report.GetContents().GetBucketCount(),
+		Usage: balancer.Usage{
+			balancer.Cores:          capacity.EstimateDemand(report.GetLoad()),
+			balancer.CallsPerSecond: cell.Status.CallsPerSecond,
+			balancer.Records:        float64(report.GetContents().GetRecordCount()),
+		},
+		Limits: balancer.Usage{
+			balancer.CallsPerSecond: math.Inf(1),
+			balancer.Records:        float64(r.state.Automation.MaxCellRecordCount),
+		},
+	}
+	if limit := getCallRateLimit(r.state); limit > 0 {
+		described.Limits[balancer.CallsPerSecond] = float64(limit)
+	}
+	for _, voter := range cell.Status.Voters {
+		limit := maxCellUtilization / r.costs.GetNodeCost(voter)
+		described.Limits[balancer.Cores] = max(described.Limits[balancer.Cores], limit)
+	}
+	return described
 }
 
 // listBuckets returns the busiest and the largest buckets of a cell.
 func listBuckets(report *peerpb.CellReport) (buckets []balancer.Bucket) {
-	add := func(size *peerpb.BucketSize, callsPerSecond float64) {
-		key, err := routing.ParseKey(size.GetRoutingKey())
-		if err == nil && !slices.ContainsFunc(buckets, func(bucket balancer.Bucket) bool { return bucket.Key == key }) {
-			usage := balancer.Usage{balancer.CallsPerSecond: callsPerSecond, balancer.Records: float64(size.RecordCount)}
-			buckets = append(buckets, balancer.Bucket{Key: key, Account: size.Account, Name: size.Name, Usage: usage})
-		}
-	}
-	for _, load := range report.Load.GetBusiestBuckets() {
-		add(load.Bucket, load.ReadsPerSecond+load.WritesPerSecond)
-	}
+	loads := slices.Clone(report.Load.GetBusiestBuckets())
 	for _, size := range report.Contents.LargestBuckets {
-		add(size, 0)
+		loads = append(loads, &peerpb.BucketLoad{Bucket: size})
+	}
+	for _, load := range loads {
+		size := load.Bucket
+		key, err := routing.ParseKey(size.GetRoutingKey())
+		if err != nil || slices.ContainsFunc(buckets, func(bucket balancer.Bucket) bool { return bucket.Key == key }) {
+			continue
+		}
+		usage := balancer.Usage{
+			balancer.Cores:          capacity.EstimateBucketWork(load).Total(),
+			balancer.CallsPerSecond: load.ReadsPerSecond + load.WritesPerSecond,
+			balancer.Records:        float64(size.RecordCount),
+		}
+		buckets = append(buckets, balancer.Bucket{Key: key, Account: size.Account, Name: size.Name, Usage: usage})
 	}
 	return buckets
 }
 
+// hasMovedRecently includes canceled attempts, which the balancer must not repeat.
 func (b *bucketBalancer) hasMovedRecently(bucket balancer.Bucket) bool {
+	isRecent := func(account, name string, startTime time.Time) bool {
+		return account == bucket.Account && name == bucket.Name && time.Since(startTime) < bucketCooldown
+	}
 	return slices.ContainsFunc(b.state.Moves, func(move *cellindexv1.Move) bool {
-		return move.Account == bucket.Account && move.Bucket == bucket.Name && time.Since(move.StartTime.AsTime()) < bucketCooldown
+		return isRecent(move.Account, move.Bucket, move.StartTime.AsTime())
+	}) || slices.ContainsFunc(b.state.Operations, func(operation *cellindexv1.Operation) bool {
+		return isRecent(operation.Account, operation.Bucket, operation.StartTime.AsTime())
 	})
 }

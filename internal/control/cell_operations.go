@@ -132,6 +132,9 @@ func (r *resizer) advanceCellOperations(ctx context.Context) error {
 		}
 		cells = append(cells, id)
 	}
+	if operation.Bucket != "" {
+		return r.fillDedicatedCell(ctx, operation, cells[0])
+	}
 	planMove, isDone := (*balancer.SpanPlanner).PlanFill, (*balancer.SpanPlanner).IsFilled
 	if operation.Kind == cellindexv1.Operation_REMOVE_CELLS {
 		planMove, isDone, leavingCells = (*balancer.SpanPlanner).PlanEvacuation, (*balancer.SpanPlanner).IsEmpty, cells

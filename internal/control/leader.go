@@ -63,7 +63,7 @@ func newLeader(config Config, log replicatedLog) *leader {
 		region:        region,
 		guard:         &guard{region},
 		mover:         &mover{region},
-		replacer:      &replacer{region: region},
+		replacer:      newReplacer(region),
 		leaders:       newLeaderBalancer(region),
 		commands:      make(chan submission),
 		registrations: make(chan registration),
@@ -71,7 +71,7 @@ func newLeader(config Config, log replicatedLog) *leader {
 	}
 	l.nodeOperator = &nodeOperator{region: region, guard: l.guard, leaders: l.leaders}
 	l.resizer = &resizer{region: region, mover: l.mover}
-	l.buckets = &bucketBalancer{region: region, mover: l.mover}
+	l.buckets = newBucketBalancer(region, l.mover, l.resizer)
 	return l
 }
 

@@ -1,21 +1,25 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const (
-	// idleCellWeight is the load, in calls per second, that an idle cell counts
-	// as. Below it, leaders are spread by number.
-	idleCellWeight = 1000
-	// transferCooldown is the minimum time between two transfers of one cell for balance.
-	// It is short, because a failover can overload a node at any time.
-	transferCooldown = 10 * time.Second
+	// idleLeaderWork is added to each leader's work, so that the leaders of nearly idle
+	// cells are spread by number and do not follow small changes in their load.
+	idleLeaderWork = 0.03
+	// These bound the backoff of a transferred cell, and of a node that a cell has refused.
+	minTransferDelay = 5 * time.Second
+	maxTransferDelay = 5 * time.Minute
 	// minLeaderUptime keeps leaders off a node that restarts repeatedly, or to which
 	// clients may not have reconnected after a partition.
 	minLeaderUptime = 10 * time.Second
@@ -27,71 +31,126 @@ const (
 // leaderBalancer transfers the leadership of data cells.
 type leaderBalancer struct {
 	*region
-	leaderChangedAt map[routing.CellID]time.Time
-	loadAverages    map[routing.CellID]loadAverage
+	transferredCells backoff[routing.CellID]
+	// refusedNodes are the destinations of failed transfers. A cell measures what the
+	// reports do not show, such as a slow network or disk.
+	refusedNodes backoff[string]
 }
 
 func newLeaderBalancer(region *region) *leaderBalancer {
-	return &leaderBalancer{region, map[routing.CellID]time.Time{}, map[routing.CellID]loadAverage{}}
+	return &leaderBalancer{
+		region:           region,
+		transferredCells: newBackoff[routing.CellID](minTransferDelay, maxTransferDelay),
+		refusedNodes:     newBackoff[string](2*minTransferDelay, maxTransferDelay),
+	}
 }
 
 // evacuateLeaders moves leaders off reserved nodes, so that stopping one needs no
 // election. It is part of the operator's request, and so ignores a pause.
 func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
 	reserved := b.listReservations()
-	var orders []order
-	for _, cell := range b.cells[1:] {
+	leaderWork := map[string]float64{}
+	for _, cell := range b.listDataCells() {
+		leaderWork[cell.Status.Leader] += idleLeaderWork + b.costs.GetCellWork(cell.ID).Leader
+	}
+	var transfers []placement.LeaderTransfer
+	for _, cell := range b.listDataCells() {
 		if !cell.Status.Serving || reserved[cell.Status.Leader] == nil {
 			continue
 		}
-		if candidates := b.listLeaderCandidates(cell, reserved, 0); len(candidates) > 0 {
-			orders = append(orders, newTransferOrder(cell, candidates[int(cell.ID)%len(candidates)]))
+		work := idleLeaderWork + b.costs.GetCellWork(cell.ID).Leader
+		predictLoad := func(node string) float64 { return (leaderWork[node] + work) * b.costs.GetNodeCost(node) }
+		if candidates := b.listCandidates(cell, reserved, 0); len(candidates) > 0 {
+			target := slices.MinFunc(candidates, func(x, y string) int {
+				return cmp.Compare(predictLoad(x), predictLoad(y))
+			})
+			leaderWork[target] += work
+			transfers = append(transfers, placement.LeaderTransfer{Cell: cell.ID, From: cell.Status.Leader, To: target})
 		}
 	}
-	return b.sendOrders(ctx, orders)
+	b.transferLeaders(ctx, transfers)
+	return nil
 }
 
-// spreadLeaders evens out the load of the leaders over the nodes.
+// spreadLeaders evens out the predicted utilization of the nodes.
 func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
 	if b.isPaused() {
 		return nil
 	}
-	reserved := b.listReservations()
-	incoming := sumIncomingLoads(b.cells, b.state.Moves)
+	reserved, incomingWork := b.listReservations(), b.sumIncomingWork()
 	var leaderships []placement.CellLeadership
-	for _, cell := range b.cells[1:] {
+	for _, cell := range b.listDataCells() {
 		if !cell.Status.Serving || reserved[cell.Status.Leader] != nil {
 			continue
 		}
-		b.loadAverages[cell.ID] = b.loadAverages[cell.ID].addSample(getReportedLoad(cell).add(incoming[cell.Status.Id]), time.Now())
-		leadership := describeLeadership(cell, b.loadAverages[cell.ID].cellLoad)
-		if time.Since(b.leaderChangedAt[cell.ID]) >= transferCooldown && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
-			leadership.HealthyVoters = b.listLeaderCandidates(cell, reserved, minLeaderUptime)
+		work := b.costs.GetCellWork(cell.ID)
+		work.Leader += idleLeaderWork + incomingWork[cell.Status.Id].Leader
+		work.Voter += incomingWork[cell.Status.Id].Voter
+		next := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Voters: cell.Status.Voters, Work: work}
+		if !b.transferredCells.isDelayed(cell.ID) && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
+			next.Candidates = b.listCandidates(cell, reserved, minLeaderUptime)
 		}
-		leaderships = append(leaderships, leadership)
+		leaderships = append(leaderships, next)
 	}
-	var orders []order
-	transfers := placement.PlanLeaderTransfers(leaderships)
-	for _, transfer := range transfers[:min(len(transfers), max(minTransferLimit, len(b.reports)/nodesPerTransfer))] {
-		b.Logger.Info("transferring leadership", "cell", transfer.Cell, "source", transfer.From, "destination", transfer.To)
-		b.leaderChangedAt[transfer.Cell] = time.Now()
-		orders = append(orders, newTransferOrder(b.findCell(transfer.Cell), transfer.To))
+	transfers := placement.PlanLeaderTransfers(leaderships, b.costs.GetNodeCost)
+	transfers = transfers[:min(len(transfers), max(minTransferLimit, len(b.reports)/nodesPerTransfer))]
+	for _, transfer := range transfers {
+		b.transferredCells.recordAction(transfer.Cell)
 	}
-	return b.sendOrders(ctx, orders)
+	b.transferLeaders(ctx, transfers)
+	return nil
 }
 
-func describeLeadership(cell *status.Cell, load cellLoad) placement.CellLeadership {
-	leadership := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Voters: cell.Status.Voters}
-	leadership.VoterWeight = load.followerReadsPerSecond / float64(max(len(leadership.Voters)-1, 1))
-	leadership.Weight = idleCellWeight + max(load.callsPerSecond-load.followerReadsPerSecond-leadership.VoterWeight, 0)
-	return leadership
+func (b *leaderBalancer) transferLeaders(ctx context.Context, transfers []placement.LeaderTransfer) {
+	refusals := make([]error, len(transfers))
+	var calls sync.WaitGroup
+	for i, transfer := range transfers {
+		orders := []order{newTransferOrder(b.findCell(transfer.Cell), transfer.To)}
+		calls.Go(func() { refusals[i] = b.sendOrders(ctx, orders) })
+	}
+	calls.Wait()
+	for i, transfer := range transfers {
+		b.Logger.Info("ordered a leadership transfer",
+			"cell", transfer.Cell, "source", transfer.From, "destination", transfer.To, "refusal", refusals[i])
+		if refusals[i] != nil && !b.refusedNodes.isDelayed(transfer.To) {
+			b.refusedNodes.recordAction(transfer.To)
+		}
+	}
 }
 
-func (b *leaderBalancer) listLeaderCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) (nodes []string) {
+// sumIncomingWork returns, by destination, the work of the buckets that are moving.
+// Counting it in advance moves other leaders off the destination's nodes, which need
+// their cores for the copy, and then for the bucket's calls on cold caches.
+func (b *leaderBalancer) sumIncomingWork() map[string]placement.Work {
+	incoming := map[string]placement.Work{}
+	for _, move := range b.state.Moves {
+		source, err := b.findDataCell(move.Source)
+		if err != nil || !isMoveRunning(move) {
+			continue
+		}
+		sum, added := incoming[move.Destination], estimateBucketWork(source, move.Account, move.Bucket)
+		incoming[move.Destination] = placement.Work{Leader: sum.Leader + added.Leader, Voter: sum.Voter + added.Voter}
+	}
+	return incoming
+}
+
+// estimateBucketWork returns no work for a bucket that is not among the busiest of cell.
+func estimateBucketWork(cell *status.Cell, account, bucket string) placement.Work {
+	for _, load := range cell.Leader.GetCell().GetLoad().GetBusiestBuckets() {
+		if load.Bucket.GetAccount() == account && load.Bucket.GetName() == bucket {
+			return capacity.EstimateBucketWork(load)
+		}
+	}
+	return placement.Work{}
+}
+
+func (b *leaderBalancer) listCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) []string {
+	var nodes []string
 	for _, member := range cell.Status.Replicas {
 		uptime := time.Duration(b.reports[member.Node].GetProcess().GetUptimeSeconds()) * time.Second
 		uptime = min(uptime, time.Since(b.failures.lastUnreachableAt[member.Node]))
-		if member.Voter && reserved.explainUnavailable(member) == "" && uptime >= minUptime {
+		isAvailable := member.Voter && reserved.explainUnavailable(member) == ""
+		if isAvailable && uptime >= minUptime && !b.refusedNodes.isDelayed(member.Node) {
 			nodes = append(nodes, member.Node)
 		}
 	}

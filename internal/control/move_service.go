@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -12,7 +13,11 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-const operatorReason = "requested by an operator"
+const (
+	operatorReason = "requested by an operator"
+	// Operators may run one move per node, and at least minRunningMoveLimit.
+	minRunningMoveLimit = 32
+)
 
 // MoveService implements cellindexv1.MoveServiceServer.
 type MoveService struct {
@@ -33,6 +38,9 @@ func (s MoveService) MoveBucket(ctx context.Context, request *cellindexv1.MoveBu
 		requested, _ := routing.ParseCellID(request.Destination)
 		if running := findRunningMove(l.state.Moves, span); running != nil && (request.Destination == "" || requested.String() == running.Destination) {
 			return running, nil
+		}
+		if count := l.mover.countRunningMoves(); count >= max(minRunningMoveLimit, l.routingMap.NodeCount()) {
+			return nil, newRefusal(fmt.Sprintf("the region runs its limit of %d moves", count), nil)
 		}
 		move := &cellindexv1.Move{
 			Span: span.Proto(), Account: request.Account, Bucket: request.Bucket,

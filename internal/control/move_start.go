@@ -19,6 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/control/balancer"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
@@ -103,14 +104,13 @@ func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes 
 
 // estimateUsage adds a cell's load and its future size, as fractions of their limits.
 func (m *mover) estimateUsage(cell *status.Cell) float64 {
-	recordCount := cell.Leader.GetCell().GetContents().GetRecordCount()
+	described := describeUsage(m.region, cell)
 	for _, move := range m.state.Moves {
 		if isMoveRunning(move) && move.Destination == cell.Status.Id {
-			recordCount += move.RecordCount
+			described.Usage[balancer.Records] += float64(move.RecordCount)
 		}
 	}
-	limits := m.state.Automation
-	return cell.Status.CallsPerSecond/float64(limits.MaxCellCallsPerSecond) + float64(recordCount)/float64(limits.MaxCellRecordCount)
+	return described.SumFractions()
 }
 
 func (m *mover) checkDestination(cell *status.Cell, source routing.CellID, diskBytes uint64) error {

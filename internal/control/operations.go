@@ -1,10 +1,8 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -19,9 +17,6 @@ const (
 	maxOperationIDLength      = 64
 	maxFinishedOperationCount = 32
 	maxBlockReasonCount       = 10
-	minRepairDelay            = time.Second
-	// maxRepairDelay keeps a wrong unit from disabling repair unnoticed.
-	maxRepairDelay = 24 * time.Hour
 )
 
 func isRunning(operation *cellindexv1.Operation) bool {
@@ -112,7 +107,7 @@ func (c *Controller) loadSnapshot() (snapshot, error) {
 
 // describeOperations adds the observed progress to the stored operations.
 func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
-	response := &cellindexv1.ListOperationsResponse{Automation: l.state.Automation, PendingRepairCount: uint32(l.replacer.pendingRepairCount)}
+	response := &cellindexv1.ListOperationsResponse{Automation: describeAutomation(l.state), PendingRepairCount: uint32(l.replacer.pendingRepairCount)}
 	for _, stored := range l.state.Operations {
 		operation := stored.CloneVT()
 		response.Operations = append(response.Operations, operation)
@@ -131,28 +126,4 @@ func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
 		operation.Obstacles = operation.Obstacles[:min(len(operation.Obstacles), maxBlockReasonCount)]
 	}
 	return response
-}
-
-// UpdateAutomation implements cellindexv1.AdminServiceServer.
-func (c *Controller) UpdateAutomation(ctx context.Context, request *cellindexv1.Automation) (*cellindexv1.Automation, error) {
-	if delay := request.RepairDelay; delay != nil {
-		if actual := delay.AsDuration(); actual < minRepairDelay || actual > maxRepairDelay {
-			return nil, grpcstatus.Errorf(codes.InvalidArgument,
-				"repair delay is %s, expected %s to %s", actual, minRepairDelay, maxRepairDelay)
-		}
-	}
-	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Automation, error) {
-		err := l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
-			if request.AcceptExposure {
-				state.ExpectedExposure = 0
-			}
-			state.HasCallRateLimit = state.HasCallRateLimit || request.MaxCellCallsPerSecond > 0
-			current := state.Automation
-			current.Paused = cmp.Or(request.Paused, current.Paused)
-			current.RepairDelay = cmp.Or(request.RepairDelay, current.RepairDelay)
-			current.MaxCellCallsPerSecond = cmp.Or(request.MaxCellCallsPerSecond, current.MaxCellCallsPerSecond)
-			current.MaxCellRecordCount = cmp.Or(request.MaxCellRecordCount, current.MaxCellRecordCount)
-		})
-		return l.state.Automation, err
-	})
 }

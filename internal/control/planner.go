@@ -33,6 +33,9 @@ func (r *region) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes
 			MaxReplicaCount: replicaLimits[node.Name],
 			ProtocolVersion: report.GetProtocolVersion(),
 		})
+		if r.costs.HasSeveralMachines() {
+			nodes[len(nodes)-1].Cost = r.costs.GetNodeCost(node.Name)
+		}
 	}
 	return nodes
 }
@@ -68,13 +71,15 @@ func listFinalNodes(cell *status.Cell) (nodes []string) {
 	return nodes
 }
 
-func describePlacement(cell *status.Cell, reserved reservations) placement.Cell {
+func describePlacement(cell *status.Cell, reserved reservations, work placement.Work) placement.Cell {
 	isStable := cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 && !hasMoves(cell)
 	return placement.Cell{
 		ID:              cell.ID,
 		Nodes:           listFinalNodes(cell),
 		SizeBytes:       int64(cell.Status.DiskBytes),
 		ProtocolVersion: cell.Descriptor.GetProtocolVersion(),
+		Leader:          cell.Status.Leader,
+		Work:            work,
 		Pinned:          !isStable || len(reserved.listUnavailableVoters(cell)) > 0,
 	}
 }
@@ -91,7 +96,7 @@ func (r *region) newPlanner(leavingNodes ...string) *planner {
 	reserved := r.listReservations()
 	var cells []placement.Cell
 	for _, cell := range r.cells {
-		cells = append(cells, describePlacement(cell, reserved))
+		cells = append(cells, describePlacement(cell, reserved, r.costs.GetCellWork(cell.ID)))
 	}
 	for _, pending := range r.state.PendingCells {
 		cells = append(cells, placement.Cell{ID: routing.CellID(pending.Id), Nodes: pending.Nodes, Pinned: true})

@@ -54,7 +54,7 @@ func (r *region) describeRecovery(controlEpoch uint64, voters []string) *cellind
 		ControlEpoch: controlEpoch,
 		Voters:       voters,
 		MoveCount:    uint32(len(r.state.Moves)),
-		Automation:   r.state.Automation,
+		Automation:   describeAutomation(r.state),
 		Operations:   r.state.Operations,
 		SettingsLost: len(r.routingMap.ControlBackup()) == 0,
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
@@ -17,6 +19,7 @@ type region struct {
 	store
 	observation
 	failures failureDetector
+	costs    capacity.Model
 	caller   *peer.Caller
 }
 
@@ -33,6 +36,7 @@ func (r *region) observe(ctx context.Context) error {
 	}
 	r.observation = newObservation(r.routingMap, status.CollectReports(ctx, r.Pool, r.routingMap))
 	r.failures.update(r.cells, r.reports, r.listReservations())
+	r.costs.Update(r.listDataCells(), r.reports, time.Now())
 	return r.confirm(ctx)
 }
 

@@ -7,17 +7,33 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
-// lostLearnerTimeout is how long a replacement waits for an unreachable destination.
-const lostLearnerTimeout = 10 * time.Second
+const (
+	// lostLearnerTimeout is how long a replacement waits for an unreachable destination.
+	lostLearnerTimeout = 10 * time.Second
+	// nodeOverloadPeriod gives leadership transfers and bucket moves, which are cheaper, the time to end an overload.
+	nodeOverloadPeriod = 15 * time.Second
+	// Copies for load add to it, so they start only below one running copy per nodesPerLoadCopy nodes.
+	nodesPerLoadCopy = 16
+	// These bound the backoff of a cell whose replica has moved for load.
+	minLoadCopyDelay = 5 * time.Second
+	maxLoadCopyDelay = time.Hour
+)
 
 // replacer moves replicas between nodes, for repairs, drains and balance.
 type replacer struct {
 	*region
 	blockReasons       blockReasons
 	pendingRepairCount int
+	overloadedNodes    conditionTimer[string]
+	movedCells         backoff[routing.CellID]
+}
+
+func newReplacer(region *region) *replacer {
+	return &replacer{region: region, movedCells: newBackoff[routing.CellID](minLoadCopyDelay, maxLoadCopyDelay)}
 }
 
 // replacementRound collects the membership changes of one round.
@@ -30,7 +46,7 @@ type replacementRound struct {
 }
 
 // replaceReplicas starts the replacements that repairs and drains need. When
-// none can proceed, it evens out the replicas over the nodes.
+// none can proceed, it moves replicas off overloaded nodes, and evens out the rest.
 func (r *replacer) replaceReplicas(ctx context.Context) error {
 	round := &replacementRound{region: r.region, reserved: r.listReservations(), planner: r.newPlanner(), budget: r.newCopyBudget()}
 	pending := r.listPendingReplacements(round.reserved)
@@ -40,6 +56,7 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 			r.pendingRepairCount++
 		}
 	}
+	overloaded := r.overloadedNodes.filterSustained(round.planner.dataLayout.ListOverloadedNodes(), nodeOverloadPeriod)
 	if r.isPaused() {
 		return nil
 	}
@@ -56,7 +73,8 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 	}
 	if blockedCount == len(pending) {
 		round.moveControlCellOffDataNodes()
-		round.rebalance()
+		round.reduceLoad(overloaded, r.movedCells)
+		round.spreadReplicas()
 	}
 	return r.sendOrders(ctx, round.orders)
 }
@@ -123,21 +141,47 @@ func (r *replacementRound) moveControlCellOffDataNodes() {
 	}
 }
 
-// rebalance uses at most half of the budget, so that a repair can start at once.
-// It stops at the first move that must wait, because later moves assume that one.
-func (r *replacementRound) rebalance() {
-	isMoving := map[routing.CellID]bool{}
-	for range r.budget.limit/2 - r.budget.runningCount {
-		cellID, source, destination, found := r.planner.dataLayout.FindRebalance()
-		cell := r.findCell(cellID)
-		if !found || isMoving[cellID] || !r.budget.canSend(cell) || !r.budget.canReceive(destination) {
+// reduceLoad moves at most one replica off each of the overloaded nodes.
+func (r *replacementRound) reduceLoad(overloaded []string, movedCells backoff[routing.CellID]) {
+	for _, cell := range r.listDataCells() {
+		if movedCells.isDelayed(cell.ID) || !r.canMoveSpans(cell) {
+			r.planner.dataLayout.PinCell(cell.ID)
+		}
+	}
+	for _, node := range overloaded {
+		if r.budget.runningCount >= min(max(1, len(r.reports)/nodesPerLoadCopy), r.budget.limit/2) {
 			return
 		}
-		isMoving[cellID] = true
-		for _, member := range cell.Status.Replicas {
-			if member.Node == source {
-				r.addOrder(pendingReplacement{cell, member}, destination)
-			}
+		move, found := r.planner.dataLayout.ReduceLoad(node)
+		if found && r.canStartMove(move) {
+			r.startMove(move)
+			movedCells.recordAction(move.Cell)
+		}
+	}
+}
+
+// spreadReplicas uses at most half of the budget, so that a repair can start at once.
+// It stops at the first move that must wait, because later moves assume that one.
+func (r *replacementRound) spreadReplicas() {
+	for r.budget.runningCount < r.budget.limit/2 {
+		move, found := r.planner.dataLayout.FindRebalance()
+		if !found || !r.canStartMove(move) {
+			return
+		}
+		r.startMove(move)
+	}
+}
+
+func (r *replacementRound) canStartMove(move placement.ReplicaMove) bool {
+	return r.budget.canSend(r.findCell(move.Cell)) && r.budget.canReceive(move.To)
+}
+
+func (r *replacementRound) startMove(move placement.ReplicaMove) {
+	cell := r.findCell(move.Cell)
+	r.planner.dataLayout.PinCell(cell.ID)
+	for _, member := range cell.Status.Replicas {
+		if member.Node == move.From {
+			r.addOrder(pendingReplacement{cell, member}, move.To)
 		}
 	}
 }

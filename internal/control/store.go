@@ -28,9 +28,11 @@ const (
 	maxStoredDeltaCount = 256
 	// defaultRepairDelay outlasts a process restart.
 	defaultRepairDelay = time.Minute
-	// The limits of the balancer. A cell can serve more, but shares its nodes with others.
-	defaultMaxCellCallsPerSecond = 30_000
-	defaultMaxCellRecordCount    = 100_000_000
+	// defaultMaxCellRecordCount bounds the time to rebuild a replica.
+	defaultMaxCellRecordCount = 100_000_000
+	// unsetCallRateLimit is stored until an operator sets a limit, because a
+	// leader of protocol version 1 would take 0 for one.
+	unsetCallRateLimit = 30_000
 )
 
 // errNotLeading marks a failure after which the leader must reload its state.
@@ -56,7 +58,7 @@ func newState(routingMap *routing.Map, replicaCount int) *peerpb.ControlState {
 		Automation: &cellindexv1.Automation{
 			Paused:                new(false),
 			RepairDelay:           durationpb.New(defaultRepairDelay),
-			MaxCellCallsPerSecond: defaultMaxCellCallsPerSecond,
+			MaxCellCallsPerSecond: unsetCallRateLimit,
 			MaxCellRecordCount:    defaultMaxCellRecordCount,
 		},
 	}

@@ -956,7 +956,8 @@ type Automation struct {
 	Paused *bool `protobuf:"varint,1,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
 	// How long a node must be unreachable before its replicas are replaced.
 	RepairDelay *durationpb.Duration `protobuf:"bytes,2,opt,name=repair_delay,json=repairDelay,proto3" json:"repair_delay,omitempty"`
-	// The balancer moves buckets out of a cell that stays above either limit.
+	// The balancer moves buckets out of a cell that stays above either limit, or above
+	// what its nodes can serve. The rate is 0, for no limit, until it is set.
 	MaxCellCallsPerSecond uint64 `protobuf:"varint,3,opt,name=max_cell_calls_per_second,json=maxCellCallsPerSecond,proto3" json:"max_cell_calls_per_second,omitempty"`
 	MaxCellRecordCount    uint64 `protobuf:"varint,4,opt,name=max_cell_record_count,json=maxCellRecordCount,proto3" json:"max_cell_record_count,omitempty"`
 	// In a request: makes the present exposure the expected one, which ends the problem isolation_lost.

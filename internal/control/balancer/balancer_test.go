@@ -2,6 +2,7 @@ package balancer
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -11,10 +12,10 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-var testLimits = Usage{CallsPerSecond: 1000, Records: 100e6}
+var testLimits = Usage{Cores: 1000, Records: 100e6, CallsPerSecond: math.Inf(1)}
 
 func newCell(id routing.CellID, buckets ...Bucket) Cell {
-	cell := Cell{ID: id, Buckets: buckets}
+	cell := Cell{ID: id, Limits: testLimits, Buckets: buckets}
 	for _, bucket := range buckets {
 		for resource, amount := range bucket.Usage {
 			cell.Usage[resource] += amount
@@ -37,12 +38,32 @@ func TestPlanBucketMove(t *testing.T) {
 		"neighbor would overload others": {Usage{0, 100e6}, Usage{950, 20e6}, "hot"},
 	} {
 		source := newCell(1, Bucket{Name: "hot", Usage: test.hot}, Bucket{Name: "neighbor", Usage: test.neighbor})
-		move, found := PlanBucketMove(source, destinations, testLimits)
+		move, found := PlanBucketMove(source, destinations)
 		require.Equal(t, test.expected, move.Bucket.Name, name)
 		if found {
 			require.Contains(t, move.Reason, "above the limit", name)
 		}
 	}
+}
+
+func TestPlanBucketMove_ChoosesByHeadroom(t *testing.T) {
+	source := newCell(1, Bucket{Usage: Usage{Cores: 650}}, Bucket{Usage: Usage{Cores: 650}})
+	weak, strong := newCell(2), newCell(3, Bucket{Usage: Usage{Cores: 1500}})
+	weak.Limits[Cores], strong.Limits[Cores] = 250, 4000
+	move, _ := PlanBucketMove(source, []Cell{weak, strong})
+	require.Equal(t, strong.ID, move.Destination)
+
+	strong.BucketCount = 1
+	_, found := PlanBucketMove(source, []Cell{weak, strong})
+	require.False(t, found, "a hot bucket keeps its cell to itself")
+}
+
+func TestPlanBucketMove_IgnoresALimitThatEveryCellExceeds(t *testing.T) {
+	bucket := Bucket{Usage: Usage{Records: 1e6}}
+	source, other := newCell(1, bucket, bucket, bucket), newCell(2, bucket)
+	source.Limits[Records], other.Limits[Records] = 100, 100
+	_, found := PlanBucketMove(source, []Cell{other})
+	require.False(t, found)
 }
 
 func TestBucketMovesConverge(t *testing.T) {
@@ -55,7 +76,7 @@ func TestBucketMovesConverge(t *testing.T) {
 			*cell = newCell(cell.ID, append(cell.Buckets, Bucket{Name: fmt.Sprint(i), Usage: usage})...)
 		}
 		for moveCount, i := 0, 0; i < len(cells); i++ {
-			if move, found := PlanBucketMove(cells[i], cells, testLimits); found {
+			if move, found := PlanBucketMove(cells[i], cells); found {
 				cells[i] = newCell(cells[i].ID, slices.DeleteFunc(cells[i].Buckets, func(bucket Bucket) bool { return bucket == move.Bucket })...)
 				cells[move.Destination] = newCell(move.Destination, append(cells[move.Destination].Buckets, move.Bucket)...)
 				moveCount, i = moveCount+1, -1

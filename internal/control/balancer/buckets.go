@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -14,27 +16,29 @@ type Resource int
 
 // The resources, followed by their count.
 const (
-	CallsPerSecond Resource = iota
+	// Cores is the CPU demand on the leader, in reference cores.
+	Cores Resource = iota
 	Records
+	CallsPerSecond
 	resourceCount
 )
 
-func (r Resource) String() string { return [...]string{"calls/s", "records"}[r] }
+func (r Resource) formatAmount(amount float64) string {
+	return humanize.CommafWithDigits(amount, 2) + [...]string{" cores", " records", " calls/s"}[r]
+}
 
 // Usage is an amount of each Resource.
 type Usage [resourceCount]float64
 
-// Exceeds reports whether any amount of u is above its limit.
-func (u Usage) Exceeds(limits Usage) bool {
-	return u[CallsPerSecond] > limits[CallsPerSecond] || u[Records] > limits[Records]
-}
-
 const (
-	// minReliefFraction of the source's usage must be gained by a move, which
+	// minReductionFraction of the source's usage must be gained by a move, which
 	// keeps measurement noise from causing one.
-	minReliefFraction = 0.05
+	minReductionFraction = 0.05
 	// moveOverheadRecords is the fixed cost of a move, as a number of copied records.
 	moveOverheadRecords = 100_000
+	// A bucket with hotFraction of a cell's limit of load would overload most other
+	// cells too. It keeps a cell to itself until it has less than half of that.
+	hotFraction = 0.7
 )
 
 // Bucket is a candidate for a move.
@@ -44,11 +48,59 @@ type Bucket struct {
 	Usage         Usage
 }
 
-// Cell is a cell that may take part in a move, with its largest and busiest buckets.
+// Cell is a cell that may take part in a move.
 type Cell struct {
-	ID      routing.CellID
-	Usage   Usage
+	ID routing.CellID
+	// Each of Limits is positive, and can be +Inf.
+	Usage, Limits Usage
+	BucketCount   int64
+	// Buckets are the largest and the busiest.
 	Buckets []Bucket
+}
+
+// IsOverloaded reports whether any resource is above its limit.
+func (c Cell) IsOverloaded() bool {
+	for resource, used := range c.Usage {
+		if used > c.Limits[resource] {
+			return true
+		}
+	}
+	return false
+}
+
+// SumFractions adds up the used fraction of each limit.
+func (c Cell) SumFractions() (sum float64) {
+	for resource := range resourceCount {
+		sum += c.getFraction(resource, 0)
+	}
+	return sum
+}
+
+func (c Cell) getFraction(resource Resource, added float64) float64 {
+	return (c.Usage[resource] + added) / c.Limits[resource]
+}
+
+// FindHotBucket returns a bucket that needs a cell of its own and does not have one.
+func (c Cell) FindHotBucket() (hot Bucket, found bool) {
+	for _, bucket := range c.Buckets {
+		alone := Cell{Usage: bucket.Usage, Limits: c.Limits}
+		if c.BucketCount > 1 && max(alone.getFraction(Cores, 0), alone.getFraction(CallsPerSecond, 0)) >= hotFraction {
+			return bucket, true
+		}
+	}
+	return Bucket{}, false
+}
+
+// canReceive lets only a cell that is within its limits exceed one, that of resource.
+// A limit that every cell exceeds therefore causes no moves.
+func (c Cell) canReceive(bucket Bucket, resource Resource) bool {
+	isDedicated := c.BucketCount == 1 && c.getFraction(Cores, 0) >= hotFraction/2
+	for other, added := range bucket.Usage {
+		if Resource(other) != resource {
+			c.Usage[other] += added
+		}
+	}
+	return !isDedicated && !c.IsOverloaded()
 }
 
 // BucketMove is a decision to move one bucket.
@@ -58,45 +110,48 @@ type BucketMove struct {
 	Reason      string
 }
 
-// PlanBucketMove returns the move that relieves source most per copied record,
-// if source exceeds limits and any move helps.
+// PlanBucketMove returns the move that reduces the usage of source most per copied
+// record, if source exceeds a limit and any move helps.
 //
-// Relief is the decrease of the higher usage of the two cells. A bucket that
+// The reduction is that of the higher fraction of the two cells' limits. A bucket that
 // would overload any cell by itself gives none, so its neighbours move instead.
-// Every move lowers that maximum and keeps the other resource within its limit,
+// Every move lowers that maximum and keeps the other resources within their limits,
 // so moves cannot cycle under a steady load.
-func PlanBucketMove(source Cell, destinations []Cell, limits Usage) (best BucketMove, found bool) {
+func PlanBucketMove(source Cell, destinations []Cell) (best BucketMove, found bool) {
 	lowestCost := math.Inf(1)
 	for resource := range resourceCount {
-		used, limit, other := source.Usage[resource], limits[resource], resourceCount-1-resource
-		if used <= limit {
+		before := source.getFraction(resource, 0)
+		if before <= 1 {
 			continue
 		}
 		for _, bucket := range source.Buckets {
-			destination := findEmptiest(destinations, resource, func(cell Cell) bool {
-				return cell.ID != source.ID && cell.Usage[other]+bucket.Usage[other] <= limits[other]
-			})
+			destination, moved := findDestination(destinations, bucket, resource), bucket.Usage[resource]
 			if destination == nil {
 				continue
 			}
-			moved := bucket.Usage[resource]
-			relief := used - max(used-moved, destination.Usage[resource]+moved)
-			cost := (bucket.Usage[Records] + moveOverheadRecords) / min(relief, used-limit)
-			if relief >= minReliefFraction*used && cost < lowestCost {
-				lowestCost, found = cost, true
-				best = BucketMove{bucket, destination.ID, fmt.Sprintf("%s has %.0f %s, above the limit of %.0f; the bucket has %.0f and %s has %.0f",
-					source.ID, used, resource, limit, moved, destination.ID, destination.Usage[resource])}
+			reduction := before - max(source.getFraction(resource, -moved), destination.getFraction(resource, moved))
+			cost := (bucket.Usage[Records] + moveOverheadRecords) / min(reduction, before-1)
+			if reduction < minReductionFraction*before || cost >= lowestCost {
+				continue
 			}
+			format := resource.formatAmount
+			reason := fmt.Sprintf("%s has %s, above the limit of %s; the bucket has %s and %s has %s",
+				source.ID, format(source.Usage[resource]), format(source.Limits[resource]),
+				format(moved), destination.ID, format(destination.Usage[resource]))
+			best, lowestCost, found = BucketMove{bucket, destination.ID, reason}, cost, true
 		}
 	}
 	return best, found
 }
 
-func findEmptiest(cells []Cell, resource Resource, isEligible func(Cell) bool) (emptiest *Cell) {
+// findDestination returns the cell that would use the least of its limit of resource, or nil.
+func findDestination(cells []Cell, bucket Bucket, resource Resource) (best *Cell) {
+	lowestFraction := math.Inf(1)
 	for i, cell := range cells {
-		if isEligible(cell) && (emptiest == nil || cell.Usage[resource] < emptiest.Usage[resource]) {
-			emptiest = &cells[i]
+		fraction := cell.getFraction(resource, bucket.Usage[resource])
+		if fraction < lowestFraction && cell.canReceive(bucket, resource) {
+			best, lowestFraction = &cells[i], fraction
 		}
 	}
-	return emptiest
+	return best
 }

@@ -21,7 +21,8 @@ type cell struct {
 	// leaderID is 0 while the cell has no running majority.
 	leaderID, term uint64
 	// caughtUpAt is when the newest learner can be promoted.
-	caughtUpAt time.Time
+	caughtUpAt     time.Time
+	callsPerSecond float64
 }
 
 func (c *cell) findLeaderLocked() *peerpb.Member { return c.descriptor.FindMember(c.leaderID) }
@@ -93,8 +94,12 @@ func (c *cell) applyOrderLocked(request *peerpb.ChangeCellRequest) error {
 	case *peerpb.ChangeCellRequest_ReleasePermit_:
 		removePermit(next, change.ReleasePermit.OperationId)
 	case *peerpb.ChangeCellRequest_TransferLeadership_:
-		c.leaderID, c.term = change.TransferLeadership.ReplicaId, c.term+1
 		c.fleet.statistics.TransferCount++
+		target := next.FindMember(change.TransferLeadership.ReplicaId)
+		if c.fleet.nodes[target.GetNode()] == nil || c.fleet.nodes[target.Node].machine.IsRefusedAsLeader {
+			return status.Errorf(codes.FailedPrecondition, "node %q cannot lead", target.GetNode())
+		}
+		c.leaderID, c.term = target.ReplicaId, c.term+1
 	}
 	c.setDescriptorLocked(next)
 	return nil

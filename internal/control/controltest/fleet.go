@@ -57,20 +57,11 @@ func NewFleet(config Config) *Fleet {
 func (f *Fleet) AddNode(name, rack string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.nodes[name] = &node{fleet: f, self: routing.Node{Name: name, Rack: rack}, cells: map[routing.CellID]*cell{}}
-}
-
-// Machine is the hardware of a node.
-type Machine struct {
-	IsDiskFull bool
-}
-
-// SetMachine changes the hardware of the named nodes.
-func (f *Fleet) SetMachine(machine Machine, names ...string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, name := range names {
-		f.nodes[name].machine = machine
+	f.nodes[name] = &node{
+		fleet:  f,
+		self:   routing.Node{Name: name, Rack: rack},
+		cells:  map[routing.CellID]*cell{},
+		random: newRandom(len(f.nodes)),
 	}
 }
 
@@ -155,7 +146,7 @@ func (f *Fleet) CreateCell(descriptor *peerpb.CellDescriptor, initialEffects []b
 	defer f.mutex.Unlock()
 	id := routing.CellID(descriptor.CellId)
 	if f.cells[id] == nil {
-		f.cells[id] = &cell{fleet: f, id: id}
+		f.cells[id] = &cell{fleet: f, id: id, callsPerSecond: defaultCallsPerSecond}
 	}
 	if created := f.cells[id]; descriptor.Incarnation > created.descriptor.GetIncarnation() {
 		created.initialEffects = initialEffects

@@ -3,6 +3,7 @@ package controltest
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type node struct {
 	startTime  time.Time
 	mapVersion routing.Version
 	machine    Machine
+	random     *rand.Rand
 }
 
 func (n *node) startLocked() error {
@@ -55,7 +57,7 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		Disk:              &peerpb.DiskReport{TotalBytes: config.DiskBytes, AvailableBytes: config.DiskBytes - min(config.DiskBytes, uint64(len(n.cells))*config.ReplicaBytes)},
 		Process:           &peerpb.ProcessReport{UptimeSeconds: uint64(time.Since(n.startTime).Seconds())},
 	}
-	report.Disk.Full = n.machine.IsDiskFull
+	report.Disk.Full, report.Machine = n.machine.IsDiskFull, n.reportMachineLocked()
 	for _, id := range slices.Sorted(maps.Keys(n.cells)) {
 		if replica := n.cells[id].reportReplicaLocked(n.self.Name); replica != nil {
 			report.Replicas = append(report.Replicas, replica)

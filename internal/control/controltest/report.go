@@ -9,10 +9,10 @@ import (
 
 // These values give a report the size that it has in a busy region.
 const (
-	listedBucketCount = 8
-	counterValue      = 1 << 32
-	recordCount       = 50_000_000
-	callsPerSecond    = 150
+	listedBucketCount     = 8
+	counterValue          = 1 << 32
+	recordCount           = 50_000_000
+	defaultCallsPerSecond = 150
 )
 
 // reportReplicaLocked returns nil if the cell has left the node.
@@ -35,7 +35,7 @@ func (c *cell) reportReplicaLocked(nodeName string) *peerpb.ReplicaReport {
 			Active: isActive, Healthy: isActive && member.IsVoter(), ReceivingSnapshot: isActive && !member.IsVoter(),
 		})
 	}
-	addUsage(report.Cell)
+	addUsage(report.Cell, c.fleet.nodes[nodeName].addNoiseLocked(c.callsPerSecond))
 	return report
 }
 
@@ -54,12 +54,13 @@ func newFollowerReport(descriptor *peerpb.CellDescriptor, replicaID uint64) *pee
 }
 
 // addUsage adds what only a leader reports.
-func addUsage(report *peerpb.CellReport) {
+func addUsage(report *peerpb.CellReport, callsPerSecond float64) {
 	bucket := &peerpb.BucketSize{RoutingKey: routing.MaxKey[:], Account: "account-1234567", Name: "bucket-12345678", ObjectCount: 1 << 20, RecordCount: 1 << 20}
 	report.IsLeader = true
 	report.Load = &peerpb.CellLoad{
-		ReadsPerSecond: callsPerSecond,
-		BusiestBuckets: slices.Repeat([]*peerpb.BucketLoad{{Bucket: bucket, ReadsPerSecond: 1, WritesPerSecond: 1}}, listedBucketCount),
+		ReadsPerSecond:  callsPerSecond * (1 - writeFraction),
+		WritesPerSecond: callsPerSecond * writeFraction,
+		BusiestBuckets:  slices.Repeat([]*peerpb.BucketLoad{{Bucket: bucket, ReadsPerSecond: 1, WritesPerSecond: 1}}, listedBucketCount),
 	}
 	report.Contents = &peerpb.CellContents{
 		ObjectCount: recordCount, RecordCount: recordCount,

@@ -2,13 +2,15 @@
 // together. It performs no I/O, and equal arguments give equal results.
 //
 // Placement obeys two rules: no rack holds a majority of a cell, and a node takes
-// no replica that exceeds its free space. Among the remaining choices it prefers,
+// no replica that exceeds its free space or its replica limit.
+// Among the remaining choices it prefers,
 // in this order:
 //
 //  1. that two cells share at most a minority of their nodes, so that losing
 //     every node of one cell costs no other cell its majority;
 //  2. distinct racks, also for five replicas;
-//  3. even replica counts.
+//  3. nodes that keep CPU headroom after the loss of a rack;
+//  4. even replica counts, which spread data, memory and future load.
 package placement
 
 // CountMajority returns the size of a majority of voterCount voters.

@@ -23,6 +23,8 @@ type Node struct {
 	// MaxReplicaCount is 0 for no limit.
 	MaxReplicaCount int
 	ProtocolVersion uint32
+	// Cost is the utilization per unit of Work. With 0, the load does not matter.
+	Cost float64
 }
 
 // Cell is the placement of one cell.
@@ -31,7 +33,9 @@ type Cell struct {
 	Nodes []string
 	// SizeBytes is the disk space of one replica.
 	SizeBytes int64
-	// Pinned keeps FindRebalance from moving the cell's replicas.
+	Leader    string
+	Work      Work
+	// Pinned keeps ReduceLoad and FindRebalance from moving the cell's replicas.
 	Pinned bool
 	// ProtocolVersion is the lowest that a node of the cell may have.
 	ProtocolVersion uint32
@@ -43,6 +47,9 @@ type nodeState struct {
 	cells  []*cellState
 	// penalty is set by scoreNodes.
 	penalty int
+	// peakWork caches sumPeakWork.
+	peakWork          float64
+	isPeakWorkCurrent bool
 }
 
 type cellState struct {
@@ -120,12 +127,14 @@ func (l *Layout) addCell(cell *cellState) {
 func attach(cell *cellState, node *nodeState) {
 	cell.members, node.cells = append(cell.members, node), append(node.cells, cell)
 	node.FreeBytes -= cell.SizeBytes
+	node.isPeakWorkCurrent = false
 }
 
 func detach(cell *cellState, node *nodeState) {
 	cell.members = slices.DeleteFunc(cell.members, func(member *nodeState) bool { return member == node })
 	node.cells = slices.DeleteFunc(node.cells, func(hosted *cellState) bool { return hosted == cell })
 	node.FreeBytes += cell.SizeBytes
+	node.isPeakWorkCurrent = false
 }
 
 func (c *cellState) listNodeNames() []string {
@@ -148,12 +157,16 @@ func (l *Layout) Cells() []Cell {
 
 // PlaceCell adds a cell and returns its nodes. An error leaves the layout unchanged.
 func (l *Layout) PlaceCell(id routing.CellID, sizeBytes int64) ([]string, error) {
-	if l.cellsByID[id] != nil {
-		return nil, fmt.Errorf("place %v: the cell already exists", id)
+	return l.placeCell(Cell{ID: id, SizeBytes: sizeBytes}, anyLoad)
+}
+
+func (l *Layout) placeCell(placed Cell, criteria nodeCriteria) ([]string, error) {
+	if l.cellsByID[placed.ID] != nil {
+		return nil, fmt.Errorf("place %v: the cell already exists", placed.ID)
 	}
-	cell := &cellState{Cell: Cell{ID: id, SizeBytes: sizeBytes}}
+	cell := &cellState{Cell: placed}
 	for len(cell.members) < l.replicaCount {
-		target := l.chooseNode(cell, nil, math.MaxInt)
+		target := l.chooseNode(cell, nil, criteria)
 		if target == nil {
 			err := l.explainNoCapacity(cell, nil)
 			for len(cell.members) > 0 {
@@ -174,7 +187,7 @@ func (l *Layout) Replace(id routing.CellID, oldNode string) (newNode string, err
 	if cell == nil || oldNode != "" && !slices.Contains(cell.members, source) {
 		return "", fmt.Errorf("replace the replica of %v on node %q: there is none", id, oldNode)
 	}
-	target := l.chooseNode(cell, source, math.MaxInt)
+	target := l.chooseNode(cell, source, anyLoad)
 	if target == nil {
 		return "", l.explainNoCapacity(cell, source)
 	}
@@ -190,24 +203,45 @@ func moveReplica(cell *cellState, source, target *nodeState) {
 	attach(cell, target)
 }
 
-// chooseNode returns the best node with fewer than replicaLimit replicas to
+// nodeCriteria restricts and orders the nodes that may take a replica.
+type nodeCriteria struct {
+	// A node must have fewer than replicaLimit replicas, and its peak load must stay below loadLimit.
+	replicaLimit int
+	loadLimit    float64
+	// Peak loads up to ignoredLoad count as equal.
+	ignoredLoad float64
+}
+
+// anyLoad prefers nodes with headroom, but takes an overloaded one over none.
+var anyLoad = nodeCriteria{math.MaxInt, math.Inf(1), acceptablePeakLoad}
+
+// chooseNode returns the best node that meets criteria to
 // join cell in place of source, which may be nil. It returns nil if none is
 // eligible. It sets the penalty of every node, including source.
-func (l *Layout) chooseNode(cell *cellState, source *nodeState, replicaLimit int) (best *nodeState) {
+func (l *Layout) chooseNode(cell *cellState, source *nodeState, criteria nodeCriteria) (best *nodeState) {
 	l.scoreNodes(cell, source)
 	rackReplicaCounts, tieCount := l.countReplicasByRack(cell, source), 0
 	for _, node := range l.nodes {
-		order := -1
-		if best != nil {
-			order = cmp.Or(node.penalty-best.penalty, rackReplicaCounts[node.rackID]-rackReplicaCounts[best.rackID], len(node.cells)-len(best.cells))
+		order, load := -1, node.getPeakLoad(cell.Work)
+		if len(node.cells) >= criteria.replicaLimit || load > criteria.loadLimit {
+			continue
 		}
-		if order > 0 || len(node.cells) >= replicaLimit || l.checkEligibility(node, cell, rackReplicaCounts) != eligible {
+		if best != nil {
+			order = cmp.Or(
+				node.penalty-best.penalty,
+				rackReplicaCounts[node.rackID]-rackReplicaCounts[best.rackID],
+				cmp.Compare(max(load, criteria.ignoredLoad), max(best.getPeakLoad(cell.Work), criteria.ignoredLoad)),
+				len(node.cells)-len(best.cells),
+			)
+		}
+		if order > 0 || l.checkEligibility(node, cell, rackReplicaCounts) != eligible {
 			continue
 		}
 		if order < 0 {
 			tieCount = 0
 		}
-		if tieCount++; l.random.IntN(tieCount) == 0 {
+		tieCount++
+		if l.random.IntN(tieCount) == 0 {
 			best = node
 		}
 	}

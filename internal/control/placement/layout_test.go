@@ -97,7 +97,7 @@ func TestLayout_FindRebalanceFillsNewNodesWithinOverlapLimit(t *testing.T) {
 	require.NoError(t, err)
 	layout := NewLayout(nodes, cells, 3)
 	for found := true; found; {
-		_, _, _, found = layout.FindRebalance()
+		_, found = layout.FindRebalance()
 		require.Equal(t, 1, FindMaxOverlap(layout.Cells()))
 	}
 	require.LessOrEqual(t, measureSpread(nodes, layout.Cells(), 3), 2)
@@ -125,9 +125,9 @@ func TestLayout_KeepsRulesThroughRandomDrains(t *testing.T) {
 			}
 		}
 		for found := true; found; {
-			var target string
-			_, _, target, found = layout.FindRebalance()
-			require.False(t, isDraining[target])
+			var move ReplicaMove
+			move, found = layout.FindRebalance()
+			require.False(t, isDraining[move.To])
 		}
 		requireRackRule(t, nodes, layout.Cells(), replicaCount)
 	})
@@ -178,8 +178,8 @@ func TestSpellingsOfOneRackAreOneFailureDomain(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoCapacity)
 
 	layout := NewLayout(nodes, []Cell{{ID: 1, Nodes: []string{"node-0", "node-1", "node-2"}}}, 3)
-	_, source, destination, _ := layout.FindRebalance()
-	require.Equal(t, []string{"node-0", "node-3"}, []string{source, destination})
-	_, _, _, found := layout.FindRebalance()
+	move, _ := layout.FindRebalance()
+	require.Equal(t, ReplicaMove{1, "node-0", "node-3"}, move)
+	_, found := layout.FindRebalance()
 	require.False(t, found)
 }

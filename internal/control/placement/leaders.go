@@ -8,7 +8,7 @@ import (
 
 // leaderLoadTolerance is the share by which a transfer must reduce the higher
 // load of its two nodes, so that noise in the weights causes no transfers.
-const leaderLoadTolerance = 0.1
+const leaderLoadTolerance = 0.15
 
 // maxLeaderPasses bounds the search, which rounding errors in tiny weights could prolong.
 const maxLeaderPasses = 32
@@ -17,13 +17,10 @@ const maxLeaderPasses = 32
 type CellLeadership struct {
 	ID     routing.CellID
 	Leader string
-	// HealthyVoters are the nodes that may become the leader.
-	HealthyVoters []string
-	// Weight is the load that the cell puts on its leader alone, in any unit.
-	Weight float64
-	// VoterWeight is the further load on each of Voters, whichever of them leads.
-	VoterWeight float64
-	Voters      []string
+	// Candidates are the nodes that may become the leader.
+	Candidates []string
+	Voters     []string
+	Work       Work
 }
 
 // LeaderTransfer moves the leadership of a cell between two nodes.
@@ -33,28 +30,31 @@ type LeaderTransfer struct {
 }
 
 // PlanLeaderTransfers returns transfers, at most one per cell, that even out the
-// leader load of the nodes. It ignores cells without a leader.
-func PlanLeaderTransfers(cells []CellLeadership) []LeaderTransfer {
-	return planTransfers(cells, leaderLoadTolerance)
+// load of the nodes, which is their work times their cost. It ignores cells without a leader.
+func PlanLeaderTransfers(cells []CellLeadership, getCost func(node string) float64) []LeaderTransfer {
+	return planTransfers(cells, getCost, leaderLoadTolerance)
 }
 
-func planTransfers(cells []CellLeadership, tolerance float64) (transfers []LeaderTransfer) {
+func planTransfers(
+	cells []CellLeadership, getCost func(node string) float64, tolerance float64,
+) (transfers []LeaderTransfer) {
 	planner := leaderPlanner{
-		cells:     slices.Clone(cells),
-		ledCells:  make(map[string][]*CellLeadership),
-		loads:     make(map[string]float64),
-		tolerance: tolerance,
+		cells:      slices.Clone(cells),
+		ledCells:   make(map[string][]*CellLeadership),
+		workByNode: make(map[string]float64),
+		getCost:    getCost,
+		tolerance:  tolerance,
 	}
 	for i := range planner.cells {
-		planner.assign(&planner.cells[i], cells[i].Leader)
+		planner.assignLeader(&planner.cells[i], cells[i].Leader)
 		for _, voter := range cells[i].Voters {
-			planner.loads[voter] += cells[i].VoterWeight
+			planner.workByNode[voter] += cells[i].Work.Voter
 		}
 	}
 	for pass, improved := 0, true; improved && pass < maxLeaderPasses; pass++ {
 		improved = false
 		for i := range planner.cells {
-			improved = planner.improve(&planner.cells[i]) || improved
+			improved = planner.reduceLeaderLoad(&planner.cells[i]) || improved
 		}
 	}
 	for i, planned := range planner.cells {
@@ -66,31 +66,36 @@ func planTransfers(cells []CellLeadership, tolerance float64) (transfers []Leade
 }
 
 type leaderPlanner struct {
-	cells     []CellLeadership
-	ledCells  map[string][]*CellLeadership
-	loads     map[string]float64
-	tolerance float64
+	cells      []CellLeadership
+	ledCells   map[string][]*CellLeadership
+	workByNode map[string]float64
+	getCost    func(node string) float64
+	tolerance  float64
 }
 
-// improve transfers cell if that leaves every node involved below the present
+func (p *leaderPlanner) predictLoad(node string, addedWork float64) float64 {
+	return (p.workByNode[node] + addedWork) * p.getCost(node)
+}
+
+// reduceLeaderLoad transfers cell if that leaves every node involved below the present
 // load of its leader, if need be by also transferring a cell of the new leader.
-func (p *leaderPlanner) improve(cell *CellLeadership) bool {
-	loadLimit := p.loads[cell.Leader] * (1 - p.tolerance)
-	if cell.Leader == "" || cell.Weight <= 0 {
+func (p *leaderPlanner) reduceLeaderLoad(cell *CellLeadership) bool {
+	loadLimit := p.predictLoad(cell.Leader, 0) * (1 - p.tolerance)
+	if cell.Leader == "" || cell.Work.Leader <= 0 {
 		return false
 	}
 	if target := p.findTarget(cell, loadLimit); target != "" {
-		p.transfer(cell, target)
+		p.transferLeader(cell, target)
 		return true
 	}
-	for _, voter := range cell.HealthyVoters {
+	for _, voter := range cell.Candidates {
 		for _, displaced := range p.ledCells[voter] {
-			if voter == cell.Leader || p.loads[voter]+cell.Weight-displaced.Weight >= loadLimit {
+			if voter == cell.Leader || p.predictLoad(voter, cell.Work.Leader-displaced.Work.Leader) >= loadLimit {
 				continue
 			}
 			if target := p.findTarget(displaced, loadLimit); target != "" {
-				p.transfer(displaced, target)
-				p.transfer(cell, voter)
+				p.transferLeader(displaced, target)
+				p.transferLeader(cell, voter)
 				return true
 			}
 		}
@@ -100,22 +105,22 @@ func (p *leaderPlanner) improve(cell *CellLeadership) bool {
 
 // findTarget returns the least loaded follower that could lead cell below loadLimit, or "".
 func (p *leaderPlanner) findTarget(cell *CellLeadership, loadLimit float64) (target string) {
-	for _, voter := range cell.HealthyVoters {
-		if load := p.loads[voter] + cell.Weight; voter != cell.Leader && load < loadLimit {
+	for _, voter := range cell.Candidates {
+		if load := p.predictLoad(voter, cell.Work.Leader); voter != cell.Leader && load < loadLimit {
 			target, loadLimit = voter, load
 		}
 	}
 	return target
 }
 
-func (p *leaderPlanner) transfer(cell *CellLeadership, target string) {
-	p.loads[cell.Leader] -= cell.Weight
+func (p *leaderPlanner) transferLeader(cell *CellLeadership, target string) {
+	p.workByNode[cell.Leader] -= cell.Work.Leader
 	p.ledCells[cell.Leader] = slices.DeleteFunc(p.ledCells[cell.Leader], func(led *CellLeadership) bool { return led == cell })
-	p.assign(cell, target)
+	p.assignLeader(cell, target)
 }
 
-func (p *leaderPlanner) assign(cell *CellLeadership, node string) {
+func (p *leaderPlanner) assignLeader(cell *CellLeadership, node string) {
 	cell.Leader = node
-	p.loads[node] += cell.Weight
+	p.workByNode[node] += cell.Work.Leader
 	p.ledCells[node] = append(p.ledCells[node], cell)
 }

@@ -4,7 +4,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/routing"
 )
+
+func getEqualCost(string) float64 { return 1 }
+
+func newLeadership(id routing.CellID, leader string, candidates []string, work float64) CellLeadership {
+	return CellLeadership{ID: id, Leader: leader, Candidates: candidates, Work: Work{Leader: work}}
+}
 
 func TestPlanLeaderTransfers(t *testing.T) {
 	voters := []string{"a", "b"}
@@ -13,28 +21,44 @@ func TestPlanLeaderTransfers(t *testing.T) {
 		expected []LeaderTransfer
 	}{
 		"leaves a hot cell alone on its node": {
-			[]CellLeadership{{1, "a", voters, 10, 0, nil}, {2, "a", voters, 1, 0, nil}, {3, "b", voters, 1, 0, nil}},
+			[]CellLeadership{
+				newLeadership(1, "a", voters, 10),
+				newLeadership(2, "a", voters, 1),
+				newLeadership(3, "b", voters, 1),
+			},
 			[]LeaderTransfer{{2, "a", "b"}},
 		},
 		"ignores a small gain": {
-			[]CellLeadership{{1, "a", voters, 1.05, 0, nil}, {2, "a", voters, 1, 0, nil}, {3, "b", voters, 1, 0, nil}}, nil,
+			[]CellLeadership{
+				newLeadership(1, "a", voters, 1.05),
+				newLeadership(2, "a", voters, 1),
+				newLeadership(3, "b", voters, 1),
+			}, nil,
 		},
 		"uses only healthy voters": {
-			[]CellLeadership{{1, "a", []string{"a"}, 1, 0, nil}, {2, "a", []string{"a"}, 1, 0, nil}, {3, "", voters, 1, 0, nil}}, nil,
+			[]CellLeadership{
+				newLeadership(1, "a", []string{"a"}, 1),
+				newLeadership(2, "a", []string{"a"}, 1),
+				newLeadership(3, "", voters, 1),
+			}, nil,
 		},
 		"displaces another cell": {
-			[]CellLeadership{{1, "a", voters, 1, 0, nil}, {2, "a", voters, 1, 0, nil}, {3, "b", []string{"b", "c"}, 1, 0, nil}},
+			[]CellLeadership{
+				newLeadership(1, "a", voters, 1),
+				newLeadership(2, "a", voters, 1),
+				newLeadership(3, "b", []string{"b", "c"}, 1),
+			},
 			[]LeaderTransfer{{1, "a", "b"}, {3, "b", "c"}},
 		},
 	} {
-		require.Equal(t, test.expected, PlanLeaderTransfers(test.cells), name)
+		require.Equal(t, test.expected, PlanLeaderTransfers(test.cells, getEqualCost), name)
 	}
 }
 
 func TestPlanLeaderTransfers_RelievesFollowersOfBusyCell(t *testing.T) {
 	actual := PlanLeaderTransfers([]CellLeadership{
-		{ID: 1, Leader: "a", Weight: 1, Voters: []string{"a", "b", "c"}, VoterWeight: 5},
-		{ID: 2, Leader: "b", Weight: 1, HealthyVoters: []string{"b", "c", "d"}},
-	})
+		{ID: 1, Leader: "a", Work: Work{Leader: 1, Voter: 5}, Voters: []string{"a", "b", "c"}},
+		{ID: 2, Leader: "b", Work: Work{Leader: 1}, Candidates: []string{"b", "c", "d"}},
+	}, getEqualCost)
 	require.Equal(t, []LeaderTransfer{{Cell: 2, From: "b", To: "d"}}, actual)
 }

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -53,10 +52,16 @@ func (l *Layout) scoreNodes(cell *cellState, source *nodeState) {
 	})
 }
 
+// ReplicaMove moves the replica of a cell between two nodes.
+type ReplicaMove struct {
+	Cell     routing.CellID
+	From, To string
+}
+
 // FindRebalance moves one replica between accepting nodes, and reports whether
 // any move is an improvement. A move restores the rack rule, reduces excess overlap,
 // or evens out the replica counts without adding overlap, so repeated calls come to an end.
-func (l *Layout) FindRebalance() (cell routing.CellID, from, to string, found bool) {
+func (l *Layout) FindRebalance() (move ReplicaMove, found bool) {
 	sources := slices.DeleteFunc(slices.Clone(l.nodes), func(node *nodeState) bool { return !node.Accepting })
 	slices.SortStableFunc(sources, func(a, b *nodeState) int { return cmp.Compare(len(b.cells), len(a.cells)) })
 	for _, source := range sources {
@@ -64,11 +69,11 @@ func (l *Layout) FindRebalance() (cell routing.CellID, from, to string, found bo
 		for _, hosted := range source.cells {
 			if target := l.findBetterNode(hosted, source, lowestCount); target != nil {
 				moveReplica(hosted, source, target)
-				return hosted.ID, source.Name, target.Name, true
+				return ReplicaMove{hosted.ID, source.Name, target.Name}, true
 			}
 		}
 	}
-	return 0, "", "", false
+	return ReplicaMove{}, false
 }
 
 func (l *Layout) findBetterNode(cell *cellState, source *nodeState, lowestCount int) *nodeState {
@@ -76,16 +81,19 @@ func (l *Layout) findBetterNode(cell *cellState, source *nodeState, lowestCount 
 		return nil
 	}
 	if l.countReplicasByRack(cell, source)[source.rackID] >= l.getMinoritySize() {
-		return l.chooseNode(cell, source, math.MaxInt)
+		return l.chooseNode(cell, source, anyLoad)
 	}
 	sourceCount := len(source.cells)
 	if sourceCount > lowestCount+1 {
-		if target := l.chooseNode(cell, source, sourceCount-1); target != nil && target.penalty <= source.penalty {
+		target := l.chooseNode(cell, source, nodeCriteria{sourceCount - 1, acceptablePeakLoad, acceptablePeakLoad})
+		if target != nil && target.penalty <= source.penalty {
 			return target
 		}
 	}
-	if l.scoreNodes(cell, source); source.penalty > 0 {
-		if target := l.chooseNode(cell, source, sourceCount+1); target != nil && target.penalty < source.penalty {
+	l.scoreNodes(cell, source)
+	if source.penalty > 0 {
+		target := l.chooseNode(cell, source, nodeCriteria{sourceCount + 1, acceptablePeakLoad, acceptablePeakLoad})
+		if target != nil && target.penalty < source.penalty {
 			return target
 		}
 	}
@@ -102,14 +110,16 @@ func (l *Layout) reduceOverlap() {
 		previousCount = stepCount
 		for _, cell := range l.cells {
 			for _, source := range slices.Clone(cell.members) {
-				if l.scoreNodes(cell, source); source.penalty == 0 {
+				l.scoreNodes(cell, source)
+				if source.penalty == 0 {
 					continue
 				}
-				if stepCount++; stepCount > maxSearchSteps {
+				stepCount++
+				if stepCount > maxSearchSteps {
 					return
 				}
 				// Skipping moves at random keeps a cell from undoing each of its own.
-				target := l.chooseNode(cell, source, math.MaxInt)
+				target := l.chooseNode(cell, source, anyLoad)
 				if target != nil && target.penalty < source.penalty+l.random.IntN(2) {
 					moveReplica(cell, source, target)
 				}

@@ -27,7 +27,7 @@ func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]Cell, error) {
 	}
 	layout.reduceOverlap()
 	for found := true; found; {
-		_, _, _, found = layout.FindRebalance()
+		_, found = layout.FindRebalance()
 	}
 	cells := layout.Cells()
 	spreadLeaders(cells)
@@ -38,9 +38,10 @@ func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]Cell, error) {
 func spreadLeaders(cells []Cell) {
 	leaderships := make([]CellLeadership, len(cells))
 	for i, cell := range cells {
-		leaderships[i] = CellLeadership{ID: cell.ID, Leader: cell.Nodes[0], HealthyVoters: cell.Nodes, Weight: 1}
+		leaderships[i] = CellLeadership{ID: cell.ID, Leader: cell.Nodes[0], Candidates: cell.Nodes}
+		leaderships[i].Work.Leader = 1
 	}
-	for _, transfer := range planTransfers(leaderships, 0) {
+	for _, transfer := range planTransfers(leaderships, func(string) float64 { return 1 }, 0) {
 		nodes := cells[transfer.Cell-1].Nodes
 		index := slices.Index(nodes, transfer.To)
 		nodes[0], nodes[index] = nodes[index], nodes[0]

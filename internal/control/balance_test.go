@@ -1,0 +1,130 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/capacity"
+	"github.com/vokara/cellindex/internal/control/controltest"
+	"github.com/vokara/cellindex/internal/control/placement"
+)
+
+var (
+	quarterTopology = topology{nodeCount: 12, rackCount: 6, cellCount: 32}
+	standardMachine = controltest.Machine{CoreCount: 4, CoreSpeed: 1}
+)
+
+// startLoad gives every node standardMachine, and every data cell callsPerSecond.
+func (r *testRegion) startLoad(callsPerSecond float64) {
+	r.SetMachine(standardMachine, r.ListNodeNames()...)
+	time.Sleep(time.Minute)
+	for index := range r.cellCount {
+		r.SetCallRate(routing.CellID(index+1), callsPerSecond)
+	}
+}
+
+func (r *testRegion) getMaxDemand() (maxDemand float64) {
+	for _, name := range r.ListNodeNames() {
+		if r.DescribeNode(name).Running {
+			maxDemand = max(maxDemand, r.GetDemand(name))
+		}
+	}
+	return maxDemand
+}
+
+// countActions returns the transfers and copies of the next period.
+func (r *testRegion) countActions(period time.Duration) (transferCount, copyCount int) {
+	before := r.Statistics()
+	time.Sleep(period)
+	after := r.Statistics()
+	transferCount, copyCount = after.TransferCount-before.TransferCount, after.CopyCount-before.CopyCount
+	r.t.Logf("%v: %d transfers, %d copies, highest demand %.2f", period, transferCount, copyCount, r.getMaxDemand())
+	return transferCount, copyCount
+}
+
+// requireNoOscillation allows a rare action, because the measurements are noisy.
+func (r *testRegion) requireNoOscillation() {
+	r.countActions(2 * time.Minute)
+	transferCount, copyCount := r.countActions(3 * time.Minute)
+	require.LessOrEqual(r.t, transferCount, 3)
+	require.LessOrEqual(r.t, copyCount, 1)
+}
+
+func TestLeadersLeaveSlowMachinesAndHotNodesWithinSeconds(t *testing.T) {
+	runInRegion(t, quarterTopology, func(t *testing.T, r *testRegion) {
+		r.startLoad(2000)
+		r.SetMachine(controltest.Machine{CoreCount: 4, CoreSpeed: 0.5}, r.ListNodeNames("rack-1", "rack-2")...)
+		r.SetCallRate(1, 11_000)
+		r.countActions(0)
+		require.Greater(t, r.getMaxDemand(), 1.0)
+		r.countActions(10 * time.Second)
+		require.Less(t, r.getMaxDemand(), 0.9)
+		r.requireNoOscillation()
+		require.Less(t, r.getMaxDemand(), 0.9)
+	})
+}
+
+func TestLeadersLeaveAMachineThatAnotherProcessSaturatesUnlessPaused(t *testing.T) {
+	runInRegion(t, quarterTopology, func(t *testing.T, r *testRegion) {
+		r.startLoad(2300)
+		r.requireNoOscillation()
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		r.SetMachine(controltest.Machine{CoreCount: 4, CoreSpeed: 1, ExternalUtilization: 0.7}, "node-07")
+		transferCount, copyCount := r.countActions(time.Minute)
+		require.Zero(t, transferCount+copyCount)
+		require.Greater(t, r.getMaxDemand(), 1.0)
+
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(false)})
+		r.countActions(3 * time.Second)
+		require.Less(t, r.getMaxDemand(), 0.95)
+		r.requireNoOscillation()
+	})
+}
+
+func TestReplicasOfAHotCellMoveToTheStrongestNodes(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 24, rackCount: 6, cellCount: 12}, func(t *testing.T, r *testRegion) {
+		r.startLoad(300)
+		r.SetMachine(controltest.Machine{CoreCount: 1, CoreSpeed: 1}, r.ListNodeNames()...)
+		strong := subtract(r.ListNodeNames()[17:], union(r.listFirstCellVoters(), nil))
+		r.SetMachine(standardMachine, strong...)
+		r.SetCallRate(1, 10_000)
+		r.countActions(45 * time.Second)
+		require.Subset(t, strong, r.listFirstCellVoters())
+		r.requireNoOscillation()
+
+		r.StopNodes(r.ListNodeNames(r.DescribeNode(r.ListCells()[1].Leader).Rack)...)
+		r.countActions(time.Second)
+		require.Less(t, r.getMaxDemand(), 1.0)
+	})
+}
+
+func TestRefusedTransfersBackOff(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 12}, func(t *testing.T, r *testRegion) {
+		r.SetMachine(controltest.Machine{IsRefusedAsLeader: true}, "node-06")
+		r.StopNodes("node-06")
+		time.Sleep(time.Second)
+		r.startNodes("node-06")
+		attemptCount, _ := r.countActions(2 * time.Minute)
+		require.Positive(t, attemptCount)
+		attemptCount, _ = r.countActions(3 * time.Minute)
+		require.LessOrEqual(t, attemptCount, 4)
+	})
+}
+
+func TestLeaderBalancerCountsTheWorkOfRunningMovesAtTheirDestination(t *testing.T) {
+	l := newMoveLeader(t)
+	bucket := &peerpb.BucketLoad{Bucket: &peerpb.BucketSize{Account: "a", Name: "b"}, WritesPerSecond: 100}
+	load := &peerpb.CellLoad{BusiestBuckets: []*peerpb.BucketLoad{bucket}}
+	l.findCell(1).Leader = &peerpb.ReplicaReport{Cell: &peerpb.CellReport{Load: load}}
+	l.state.Moves = []*cellindexv1.Move{
+		{State: cellindexv1.Move_COPYING, Account: "a", Bucket: "b", Source: "cell-001", Destination: "cell-002"},
+		{State: cellindexv1.Move_SUCCEEDED, Account: "a", Bucket: "b", Source: "cell-001", Destination: "cell-003"},
+	}
+	expected := map[string]placement.Work{"cell-002": capacity.EstimateBucketWork(bucket)}
+	require.Equal(t, expected, l.leaders.sumIncomingWork())
+}

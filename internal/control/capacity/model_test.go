@@ -1,0 +1,44 @@
+package capacity
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+func newReports(addressFormat string, nodeCount int) status.Reports {
+	reports := status.Reports{}
+	for index := range nodeCount {
+		name := fmt.Sprint("node-", index)
+		machine := &peerpb.MachineReport{CoreCount: 32, CoreSpeed: 1, MemoryBytes: 96 << 30}
+		reports[name] = &peerpb.NodeReport{Name: name, Address: fmt.Sprintf(addressFormat, index+1), Machine: machine}
+	}
+	return reports
+}
+
+func TestNodesOfOneMachineHaveEqualCostsWhateverTheyMeasure(t *testing.T) {
+	for addressFormat, expectedRatio := range map[string]float64{"127.0.0.%d:1": 1, "host:%d": 1, "host-%d:1": 10} {
+		reports := newReports(addressFormat, 3)
+		reports["node-0"].Machine.Utilization, reports["node-0"].Machine.CoreSpeed = 1, 0.5
+		var model Model
+		model.Update(nil, reports, time.Now())
+		require.InDelta(t, expectedRatio, model.GetNodeCost("node-0")/model.GetNodeCost("node-1"), 0.001, addressFormat)
+		require.Equal(t, expectedRatio != 1, model.HasSeveralMachines(), addressFormat)
+	}
+}
+
+func TestNodesOfOneMachineShareItsReplicaLimit(t *testing.T) {
+	require.Equal(t, maxReplicasPerNode, GetReplicaLimits(newReports("host-%d:1", 8))["node-0"])
+	require.Equal(t, 128, GetReplicaLimits(newReports("host:%d", 8))["node-0"])
+}
+
+func TestListingsCostMoreThanTheSameNumberOfGets(t *testing.T) {
+	gets := &peerpb.CellLoad{ReadsPerSecond: 3600, ReadCores: 3600 * 10e-6}
+	listings := &peerpb.CellLoad{ReadsPerSecond: 3600, ReadCores: 3600 * 900e-6}
+	require.Greater(t, EstimateCellWork(listings, 3).Leader, 10*EstimateCellWork(gets, 3).Leader)
+}

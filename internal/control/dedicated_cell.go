@@ -1,0 +1,99 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/balancer"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+// A region has at most one dedicated cell per cellsPerDedicatedCell cells, and at least one.
+const cellsPerDedicatedCell = 8
+
+// startDedicatedCell adds a cell for a bucket of source, on the nodes with the most
+// headroom. As an operation, it can be listed, paused and canceled.
+func (r *resizer) startDedicatedCell(ctx context.Context, source *status.Cell, bucket balancer.Bucket) error {
+	limit := max(1, len(r.listDataCells())/cellsPerDedicatedCell)
+	if countDedicatedCells(r.routingMap) >= limit {
+		return fmt.Errorf("the region has its limit of %d dedicated cells", limit)
+	}
+	layout := r.newPlanner().dataLayout
+	if err := layout.CheckCapacity(1); err != nil {
+		return err
+	}
+	recordShare := min(1, bucket.Usage[balancer.Records]/float64(max(1, source.Leader.Cell.Contents.RecordCount)))
+	sizeBytes, id := int64(recordShare*float64(source.Status.DiskBytes)), routing.CellID(r.state.NextCellId)
+	nodes, err := layout.PlaceBusyCell(id, sizeBytes, estimateBucketWork(source, bucket.Account, bucket.Name))
+	if err != nil {
+		return err
+	}
+	if len(union(nodes, source.Status.Voters)) == len(nodes) {
+		return fmt.Errorf("a new cell would have the nodes of %s", source.ID)
+	}
+	operation := &cellindexv1.Operation{
+		Id:        "hot-bucket-" + strings.ToLower(rand.Text()[:10]),
+		Kind:      cellindexv1.Operation_ADD_CELLS,
+		State:     cellindexv1.Operation_RUNNING,
+		StartTime: timestamppb.Now(),
+		Account:   bucket.Account,
+		Bucket:    bucket.Name,
+	}
+	return r.commitCellAddition(ctx, operation, &cellindexv1.RoutingCell{Id: uint32(id), Nodes: nodes})
+}
+
+// countDedicatedCells counts the cells that own no more than single buckets.
+func countDedicatedCells(routingMap *routing.Map) int {
+	ownsWideSpan := map[routing.CellID]bool{}
+	for route := range routingMap.Routes() {
+		if route.Span != routing.SingleKeySpan(route.Span.First) {
+			ownsWideSpan[route.Cell] = true
+		}
+	}
+	return len(routingMap.DataCells()) - len(ownsWideSpan)
+}
+
+// fillDedicatedCell makes one attempt to move the bucket of operation to cell id. A
+// failure cancels the operation, so that it cannot block those of operators.
+func (r *resizer) fillDedicatedCell(ctx context.Context, operation *cellindexv1.Operation, id routing.CellID) error {
+	key := r.routingMap.Hasher().Key(operation.Account, operation.Bucket)
+	index := slices.IndexFunc(r.state.Moves, func(move *cellindexv1.Move) bool { return move.Reason == operation.Id })
+	finalState, doneCount := cellindexv1.Operation_CANCELED, uint32(0)
+	switch {
+	case r.routingMap.Lookup(key).Cell == id:
+		finalState, doneCount = cellindexv1.Operation_SUCCEEDED, 1
+	case index >= 0 && !isMoveRunning(r.state.Moves[index]):
+	case !r.canMoveSpans(r.findCell(id)) || !isHealthy(r.findCell(id)) || r.mover.countFreeMoveSlots() <= 0:
+		return nil
+	default:
+		err := r.mover.startMove(ctx, &cellindexv1.Move{
+			Span:           routing.SingleKeySpan(key).Proto(),
+			Account:        operation.Account,
+			Bucket:         operation.Bucket,
+			Destination:    id.String(),
+			BytesPerSecond: balancerBytesPerSecond,
+			Reason:         operation.Id,
+		})
+		if err == nil || errors.Is(err, errNotLeading) {
+			return err
+		}
+		r.Logger.Warn("failed to move a hot bucket to its cell", "operation", operation.Id, "error", err)
+	}
+	return r.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		finished := findOperation(state.Operations, operation.Id)
+		finished.State, finished.DoneCount = finalState, doneCount
+	})
+}
+
+func isHealthy(cell *status.Cell) bool {
+	return cell.Status.Health == cellindexv1.Health_HEALTH_HEALTHY
+}
