@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -43,7 +42,18 @@ func (h contentHeaders) convert() *cellindexv1.SystemMetadata {
 	}
 }
 
-func convertStorageClass[T ~string](stored string) T { return T(cmp.Or(stored, "STANDARD")) }
+const (
+	defaultStorageClass = "STANDARD"
+	nullVersionID       = "null"
+)
+
+// omitNullVersion returns the version ID of a write's response, where S3 never sends "null".
+func omitNullVersion(versionID string) string {
+	if versionID == nullVersionID {
+		return ""
+	}
+	return versionID
+}
 
 func convertTags(tags map[string]string) (converted []*cellindexv1.Tag) {
 	for _, key := range slices.Sorted(maps.Keys(tags)) {

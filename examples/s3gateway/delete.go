@@ -1,43 +1,100 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/xml"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-// errUnsupportedCondition keeps a deletion from ignoring a size or time condition.
-var errUnsupportedCondition = convertError(cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
-	"a deletion can be conditional on the ETag, but not on the size or modification time"))
-
-func (g *gateway) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
-	if input.IfMatchSize != nil || input.IfMatchLastModifiedTime != nil {
-		return nil, errUnsupportedCondition
+// convertDeletion maps a time condition, which has whole seconds, to the milliseconds of
+// the version that satisfies it. The index then checks that this version is still there.
+func (g *gateway) convertDeletion(
+	ctx context.Context, bucket string, object types.ObjectIdentifier,
+) (*cellindexv1.ObjectIdentifier, error) {
+	converted := &cellindexv1.ObjectIdentifier{
+		Key: aws.ToString(object.Key), VersionId: aws.ToString(object.VersionId), IfMatchSize: object.Size,
 	}
-	response, err := g.index.DeleteObject(ctx, &cellindexv1.DeleteObjectRequest{
-		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key,
-		VersionId: aws.ToString(input.VersionId), IfMatch: aws.ToString(input.IfMatch),
+	if object.ETag != nil {
+		converted.IfMatch = cmp.Or(*object.ETag, `""`)
+	}
+	if object.LastModifiedTime == nil {
+		return converted, nil
+	}
+	converted.IfMatchLastModifiedMs = new(object.LastModifiedTime.UnixMilli())
+	stored, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+		Account: g.getAccount(ctx), Bucket: bucket, Key: converted.Key, VersionId: converted.VersionId,
 	})
-	return &s3.DeleteObjectOutput{VersionId: omitZero(response.GetVersionId()), DeleteMarker: omitZero(response.GetDeleteMarker())}, convertError(err)
+	if cellindexv1.AsError(err).GetOutcome() == cellindexv1.Error_REJECTED {
+		return converted, nil // The deletion meets the same state.
+	}
+	if err == nil && convertTime(stored.Object.LastModifiedMs).Unix() == object.LastModifiedTime.Unix() {
+		converted.IfMatchLastModifiedMs = &stored.Object.LastModifiedMs
+	}
+	return converted, convertError(err)
 }
 
-func (g *gateway) DeleteObjects(ctx context.Context, input *s3.DeleteObjectsInput) (output s3response.DeleteResult, err error) {
-	request := &cellindexv1.DeleteObjectsRequest{Account: g.getAccount(ctx), Bucket: *input.Bucket}
-	for _, object := range input.Delete.Objects {
-		if object.Size != nil || object.LastModifiedTime != nil {
-			return output, errUnsupportedCondition
+// deleteObjects returns one result for each of objects. As in S3, only an ETag
+// condition on the current version fails if there is nothing to delete.
+func (g *gateway) deleteObjects(
+	ctx context.Context, bucket string, objects ...types.ObjectIdentifier,
+) ([]*cellindexv1.DeleteResult, error) {
+	request := &cellindexv1.DeleteObjectsRequest{Account: g.getAccount(ctx), Bucket: bucket}
+	for _, object := range objects {
+		converted, err := g.convertDeletion(ctx, bucket, object)
+		if err != nil {
+			return nil, err
 		}
-		request.Objects = append(request.Objects, &cellindexv1.ObjectIdentifier{
-			Key: aws.ToString(object.Key), VersionId: aws.ToString(object.VersionId), IfMatch: aws.ToString(object.ETag),
-		})
+		request.Objects = append(request.Objects, converted)
 	}
 	response, err := g.index.DeleteObjects(ctx, request)
-	for _, result := range response.GetResults() {
+	for i, result := range response.GetResults() {
+		reason := result.Error.GetReason()
+		if reason == cellindexv1.Error_NO_SUCH_VERSION ||
+			(reason == cellindexv1.Error_NO_SUCH_KEY && objects[i].ETag == nil) {
+			result.Error = nil
+		}
+	}
+	return response.GetResults(), convertError(err)
+}
+
+func (g *gateway) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
+	results, err := g.deleteObjects(ctx, *input.Bucket, types.ObjectIdentifier{
+		Key:              input.Key,
+		VersionId:        input.VersionId,
+		ETag:             omitZero(getConditions(ctx).ifMatch),
+		Size:             input.IfMatchSize,
+		LastModifiedTime: input.IfMatchLastModifiedTime,
+	})
+	if err != nil {
+		return nil, err
+	}
+	result := results[0]
+	if result.Error != nil {
+		return nil, describeError(result.Error)
+	}
+	return &s3.DeleteObjectOutput{
+		VersionId:    omitZero(cmp.Or(result.DeleteMarkerVersionId, result.VersionId)),
+		DeleteMarker: omitZero(result.DeleteMarker),
+	}, nil
+}
+
+func (g *gateway) DeleteObjects(
+	ctx context.Context, input *s3.DeleteObjectsInput,
+) (output s3response.DeleteResult, _ error) {
+	var requested s3response.DeleteObjects
+	if err := xml.Unmarshal(getConditions(ctx).deleteDocument, &requested); err != nil {
+		return output, s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	results, err := g.deleteObjects(ctx, *input.Bucket, requested.Objects...)
+	for _, result := range results {
 		if result.Error != nil {
 			failure := describeError(result.Error)
 			output.Error = append(output.Error, types.Error{
@@ -50,5 +107,5 @@ func (g *gateway) DeleteObjects(ctx context.Context, input *s3.DeleteObjectsInpu
 			DeleteMarker: omitZero(result.DeleteMarker), DeleteMarkerVersionId: omitZero(result.DeleteMarkerVersionId),
 		})
 	}
-	return output, convertError(err)
+	return output, err
 }

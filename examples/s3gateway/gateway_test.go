@@ -22,7 +22,9 @@ func TestOperations(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness){
 		"Accounts": testAccounts, "Objects": testObjects, "Conditions": testConditions, "Listings": testListings,
 		"Versions": testVersions, "Multipart": testMultipart, "CrashBeforeKnownOutcome": testCrashBeforeKnownOutcome,
-		"UnknownLocation": testUnknownLocation,
+		"UnknownLocation": testUnknownLocation, "ListingDocuments": testListingDocuments,
+		"ConditionalDeletes": testConditionalDeletes, "S3Responses": testS3Responses,
+		"ConditionalCompletion": testConditionalCompletion,
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := *shared
@@ -85,7 +87,6 @@ func testConditions(t *testing.T, h *harness) {
 	requireResult(h.putObject("k", "C", s3.PutObjectInput{IfMatch: etag}))(t)
 	require.Equal(t, "PreconditionFailed", getErrorCode(h.readObject("k", s3.GetObjectInput{IfMatch: etag})))
 	require.Equal(t, "PreconditionFailed", getErrorCode(h.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: testBucket, Key: new("k"), IfMatch: etag})))
-	require.Equal(t, "NotImplemented", getErrorCode(h.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: testBucket, Key: new("k"), IfMatchSize: new(int64(1))})))
 	batch := &s3.DeleteObjectsInput{Bucket: testBucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("k"), ETag: etag}}}}
 	require.Equal(t, "PreconditionFailed", *requireResult(h.s3.DeleteObjects(t.Context(), batch))(t).Errors[0].Code)
 	require.Equal(t, "C", requireResult(h.readObject("k", s3.GetObjectInput{}))(t))

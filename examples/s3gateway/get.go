@@ -60,6 +60,9 @@ func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (
 		VersionId: aws.ToString(input.VersionId), PartNumber: aws.ToInt32(input.PartNumber),
 	})
 	if failure := cellindexv1.AsError(err); failure != nil {
+		if failure.Reason == cellindexv1.Error_NO_SUCH_KEY && !failure.DeleteMarker {
+			getExchange(ctx).Response.Header.Set("x-amz-delete-marker", "false")
+		}
 		return selection{}, &s3.GetObjectOutput{DeleteMarker: omitZero(failure.DeleteMarker), VersionId: omitZero(failure.VersionId)}, convertError(err)
 	}
 	selected := selection{objectVersion: objectVersion{*input.Bucket, response.Object}}
@@ -71,7 +74,15 @@ func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (
 	} else {
 		selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(selected.Size, aws.ToString(input.Range))
 	}
-	return selected, selected.buildHeaders(), cmp.Or(conditionErr, err)
+	headers := selected.buildHeaders()
+	if selected.VersionId == nullVersionID {
+		bucket, bucketErr := g.getBucket(ctx, *input.Bucket)
+		if bucket.GetVersioning() == cellindexv1.Bucket_UNVERSIONED {
+			headers.VersionId = nil
+		}
+		err = cmp.Or(err, bucketErr)
+	}
+	return selected, headers, cmp.Or(conditionErr, err)
 }
 
 func (s selection) buildHeaders() *s3.GetObjectOutput {

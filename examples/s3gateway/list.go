@@ -1,90 +1,145 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/xml"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3response"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-func (g *gateway) ListObjects(ctx context.Context, input *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
-	page, err := g.index.ListObjects(ctx, &cellindexv1.ListObjectsRequest{
-		Account: g.getAccount(ctx), Bucket: *input.Bucket, Prefix: aws.ToString(input.Prefix), Delimiter: aws.ToString(input.Delimiter),
-		MaxKeys: input.MaxKeys, StartAfter: aws.ToString(input.Marker),
+// Each listing returns an empty result to versitygw, and replaces its document.
+
+func (g *gateway) ListObjects(
+	ctx context.Context, input *s3.ListObjectsInput,
+) (empty s3response.ListObjectsResult, _ error) {
+	encoder := g.newListingEncoder(ctx)
+	document, page, err := g.listObjects(ctx, encoder, &s3.ListObjectsV2Input{
+		Bucket:     input.Bucket,
+		Prefix:     input.Prefix,
+		Delimiter:  input.Delimiter,
+		MaxKeys:    input.MaxKeys,
+		StartAfter: input.Marker,
 	})
 	if err != nil {
-		return s3response.ListObjectsResult{}, convertError(err)
+		return empty, err
 	}
-	return s3response.ListObjectsResult{
-		Name: input.Bucket, Prefix: input.Prefix, Delimiter: input.Delimiter, MaxKeys: input.MaxKeys, Marker: input.Marker,
-		Contents: convertObjects(page.Objects), CommonPrefixes: convertPrefixes(page.CommonPrefixes),
-		IsTruncated: &page.IsTruncated, NextMarker: omitZero(page.NextMarker),
-	}, nil
+	document.Marker = encoder.encodeKey(aws.ToString(input.Marker))
+	document.NextMarker = encoder.encodeOptionalKey(page.NextMarker)
+	return empty, replaceDocument(ctx, document)
 }
 
-func (g *gateway) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
-	page, err := g.index.ListObjects(ctx, &cellindexv1.ListObjectsRequest{
-		Account: g.getAccount(ctx), Bucket: *input.Bucket, Prefix: aws.ToString(input.Prefix), Delimiter: aws.ToString(input.Delimiter),
-		MaxKeys: input.MaxKeys, StartAfter: aws.ToString(input.StartAfter), ContinuationToken: aws.ToString(input.ContinuationToken),
-	})
-	if err != nil {
-		return s3response.ListObjectsV2Result{}, convertError(err)
+func (g *gateway) ListObjectsV2(
+	ctx context.Context, input *s3.ListObjectsV2Input,
+) (empty s3response.ListObjectsV2Result, _ error) {
+	encoder := g.newListingEncoder(ctx)
+	if !aws.ToBool(input.FetchOwner) {
+		encoder.owner = nil
 	}
-	return s3response.ListObjectsV2Result{
-		Name: input.Bucket, Prefix: input.Prefix, Delimiter: input.Delimiter, MaxKeys: input.MaxKeys,
-		StartAfter: input.StartAfter, ContinuationToken: input.ContinuationToken,
-		Contents: convertObjects(page.Objects), CommonPrefixes: convertPrefixes(page.CommonPrefixes),
-		KeyCount:    new(int32(len(page.Objects) + len(page.CommonPrefixes))),
-		IsTruncated: &page.IsTruncated, NextContinuationToken: omitZero(page.NextContinuationToken),
-	}, nil
+	document, page, err := g.listObjects(ctx, encoder, input)
+	if err != nil {
+		return empty, err
+	}
+	if getExchange(ctx).QueryArgs().Has("continuation-token") {
+		document.ContinuationToken = input.ContinuationToken
+	}
+	document.NextContinuationToken = omitZero(page.NextContinuationToken)
+	document.StartAfter = encoder.encodeOptionalKey(aws.ToString(input.StartAfter))
+	document.KeyCount = new(int32(len(page.Objects) + len(page.CommonPrefixes)))
+	return empty, replaceDocument(ctx, document)
 }
 
-func (g *gateway) ListObjectVersions(ctx context.Context, input *s3.ListObjectVersionsInput) (s3response.ListVersionsResult, error) {
-	page, err := g.index.ListObjectVersions(ctx, &cellindexv1.ListObjectVersionsRequest{
-		Account: g.getAccount(ctx), Bucket: *input.Bucket, Prefix: aws.ToString(input.Prefix), Delimiter: aws.ToString(input.Delimiter),
-		MaxKeys: input.MaxKeys, KeyMarker: aws.ToString(input.KeyMarker), VersionIdMarker: aws.ToString(input.VersionIdMarker),
-	})
+// listObjects returns the part of the document that both versions of the listing share.
+func (g *gateway) listObjects(
+	ctx context.Context, encoder listingEncoder, input *s3.ListObjectsV2Input,
+) (*listingDocument, *cellindexv1.ListObjectsResponse, error) {
+	request := &cellindexv1.ListObjectsRequest{
+		Account:           g.getAccount(ctx),
+		Bucket:            *input.Bucket,
+		Prefix:            aws.ToString(input.Prefix),
+		Delimiter:         aws.ToString(input.Delimiter),
+		MaxKeys:           input.MaxKeys,
+		StartAfter:        aws.ToString(input.StartAfter),
+		ContinuationToken: aws.ToString(input.ContinuationToken),
+	}
+	page, err := g.index.ListObjects(ctx, request)
 	if err != nil {
-		return s3response.ListVersionsResult{}, convertError(err)
+		return nil, nil, convertError(err)
 	}
-	result := s3response.ListVersionsResult{
-		Name: input.Bucket, Prefix: input.Prefix, Delimiter: input.Delimiter, MaxKeys: input.MaxKeys,
-		KeyMarker: input.KeyMarker, VersionIdMarker: input.VersionIdMarker, CommonPrefixes: convertPrefixes(page.CommonPrefixes),
-		IsTruncated: &page.IsTruncated, NextKeyMarker: omitZero(page.NextKeyMarker), NextVersionIdMarker: omitZero(page.NextVersionIdMarker),
+	document := encoder.newDocument("ListBucketResult", request, page)
+	document.Name, document.MaxKeys = input.Bucket, input.MaxKeys
+	for _, object := range page.Objects {
+		document.Entries = append(document.Entries, encoder.encodeObject("Contents", object))
 	}
+	return document, page, nil
+}
+
+func (g *gateway) ListObjectVersions(
+	ctx context.Context, input *s3.ListObjectVersionsInput,
+) (empty s3response.ListVersionsResult, _ error) {
+	request := &cellindexv1.ListObjectVersionsRequest{
+		Account:         g.getAccount(ctx),
+		Bucket:          *input.Bucket,
+		Prefix:          aws.ToString(input.Prefix),
+		Delimiter:       aws.ToString(input.Delimiter),
+		MaxKeys:         input.MaxKeys,
+		KeyMarker:       aws.ToString(input.KeyMarker),
+		VersionIdMarker: aws.ToString(input.VersionIdMarker),
+	}
+	page, err := g.index.ListObjectVersions(ctx, request)
+	if err != nil {
+		return empty, convertError(err)
+	}
+	encoder := g.newListingEncoder(ctx)
+	document := encoder.newDocument("ListVersionsResult", request, page)
+	document.Name, document.MaxKeys = input.Bucket, input.MaxKeys
+	document.KeyMarker, document.VersionIDMarker = encoder.encodeKey(request.KeyMarker), &request.VersionIdMarker
+	document.NextKeyMarker = encoder.encodeOptionalKey(page.NextKeyMarker)
+	document.NextVersionIDMarker = omitZero(page.NextVersionIdMarker)
 	for _, version := range page.Versions {
-		lastModified := convertTime(version.LastModifiedMs)
-		if version.DeleteMarker {
-			result.DeleteMarkers = append(result.DeleteMarkers, s3response.DeleteMarkerEntry{
-				Key: &version.Key, VersionId: &version.VersionId, IsLatest: &version.IsLatest, LastModified: lastModified,
-			})
-			continue
-		}
-		result.Versions = append(result.Versions, s3response.ObjectVersion{
-			Key: &version.Key, VersionId: &version.VersionId, IsLatest: &version.IsLatest, LastModified: lastModified,
-			ETag: quoteETag(version.Etag), Size: &version.Size, StorageClass: convertStorageClass[types.ObjectVersionStorageClass](version.StorageClass),
-		})
+		entry := encoder.encodeObject("Version", version)
+		entry.VersionID, entry.IsLatest = &version.VersionId, &version.IsLatest
+		document.Entries = append(document.Entries, entry)
 	}
-	return result, nil
+	return empty, replaceDocument(ctx, document)
 }
 
-func convertObjects(summaries []*cellindexv1.ObjectSummary) (objects []s3response.Object) {
-	for _, summary := range summaries {
-		objects = append(objects, s3response.Object{
-			Key: &summary.Key, ETag: quoteETag(summary.Etag), Size: &summary.Size, LastModified: convertTime(summary.LastModifiedMs),
-			StorageClass: convertStorageClass[types.ObjectStorageClass](summary.StorageClass),
+func (g *gateway) ListMultipartUploads(
+	ctx context.Context, input *s3.ListMultipartUploadsInput,
+) (empty s3response.ListMultipartUploadsResult, _ error) {
+	request := &cellindexv1.ListMultipartUploadsRequest{
+		Account:        g.getAccount(ctx),
+		Bucket:         *input.Bucket,
+		Prefix:         aws.ToString(input.Prefix),
+		Delimiter:      aws.ToString(input.Delimiter),
+		MaxUploads:     input.MaxUploads,
+		KeyMarker:      aws.ToString(input.KeyMarker),
+		UploadIdMarker: aws.ToString(input.UploadIdMarker),
+	}
+	page, err := g.index.ListMultipartUploads(ctx, request)
+	if err != nil {
+		return empty, convertError(err)
+	}
+	encoder := g.newListingEncoder(ctx)
+	document := encoder.newDocument("ListMultipartUploadsResult", request, page)
+	document.Bucket, document.MaxUploads = input.Bucket, input.MaxUploads
+	document.KeyMarker, document.UploadIDMarker = encoder.encodeKey(request.KeyMarker), &request.UploadIdMarker
+	document.NextKeyMarker = encoder.encodeKey(page.NextKeyMarker)
+	document.NextUploadIDMarker = &page.NextUploadIdMarker
+	for _, upload := range page.Uploads {
+		document.Entries = append(document.Entries, listedEntry{
+			XMLName:      xml.Name{Local: "Upload"},
+			Key:          encoder.encodeKey(upload.Key),
+			UploadID:     &upload.UploadId,
+			Initiated:    formatListingTime(upload.InitiatedMs),
+			StorageClass: new(cmp.Or(upload.StorageClass, defaultStorageClass)),
+			Owner:        encoder.owner,
+			Initiator:    encoder.owner,
 		})
 	}
-	return objects
-}
-
-func convertPrefixes(prefixes []string) (converted []types.CommonPrefix) {
-	for _, prefix := range prefixes {
-		converted = append(converted, types.CommonPrefix{Prefix: &prefix})
-	}
-	return converted
+	return empty, replaceDocument(ctx, document)
 }

@@ -2,13 +2,14 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -53,7 +54,7 @@ func (g *gateway) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyIn
 	if err != nil {
 		return output, err
 	}
-	offset, length, err := backend.ParseCopySourceRange(source.Size, aws.ToString(input.CopySourceRange))
+	offset, length, err := parseCopyRange(source.Size, aws.ToString(input.CopySourceRange))
 	if err != nil {
 		return output, err
 	}
@@ -64,20 +65,39 @@ func (g *gateway) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyIn
 	defer content.Close()
 	request := &cellindexv1.UploadPartRequest{Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId, PartNumber: *input.PartNumber}
 	err = g.writePart(ctx, request, content)
-	return s3response.CopyPartResult{ETag: quoteETag(request.Etag), LastModified: time.Now(), CopySourceVersionId: source.VersionId}, err
+	return s3response.CopyPartResult{
+		ETag: quoteETag(request.Etag), LastModified: time.Now(), CopySourceVersionId: omitNullVersion(source.VersionId),
+	}, err
+}
+
+func parseCopyRange(sourceSize int64, header string) (offset, length int64, err error) {
+	if header == "" {
+		return 0, sourceSize, nil
+	}
+	// With this size, versitygw checks only the syntax.
+	const unlimitedSize = 1 << 62
+	offset, length, err = backend.ParseCopySourceRange(unlimitedSize, header)
+	if err == nil && offset+length > sourceSize {
+		err = s3err.APIError{
+			Code:           "InvalidRange",
+			HTTPStatusCode: http.StatusRequestedRangeNotSatisfiable,
+			Description:    fmt.Sprintf("the copy range is %q, but the source has %d bytes", header, sourceSize),
+		}
+	}
+	return offset, length, err
 }
 
 func (g *gateway) CompleteMultipartUpload(ctx context.Context, input *s3.CompleteMultipartUploadInput) (_ s3response.CompleteMultipartUploadResult, versionID string, _ error) {
 	request := &cellindexv1.CompleteMultipartUploadRequest{
 		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
-		IfMatch: aws.ToString(input.IfMatch), IfNoneMatch: aws.ToString(input.IfNoneMatch),
+		IfMatch: getConditions(ctx).ifMatch, IfNoneMatch: getConditions(ctx).ifNoneMatch,
 	}
 	for _, part := range input.MultipartUpload.Parts {
 		request.Parts = append(request.Parts, &cellindexv1.CompletedPart{PartNumber: aws.ToInt32(part.PartNumber), Etag: aws.ToString(part.ETag)})
 	}
 	response, err := g.index.CompleteMultipartUpload(ctx, request)
 	result := s3response.CompleteMultipartUploadResult{Bucket: input.Bucket, Key: input.Key, ETag: quoteETag(response.GetEtag())}
-	return result, response.GetVersionId(), convertError(err)
+	return result, omitNullVersion(response.GetVersionId()), convertError(err)
 }
 
 func (g *gateway) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {
@@ -105,29 +125,6 @@ func (g *gateway) ListParts(ctx context.Context, input *s3.ListPartsInput) (s3re
 		result.Parts = append(result.Parts, s3response.Part{
 			PartNumber: int(part.PartNumber), Size: part.Size, ETag: *quoteETag(part.Etag), LastModified: *convertTime(part.LastModifiedMs),
 		})
-	}
-	return result, convertError(err)
-}
-
-func (g *gateway) ListMultipartUploads(ctx context.Context, input *s3.ListMultipartUploadsInput) (s3response.ListMultipartUploadsResult, error) {
-	request := &cellindexv1.ListMultipartUploadsRequest{
-		Account: g.getAccount(ctx), Bucket: *input.Bucket, Prefix: aws.ToString(input.Prefix), Delimiter: aws.ToString(input.Delimiter),
-		MaxUploads: input.MaxUploads, KeyMarker: aws.ToString(input.KeyMarker), UploadIdMarker: aws.ToString(input.UploadIdMarker),
-	}
-	page, err := g.index.ListMultipartUploads(ctx, request)
-	result := s3response.ListMultipartUploadsResult{
-		Bucket: request.Bucket, Prefix: request.Prefix, Delimiter: request.Delimiter, MaxUploads: int(request.GetMaxUploads()),
-		KeyMarker: request.KeyMarker, UploadIDMarker: request.UploadIdMarker,
-		IsTruncated: page.GetIsTruncated(), NextKeyMarker: page.GetNextKeyMarker(), NextUploadIDMarker: page.GetNextUploadIdMarker(),
-	}
-	for _, upload := range page.GetUploads() {
-		result.Uploads = append(result.Uploads, s3response.Upload{
-			Key: upload.Key, UploadID: upload.UploadId, Initiated: *convertTime(upload.InitiatedMs),
-			StorageClass: convertStorageClass[types.StorageClass](upload.StorageClass),
-		})
-	}
-	for _, prefix := range page.GetCommonPrefixes() {
-		result.CommonPrefixes = append(result.CommonPrefixes, s3response.CommonPrefix{Prefix: prefix})
 	}
 	return result, convertError(err)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -62,7 +63,9 @@ func (g *gateway) PutObject(ctx context.Context, input s3response.PutObjectInput
 		ContentType: aws.ToString(input.ContentType), SystemMetadata: headers.convert(), UserMetadata: input.Metadata, Tags: tags,
 	}
 	response, err := g.writeObject(ctx, request, input.Body)
-	return s3response.PutObjectOutput{ETag: *quoteETag(request.Etag), VersionID: response.GetVersionId(), Size: &request.Size}, err
+	return s3response.PutObjectOutput{
+		ETag: *quoteETag(request.Etag), VersionID: omitNullVersion(response.GetVersionId()), Size: &request.Size,
+	}, err
 }
 
 // findCopySource returns the version that an x-amz-copy-source header names.
@@ -79,7 +82,7 @@ func (g *gateway) findCopySource(ctx context.Context, header string, conditions 
 	return source, backend.EvaluateCopySourcePreconditions(source.Etag, source.getHTTPTime(), conditions)
 }
 
-// CopyObject copies the bytes too, because a location belongs to one version.
+// CopyObject copies the bytes too, because a location belongs to one key.
 func (g *gateway) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (output s3response.CopyObjectOutput, err error) {
 	source, err := g.findCopySource(ctx, *input.CopySource, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
@@ -87,6 +90,9 @@ func (g *gateway) CopyObject(ctx context.Context, input s3response.CopyObjectInp
 	})
 	if err != nil {
 		return output, err
+	}
+	if isUnchangedSelfCopy(source, input) {
+		return output, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	request, err := buildCopyRequest(source.Object, input)
 	if err != nil {
@@ -100,9 +106,18 @@ func (g *gateway) CopyObject(ctx context.Context, input s3response.CopyObjectInp
 	response, err := g.writeObject(ctx, request, content)
 	return s3response.CopyObjectOutput{
 		CopyObjectResult:    &s3response.CopyObjectResult{ETag: quoteETag(request.Etag), LastModified: convertTime(response.GetLastModifiedMs())},
-		CopySourceVersionId: &source.VersionId,
-		VersionId:           omitZero(response.GetVersionId()),
+		CopySourceVersionId: omitZero(omitNullVersion(source.VersionId)),
+		VersionId:           omitZero(omitNullVersion(response.GetVersionId())),
 	}, err
+}
+
+// isUnchangedSelfCopy is false for a source with a version ID, because such a copy restores that version.
+func isUnchangedSelfCopy(source objectVersion, input s3response.CopyObjectInput) bool {
+	_, _, versionID, _ := backend.ParseCopySource(*input.CopySource) // findCopySource has checked it.
+	sourceClass := cmp.Or(source.SystemMetadata.GetStorageClass(), defaultStorageClass)
+	return source.bucket == *input.Bucket && source.Key == *input.Key && versionID == "" &&
+		input.MetadataDirective != types.MetadataDirectiveReplace &&
+		cmp.Or(string(input.StorageClass), defaultStorageClass) == sourceClass
 }
 
 func buildCopyRequest(source *cellindexv1.Object, input s3response.CopyObjectInput) (request *cellindexv1.PutObjectRequest, err error) {

@@ -38,6 +38,7 @@ func serveS3(ctx context.Context, address string, g *gateway, reportAddress func
 	listening := make(chan net.Addr, 1)
 	server, err := s3api.New(g, root, s3Region, g.keys, nil, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
+		s3api.WithMiddleware("/", correctResponse),
 		s3api.WithConcurrencyLimiter(maxConnectionCount, maxConnectionCount),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) { listening <- addresses[0] }))
 	if err != nil {
@@ -78,6 +79,8 @@ func (*gateway) GetObjectLockConfiguration(context.Context, string) ([]byte, err
 }
 
 // GetBucketAcl needs no index call: a caller can only name its own account's buckets.
+// It is the only method that versitygw calls between authentication and an operation.
 func (g *gateway) GetBucketAcl(ctx context.Context, _ *s3.GetBucketAclInput) ([]byte, error) {
+	extractConditions(ctx)
 	return json.Marshal(auth.ACL{Owner: g.getAccount(ctx)})
 }

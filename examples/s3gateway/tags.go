@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 
+	"github.com/versity/versitygw/s3response"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
@@ -10,11 +12,15 @@ func (g *gateway) GetObjectTagging(ctx context.Context, bucket, key, versionID s
 	response, err := g.index.GetObjectTagging(ctx, &cellindexv1.GetObjectTaggingRequest{
 		Account: g.getAccount(ctx), Bucket: bucket, Key: key, VersionId: versionID,
 	})
-	tags := map[string]string{}
-	for _, tag := range response.GetTags() {
-		tags[tag.Key] = tag.Value
+	if err != nil {
+		return nil, convertError(err)
 	}
-	return tags, convertError(err)
+	// A map would lose the order of the tags.
+	var document s3response.Tagging
+	for _, tag := range response.Tags {
+		document.TagSet.Tags = append(document.TagSet.Tags, s3response.Tag{Key: tag.Key, Value: tag.Value})
+	}
+	return nil, replaceDocument(ctx, document)
 }
 
 func (g *gateway) PutObjectTagging(ctx context.Context, bucket, key, versionID string, tags map[string]string) error {
