@@ -129,3 +129,25 @@ func BenchmarkScanRun(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPurge times the deletion of a key's 1,000 oldest versions.
+func BenchmarkPurge(b *testing.B) {
+	f := newPebbleFixture(b)
+	require.NoError(b, f.executeBatch(addressRequest(&pb.PutBucketVersioningRequest{Enabled: true})))
+	purges := make([]*pb.DeleteObjectsRequest, b.N)
+	for i := range purges {
+		purges[i] = new(pb.DeleteObjectsRequest)
+		var puts []*pb.Request
+		for j := range maxPageSize {
+			id := sequence(1 + i*maxPageSize + j).String()
+			purges[i].Objects = append(purges[i].Objects, &pb.ObjectIdentifier{Key: "k", VersionId: id})
+			puts = append(puts, addressRequest(newPut("k", id)))
+		}
+		require.NoError(b, f.executeBatch(puts...))
+	}
+	require.NoError(b, f.pebble.Flush())
+	b.ResetTimer()
+	for _, purge := range purges {
+		require.NoError(b, f.executeBatch(addressRequest(purge)))
+	}
+}
