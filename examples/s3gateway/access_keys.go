@@ -18,13 +18,15 @@ type accessKey struct {
 	secret, account string
 }
 
+const byteOrderMark = "\ufeff"
+
 func loadAccessKeys(path string) (accessKeys, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return accessKeys{}, err
 	}
 	keys := accessKeys{byID: map[string]accessKey{}}
-	for i, line := range strings.Split(string(content), "\n") {
+	for i, line := range strings.Split(strings.TrimPrefix(string(content), byteOrderMark), "\n") {
 		fields := strings.Fields(line)
 		switch {
 		case len(fields) == 0:

@@ -83,7 +83,8 @@ func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry,
 	}
 	scope.Lookahead = m.lookahead.getValidHistories(m.leader)
 	scope.OmitsGarbageKeys = !m.cell.SupportsProtocol(peerpb.ProtocolV2)
-	entry.buckets.RecordMutation(index.Revision(entry.sequence), m.Key, m.Request)
+	scope.Revision = index.Revision(entry.sequence)
+	entry.buckets.RecordMutation(scope.Revision, m.Key, m.Request)
 	err := m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrap(transaction), scope, m.Request))
 	if err != nil {
 		return err

@@ -108,19 +108,20 @@ func (m readMode) newView(store *storage.Store) *storage.View {
 	return store.NewView()
 }
 
-// answerRead lets ListBuckets use the term's cache, at the revision of view.
+// answerRead gives the revision of view to the reads that combine it with the term's memory.
 func (l *Leader) answerRead(
 	view *storage.View, scope index.Scope, call *Call, mode readMode,
 ) (*cellindexv1.Response, error) {
 	request := call.Request
-	if request.GetListBuckets() != nil {
+	isFetch := request.GetFetchGarbage() != nil
+	if isFetch || request.GetListBuckets() != nil {
 		viewed, err := readHead(view)
 		if err != nil {
 			return nil, err
 		}
 		scope.BucketCache, scope.Revision = &l.entry.buckets, index.Revision(viewed.sequence)
 	}
-	switch isFetch := request.GetFetchGarbage() != nil; {
+	switch {
 	case isFetch && mode == foregroundRead:
 		return nil, errNeedsLongScan // It reads the key of every record.
 	case isFetch:

@@ -2,14 +2,18 @@ package index
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// maxDeliveryCount bounds Deliveries at about 3 MiB.
-const maxDeliveryCount = 1 << 16
+// These bound Deliveries at about 3 MiB.
+const (
+	maxDeliveryCount    = 1 << 16
+	maxRecentOfferCount = 1 << 15
+)
 
 // Deliveries remembers the garbage records that a leader has delivered and that
 // are not yet acknowledged. A collector may be freeing their bytes, so a write that
@@ -20,6 +24,15 @@ type Deliveries struct {
 	mutex sync.Mutex
 	// records is keyed by the result of hashDelivery.
 	records map[uint64]recordPosition
+	// recentOffers lists every offer after minRevision, oldest first. A fetch does not
+	// see those that were evaluated after its view, and withholds their locations.
+	recentOffers []recentOffer
+	minRevision  Revision
+}
+
+type recentOffer struct {
+	hash     uint64
+	revision Revision
 }
 
 func hashDelivery(routingKey routing.Key, key string, location []byte) uint64 {
@@ -31,12 +44,33 @@ func hashDelivery(routingKey routing.Key, key string, location []byte) uint64 {
 	return maphash.Comparable(fingerprintSeed, delivery{routingKey, key, maphash.Bytes(fingerprintSeed, location)})
 }
 
-func (d *Deliveries) add(id recordID, key string, location []byte) {
-	if d == nil || key == "" {
-		return
+// deliver returns and remembers the candidates that no write has offered after the
+// revision at which they were read.
+func (d *Deliveries) deliver(candidates []*dueRecord, revision Revision) (delivered []*dueRecord, _ error) {
+	if d == nil || len(candidates) == 0 {
+		return candidates, nil
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if revision < d.minRevision {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
+			"the cell took over %d writes while it read the page; repeat the call", maxRecentOfferCount/2)
+	}
+	isOffered := map[uint64]bool{}
+	for i := len(d.recentOffers) - 1; i >= 0 && d.recentOffers[i].revision > revision; i-- {
+		isOffered[d.recentOffers[i].hash] = true
+	}
+	for _, candidate := range candidates {
+		hash := hashDelivery(candidate.id.routingKey, candidate.key, candidate.message.Location)
+		if !isOffered[hash] {
+			d.addRecordLocked(hash, candidate.id.position())
+			delivered = append(delivered, candidate)
+		}
+	}
+	return delivered, nil
+}
+
+func (d *Deliveries) addRecordLocked(hash uint64, record recordPosition) {
 	if d.records == nil {
 		d.records = map[uint64]recordPosition{}
 	}
@@ -46,7 +80,7 @@ func (d *Deliveries) add(id recordID, key string, location []byte) {
 			break
 		}
 	}
-	d.records[hashDelivery(id.routingKey, key, location)] = id.position()
+	d.records[hash] = record
 }
 
 func (d *Deliveries) remove(id recordID, key, location []byte) {
@@ -60,22 +94,28 @@ func (d *Deliveries) remove(id recordID, key, location []byte) {
 	}
 }
 
-func (d *Deliveries) find(routingKey routing.Key, offered offer) (record recordPosition, found bool) {
-	if d == nil || len(offered.location) == 0 {
-		return recordPosition{}, false
-	}
+// addOffer returns the delivered record with the same hash, if any.
+func (d *Deliveries) addOffer(added recentOffer) (record recordPosition, found bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.records) > 0 {
-		record, found = d.records[hashDelivery(routingKey, offered.key, offered.location)]
+	if len(d.recentOffers) == maxRecentOfferCount {
+		const droppedCount = maxRecentOfferCount / 2
+		d.minRevision = d.recentOffers[droppedCount-1].revision
+		d.recentOffers = slices.Delete(d.recentOffers, 0, droppedCount)
 	}
+	d.recentOffers = append(d.recentOffers, added)
+	record, found = d.records[added.hash]
 	return record, found
 }
 
 // checkOffer rejects a delivered location. It confirms a match in the store, because
 // another cell may have taken the acknowledgement while it owned the bucket.
-func (d *Deliveries) checkOffer(bucket *bucketReader, offered offer) error {
-	delivered, found := d.find(bucket.routingKey, offered)
+func (d *Deliveries) checkOffer(bucket *bucketReader, offered offer, revision Revision) error {
+	if d == nil || len(offered.location) == 0 {
+		return nil
+	}
+	hash := hashDelivery(bucket.routingKey, offered.key, offered.location)
+	delivered, found := d.addOffer(recentOffer{hash, revision})
 	if !found {
 		return nil
 	}

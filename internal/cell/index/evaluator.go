@@ -39,7 +39,7 @@ func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *c
 		return nil, err
 	}
 	offered := findOffer(request)
-	if err := scope.Deliveries.checkOffer(&bucket.bucketReader, offered); err != nil {
+	if err := scope.Deliveries.checkOffer(&bucket.bucketReader, offered, scope.Revision); err != nil {
 		return nil, err
 	}
 	bucket.omitsGarbageKeys, bucket.lookahead = scope.OmitsGarbageKeys, scope.Lookahead

@@ -74,7 +74,7 @@ func FetchGarbage(
 	if err := fetch.markObsoleteRecords(isOverdue); err != nil {
 		return GarbagePage{}, err
 	}
-	return fetch.buildPage(scope.Deliveries), nil
+	return fetch.buildPage(scope)
 }
 
 // markObsoleteRecords reads each key once, however many records it has in the page.
@@ -126,17 +126,21 @@ func (b *bucketReader) markObsoleteRecords(key string, records []*dueRecord) err
 	return err
 }
 
-func (f *garbageFetch) buildPage(deliveries *Deliveries) GarbagePage {
+func (f *garbageFetch) buildPage(scope Scope) (GarbagePage, error) {
 	page := GarbagePage{Response: &cellindexv1.FetchGarbageResponse{NextCursor: f.nextCursor}}
+	var candidates []*dueRecord
 	for _, record := range f.records {
 		if record.isObsolete {
 			page.ObsoleteIDs = append(page.ObsoleteIDs, record.message.RecordId)
-			continue
+		} else {
+			candidates = append(candidates, record)
 		}
-		page.Response.Records = append(page.Response.Records, record.message)
-		deliveries.add(record.id, record.key, record.message.Location)
 	}
-	return page
+	delivered, err := scope.Deliveries.deliver(candidates, scope.Revision)
+	for _, record := range delivered {
+		page.Response.Records = append(page.Response.Records, record.message)
+	}
+	return page, err
 }
 
 func parseGarbagePosition(request *cellindexv1.FetchGarbageRequest) (routing.Span, recordID, error) {

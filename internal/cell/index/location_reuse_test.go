@@ -79,6 +79,29 @@ func TestDeliveredLocationIsRejectedUntilItsAcknowledgement(t *testing.T) {
 	h.applySteps("put:A delete put:A")
 }
 
+func TestFetchWithholdsALocationThatAnUncommittedWriteOffers(t *testing.T) {
+	h := buildHistory(t, "put:A put:B delete")
+	committed := h.store
+	h.moveToNewStore()
+	h.scope.Revision = 1
+	h.applySteps("put:A")
+	fetchCommitted := func() (*pb.Response, error) {
+		scope := h.scope
+		scope.Revision = 0
+		return h.read(committed, scope, (&pb.FetchGarbageRequest{}).Envelope())
+	}
+	actual, err := fetchCommitted()
+	require.NoError(t, err)
+	require.Len(t, actual.GetFetchGarbage().Records, 1)
+	require.Equal(t, "B", string(actual.GetFetchGarbage().Records[0].Location))
+
+	for range maxRecentOfferCount {
+		h.putObject("other", "C")
+	}
+	_, err = fetchCommitted()
+	require.ErrorIs(t, err, pb.Error_UNAVAILABLE)
+}
+
 func (f *fixture) newResolution(location string) *pb.ResolveLocationRequest {
 	return &pb.ResolveLocationRequest{BucketId: f.bucketID, Key: "k", Location: []byte(location), WriteDeadline: 1}
 }

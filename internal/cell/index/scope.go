@@ -34,7 +34,8 @@ type Scope struct {
 	Deliveries *Deliveries
 	// Lookahead may be nil. It spares a deletion the scan of a key's history.
 	Lookahead Lookahead
-	// Only ListBuckets uses BucketCache, which may be nil, and the Revision of its kv.Reader.
+	// Only ListBuckets uses BucketCache, which may be nil.
 	BucketCache *BucketCache
-	Revision    Revision
+	// Revision is the one that a mutation creates, or that ListBuckets or FetchGarbage reads.
+	Revision Revision
 }
