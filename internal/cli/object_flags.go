@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -26,7 +27,7 @@ func (l *locationValue) Set(text string) (err error) {
 	}
 	*l, err = base64.StdEncoding.DecodeString(encoded)
 	if err != nil {
-		return errors.New("expected standard base64 after " + binaryLocationPrefix)
+		return fmt.Errorf("expected standard base64 after %q", binaryLocationPrefix)
 	}
 	return nil
 }

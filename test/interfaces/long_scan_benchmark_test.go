@@ -45,10 +45,11 @@ func BenchmarkNeighborOfLongScans(b *testing.B) {
 	runScenario("32-listings", func(b *testing.B) {
 		r.flood(b, 32, &cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket})
 	})
-	bucketID := r.execute(&cellindexv1.GetBucketRequest{Account: account, Bucket: bucket}).GetGetBucket().Bucket.BucketId
+	described := r.execute(&cellindexv1.GetBucketRequest{Account: account, Bucket: bucket}).GetGetBucket().Bucket
 	runScenario("256-resolutions", func(b *testing.B) {
 		r.flood(b, 256, &cellindexv1.ResolveLocationRequest{
-			Account: account, Bucket: bucket, BucketId: bucketID, Key: "k", Location: []byte("A"), WriteDeadline: 1,
+			Account: account, Bucket: bucket, BucketId: described.BucketId,
+			Key: "k", Location: []byte("A"), WriteDeadline: 1,
 		})
 	})
 	purges := r.preparePurgeOldestFirst()
