@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -69,16 +68,14 @@ func replaceFile(path string, write func(io.Writer) error) error {
 }
 
 func (c *bulkCommand) writeVersions(ctx context.Context, output io.Writer) (versionCount int64, _ error) {
-	var lines bytes.Buffer
 	err := c.bulk.Export(ctx, c.account, c.bucket, func(page *cellindexv1.ExportBucketResponse) error {
-		for _, version := range page.Versions {
-			if err := bucketfile.AppendLine(&lines, version); err != nil {
-				return err
-			}
+		lines, err := bucketfile.EncodeLines(page.Versions)
+		if err != nil {
+			return err
 		}
 		versionCount += int64(len(page.Versions))
 		c.reportProgress("exported %s of %s versions", versionCount, page.TotalVersionCount)
-		_, err := lines.WriteTo(output)
+		_, err = output.Write(lines)
 		return err
 	})
 	if err != nil && versionCount > 0 {

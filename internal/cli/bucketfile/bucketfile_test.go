@@ -1,7 +1,6 @@
 package bucketfile
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -81,11 +80,11 @@ func TestVersioningFollowsFromTheLines(t *testing.T) {
 }
 
 func TestExportedLineIsReadAfterPowerShellHasSavedIt(t *testing.T) {
-	var exported bytes.Buffer
-	require.NoError(t, AppendLine(&exported, &cellindexv1.ObjectVersion{Key: "é\n<", Size: 1}))
-	require.Equal(t, `{"key":"é\n<","size":"1"}`+"\n", exported.String())
+	exported, err := EncodeLines([]*cellindexv1.ObjectVersion{{Key: "é\n<", Size: 1}})
+	require.NoError(t, err)
+	require.Equal(t, `{"key":"é\n<","size":"1"}`+"\n", string(exported))
 	encoder := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
-	saved, err := encoder.String(strings.ReplaceAll(exported.String(), "\n", "\r\n"))
+	saved, err := encoder.String(strings.ReplaceAll(string(exported), "\n", "\r\n"))
 	require.NoError(t, err)
 	require.Equal(t, []string{"é\n<"}, listVersions(t, saved))
 }

@@ -13,6 +13,7 @@ import (
 	"io"
 	"regexp"
 	"runtime"
+	"slices"
 	"unicode"
 
 	"golang.org/x/sync/errgroup"
@@ -29,13 +30,34 @@ const (
 	// Each parser sorts runSize bytes of input in memory.
 	runSize        = 16 << 20
 	maxParserCount = 8
+
+	linesPerEncoder = 64
 )
 
 // jsonPosition matches the start of protojson's errors, for which each line is the first.
 var jsonPosition = regexp.MustCompile(`^proto:.(syntax error )?\(line 1:(\d+)\)`)
 
-// AppendLine adds the line of version to output.
-func AppendLine(output *bytes.Buffer, version *cellindexv1.ObjectVersion) error {
+// EncodeLines returns one line for each of versions. It uses several cores, because
+// it takes much longer than reading them from a store.
+func EncodeLines(versions []*cellindexv1.ObjectVersion) ([]byte, error) {
+	groups := slices.Collect(slices.Chunk(versions, linesPerEncoder))
+	encoded := make([][]byte, len(groups))
+	var encoders errgroup.Group
+	for i, group := range groups {
+		encoders.Go(func() (err error) {
+			var output bytes.Buffer
+			for _, version := range group {
+				err = cmp.Or(err, appendLine(&output, version))
+			}
+			encoded[i] = output.Bytes()
+			return err
+		})
+	}
+	err := encoders.Wait()
+	return bytes.Join(encoded, nil), err
+}
+
+func appendLine(output *bytes.Buffer, version *cellindexv1.ObjectVersion) error {
 	encoded, err := protojson.Marshal(version)
 	if err != nil {
 		return err

@@ -20,8 +20,8 @@ import (
 
 // An import holds 64 MiB, and mostly waits for its cell.
 const (
-	importsPerCore           = 6
-	maxConcurrentImportCount = 48
+	importsPerCore           = 4
+	maxConcurrentImportCount = 24
 )
 
 // minRunObjectCount fills a few tables.
