@@ -60,6 +60,9 @@ func (c *bulkCommand) importBucket(ctx context.Context) error {
 	if err == nil && addedCount == 0 && file.VersionCount > 0 {
 		return c.confirmEarlierImport(ctx, file.VersionCount)
 	}
+	if err != nil && addedCount > 0 {
+		err = fmt.Errorf("%w. Run the same command to continue, or 'bucket cancel-import'", err)
+	}
 	if err != nil {
 		return fmt.Errorf("import %s: %w", c.formatBucket(), err)
 	}

@@ -46,12 +46,7 @@ const (
 func BenchmarkMoveUnderLoad(b *testing.B) {
 	benchRegion := startBenchmarkRegion(b)
 	r := region{benchRegion.Region, b}
-	neighbors := benchtest.Load{
-		Dataset:      benchtest.Dataset{ObjectCount: 100_000},
-		Rate:         neighborRate,
-		Duration:     *loadDuration,
-		WatchedCells: []routing.CellID{sourceCell},
-	}
+	neighbors := newNeighborLoad()
 	moved := neighbors
 	moved.Dataset, moved.Rate = benchtest.NewSingleBucketDataset(*objectCount), *callRate
 	moved.GeneratorCount = *generatorCount
@@ -75,6 +70,15 @@ func BenchmarkMoveUnderLoad(b *testing.B) {
 	reportLatencies(b, movedRun.WaitForResult(), neighborRun.WaitForResult(), fenceStart, moveEnd)
 	if !*skipAudit {
 		benchRegion.Audit(moved.Dataset)
+	}
+}
+
+func newNeighborLoad() benchtest.Load {
+	return benchtest.Load{
+		Dataset:      benchtest.Dataset{ObjectCount: 100_000},
+		Rate:         neighborRate,
+		Duration:     *loadDuration,
+		WatchedCells: []routing.CellID{sourceCell},
 	}
 }
 
