@@ -161,16 +161,21 @@ func (n *Node) openNetwork() error {
 		return fmt.Errorf("open audit log: %w", err)
 	}
 	n.server, err = transport.Listen(transport.ServerConfig{
-		Network:     n.config.Network,
-		Address:     n.config.ListenAddress,
-		TLS:         n.config.Credentials.ServerConfig("h2"),
-		GRPCOptions: append(security.ServerOptions(security.NewAuditLog(auditOutput)), indexservice.GRPCOptions()...),
+		Network: n.config.Network,
+		Address: n.config.ListenAddress,
+		TLS:     n.config.Credentials.ServerConfig("h2"),
+		GRPCOptions: slices.Concat(
+			security.ServerOptions(security.NewAuditLog(auditOutput)),
+			indexservice.GRPCOptions(),
+			n.newDuplicateFilters(),
+		),
 	})
 	if err != nil {
 		return err
 	}
 	n.self = routing.Node{Name: n.config.Name, Rack: n.config.Rack, Address: cmp.Or(n.config.AdvertiseAddress, n.server.Address())}
 	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig}
+	n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, gossip.IdentifyCaller(n.self))
 	n.pool = transport.NewPool(n.dialer)
 	n.runOnExit(n.pool.Close)
 	n.caller = peer.NewCaller(n.pool)

@@ -40,6 +40,8 @@ type testRegion struct {
 	id         string
 	network    *faultnet.Network
 	a, b, c, w *testMachine
+	// spares host no replica. The first letter of a name determines the rack.
+	spares     []*testMachine
 	routingMap *routing.Map
 	client     *client.Client
 }
@@ -69,17 +71,20 @@ func runInRegion(t *testing.T, cellCount int, test func(*testing.T, *testRegion)
 
 func newTestRegion(t *testing.T) *testRegion {
 	r := &testRegion{t: t, id: "test-region", network: faultnet.New(1, 100*time.Microsecond)}
-	newMachine := func(name string) *testMachine {
-		machine := &testMachine{region: r, name: name, address: name + ":1"}
-		machine.wipeDisk()
-		t.Cleanup(machine.powerOff)
-		return machine
-	}
-	r.a, r.b, r.c, r.w = newMachine("a"), newMachine("b"), newMachine("c"), newMachine("w")
+	r.a, r.b, r.c, r.w = r.newMachine("a"), r.newMachine("b"), r.newMachine("c"), r.newMachine("w")
 	return r
 }
 
-func (r *testRegion) listMachines() []*testMachine { return []*testMachine{r.a, r.b, r.c, r.w} }
+func (r *testRegion) newMachine(name string) *testMachine {
+	machine := &testMachine{region: r, name: name, address: name + ":1"}
+	machine.wipeDisk()
+	r.t.Cleanup(machine.powerOff)
+	return machine
+}
+
+func (r *testRegion) listMachines() []*testMachine {
+	return append([]*testMachine{r.a, r.b, r.c, r.w}, r.spares...)
+}
 
 func (r *testRegion) startAll() {
 	for _, machine := range r.listMachines() {
@@ -129,7 +134,7 @@ func (m *testMachine) isolate() (reconnect func()) {
 func (m *testMachine) wipeDisk() { m.disk = newTestDisk(vfs.NewCrashableMem()) }
 
 func (m *testMachine) describe() routing.Node {
-	return routing.Node{Name: m.name, Rack: "rack-" + m.name, Address: m.address}
+	return routing.Node{Name: m.name, Rack: "rack-" + m.name[:1], Address: m.address}
 }
 
 // findReplica returns nil if the node has no replica of the cell.

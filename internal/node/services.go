@@ -37,7 +37,7 @@ func (n *Node) registerServices() error {
 	n.moves = move.NewService(move.Config{GetMap: n.maps.Current, Pool: movePool, Caller: peer.NewCaller(movePool), Logger: n.config.Logger})
 
 	n.server.HandleCalls(callpb.Protocol, callpb.MaxCallSize, n.calls.Accept)
-	n.server.Handle(replicahost.RaftProtocol, n.host.AcceptRaftStream)
+	n.server.Handle(replicahost.RaftProtocol, n.acceptRaftStream)
 
 	server := n.server.GRPC()
 	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.calls.Do))

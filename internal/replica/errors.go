@@ -31,6 +31,9 @@ var (
 	// ErrLogBehind reports that the replica lacks entries that it has
 	// acknowledged, so its disk was wiped or replaced by an old copy.
 	ErrLogBehind = errors.New("log lacks acknowledged entries")
+	// ErrLogConflict reports that the replica has applied an entry that its leader lacks,
+	// so the leader was elected by a replica that had lost it.
+	ErrLogConflict = errors.New("log conflicts with the leader's committed entries")
 	// ErrScrubFailed wraps the error that ended a scrub.
 	ErrScrubFailed = errors.New("scrub failed")
 	// ErrPanic reports a panic in the replica, its state machine or a callback.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +32,10 @@ func (r *Replica) isRecipient(cellID uint32, incarnation, replicaID uint64) bool
 }
 
 func (r *Replica) receiveLocked(message *peerpb.RaftMessage) {
+	isConsistent := r.verifyHistoryLocked(message)
+	if !isConsistent {
+		return
+	}
 	switch message.Type {
 	case peerpb.RaftMessage_APPEND, peerpb.RaftMessage_HEARTBEAT:
 		r.receiveFromLeaderLocked(message)
@@ -88,13 +91,7 @@ func (r *Replica) stepPeerMessageLocked(message *peerpb.RaftMessage) {
 
 func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
 	isHeartbeat := message.Type == peerpb.RaftMessage_HEARTBEAT
-	switch {
-	case isHeartbeat && message.Term >= r.hardState.GetTerm() && message.Commit > r.log.lastIndex:
-		// A heartbeat's commit index never exceeds what its recipient has acknowledged.
-		r.failLocked(fmt.Errorf("%w: last index is %d, but leader %d holds an acknowledgement of %d",
-			ErrLogBehind, r.log.lastIndex, message.From, message.Commit))
-		return
-	case !isHeartbeat && r.writer.queuedSize+r.machine.committed.size > maxBacklogSize:
+	if !isHeartbeat && r.writer.queuedSize+r.machine.committed.size > maxBacklogSize {
 		return
 	}
 	hasAdmissibleContent := r.tables.admitEntriesLocked(message)

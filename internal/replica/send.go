@@ -71,6 +71,7 @@ func (r *Replica) annotateLeaderMessageLocked(message *peerpb.RaftMessage) {
 	if message.Type == peerpb.RaftMessage_HEARTBEAT {
 		message.Index = r.getReplicatedIndexLocked()
 		message.RequestsRoundTrip = r.leading.mayBeSlow
+		r.summarizeCommitLocked(message)
 	}
 }
 

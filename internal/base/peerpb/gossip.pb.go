@@ -26,8 +26,10 @@ type GossipRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *GossipState           `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	// The node that the sender expects at the dialed address.
-	Recipient     string           `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	Claim         *GenerationClaim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	Recipient string           `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Claim     *GenerationClaim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The sender is verifying a new address of the recipient, which must not call back in turn.
+	IsCallback    bool `protobuf:"varint,4,opt,name=is_callback,json=isCallback,proto3" json:"is_callback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,14 +85,23 @@ func (x *GossipRequest) GetClaim() *GenerationClaim {
 	return nil
 }
 
+func (x *GossipRequest) GetIsCallback() bool {
+	if x != nil {
+		return x.IsCallback
+	}
+	return false
+}
+
 type GossipResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *GossipState           `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// If not 0, the recipient has witnessed this generation of the sender's data
 	// directory, which proves that the directory was rolled back.
 	RefutingGeneration uint64 `protobuf:"varint,2,opt,name=refuting_generation,json=refutingGeneration,proto3" json:"refuting_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The recipient's claim. A recipient that was rolled back itself is no witness.
+	Claim         *GenerationClaim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -135,6 +146,13 @@ func (x *GossipResponse) GetRefutingGeneration() uint64 {
 		return x.RefutingGeneration
 	}
 	return 0
+}
+
+func (x *GossipResponse) GetClaim() *GenerationClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 type LocateNodesRequest struct {
@@ -322,11 +340,12 @@ func (x *GossipState) GetProtocolVersion() uint32 {
 
 // GenerationClaim encodes witness.Claim.
 type GenerationClaim struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	DirectoryId     uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	BootId          uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	StartGeneration uint64                 `protobuf:"varint,3,opt,name=start_generation,json=startGeneration,proto3" json:"start_generation,omitempty"`
-	Generation      uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	state           protoimpl.MessageState  `protogen:"open.v1"`
+	DirectoryId     uint64                  `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	BootId          uint64                  `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	StartGeneration uint64                  `protobuf:"varint,3,opt,name=start_generation,json=startGeneration,proto3" json:"start_generation,omitempty"`
+	Generation      uint64                  `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	EarlierBoots    []*GenerationClaim_Boot `protobuf:"bytes,5,rep,name=earlier_boots,json=earlierBoots,proto3" json:"earlier_boots,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -389,18 +408,80 @@ func (x *GenerationClaim) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *GenerationClaim) GetEarlierBoots() []*GenerationClaim_Boot {
+	if x != nil {
+		return x.EarlierBoots
+	}
+	return nil
+}
+
+type GenerationClaim_Boot struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartGeneration uint64                 `protobuf:"varint,2,opt,name=start_generation,json=startGeneration,proto3" json:"start_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GenerationClaim_Boot) Reset() {
+	*x = GenerationClaim_Boot{}
+	mi := &file_internal_base_peerpb_gossip_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GenerationClaim_Boot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GenerationClaim_Boot) ProtoMessage() {}
+
+func (x *GenerationClaim_Boot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_gossip_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GenerationClaim_Boot.ProtoReflect.Descriptor instead.
+func (*GenerationClaim_Boot) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_gossip_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *GenerationClaim_Boot) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GenerationClaim_Boot) GetStartGeneration() uint64 {
+	if x != nil {
+		return x.StartGeneration
+	}
+	return 0
+}
+
 var File_internal_base_peerpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"!internal/base/peerpb/gossip.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\x9f\x01\n" +
+	"!internal/base/peerpb/gossip.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xc0\x01\n" +
 	"\rGossipRequest\x126\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1e.cellindex.peer.v1.GossipStateR\x06sender\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x128\n" +
-	"\x05claim\x18\x03 \x01(\v2\".cellindex.peer.v1.GenerationClaimR\x05claim\"\x7f\n" +
+	"\x05claim\x18\x03 \x01(\v2\".cellindex.peer.v1.GenerationClaimR\x05claim\x12\x1f\n" +
+	"\vis_callback\x18\x04 \x01(\bR\n" +
+	"isCallback\"\xb9\x01\n" +
 	"\x0eGossipResponse\x12<\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1e.cellindex.peer.v1.GossipStateR\trecipient\x12/\n" +
-	"\x13refuting_generation\x18\x02 \x01(\x04R\x12refutingGeneration\"b\n" +
+	"\x13refuting_generation\x18\x02 \x01(\x04R\x12refutingGeneration\x128\n" +
+	"\x05claim\x18\x03 \x01(\v2\".cellindex.peer.v1.GenerationClaimR\x05claim\"b\n" +
 	"\x12LocateNodesRequest\x126\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1e.cellindex.peer.v1.GossipStateR\x06sender\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xa8\x01\n" +
@@ -415,14 +496,18 @@ const file_internal_base_peerpb_gossip_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12O\n" +
 	"\x13routing_map_version\x18\x04 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\x11routingMapVersion\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12)\n" +
-	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\"\x98\x01\n" +
+	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\"\xa9\x02\n" +
 	"\x0fGenerationClaim\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12)\n" +
 	"\x10start_generation\x18\x03 \x01(\x04R\x0fstartGeneration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation2\xbe\x01\n" +
+	"generation\x12L\n" +
+	"\rearlier_boots\x18\x05 \x03(\v2'.cellindex.peer.v1.GenerationClaim.BootR\fearlierBoots\x1aA\n" +
+	"\x04Boot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
+	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration2\xbe\x01\n" +
 	"\rGossipService\x12O\n" +
 	"\bExchange\x12 .cellindex.peer.v1.GossipRequest\x1a!.cellindex.peer.v1.GossipResponse\x12\\\n" +
 	"\vLocateNodes\x12%.cellindex.peer.v1.LocateNodesRequest\x1a&.cellindex.peer.v1.LocateNodesResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
@@ -439,7 +524,7 @@ func file_internal_base_peerpb_gossip_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_gossip_proto_rawDescData
 }
 
-var file_internal_base_peerpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_base_peerpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_base_peerpb_gossip_proto_goTypes = []any{
 	(*GossipRequest)(nil),        // 0: cellindex.peer.v1.GossipRequest
 	(*GossipResponse)(nil),       // 1: cellindex.peer.v1.GossipResponse
@@ -448,24 +533,27 @@ var file_internal_base_peerpb_gossip_proto_goTypes = []any{
 	(*GossipState)(nil),          // 4: cellindex.peer.v1.GossipState
 	(*GenerationClaim)(nil),      // 5: cellindex.peer.v1.GenerationClaim
 	nil,                          // 6: cellindex.peer.v1.LocateNodesResponse.AddressesEntry
-	(*v1.RoutingMapVersion)(nil), // 7: cellindex.v1.RoutingMapVersion
+	(*GenerationClaim_Boot)(nil), // 7: cellindex.peer.v1.GenerationClaim.Boot
+	(*v1.RoutingMapVersion)(nil), // 8: cellindex.v1.RoutingMapVersion
 }
 var file_internal_base_peerpb_gossip_proto_depIdxs = []int32{
-	4, // 0: cellindex.peer.v1.GossipRequest.sender:type_name -> cellindex.peer.v1.GossipState
-	5, // 1: cellindex.peer.v1.GossipRequest.claim:type_name -> cellindex.peer.v1.GenerationClaim
-	4, // 2: cellindex.peer.v1.GossipResponse.recipient:type_name -> cellindex.peer.v1.GossipState
-	4, // 3: cellindex.peer.v1.LocateNodesRequest.sender:type_name -> cellindex.peer.v1.GossipState
-	6, // 4: cellindex.peer.v1.LocateNodesResponse.addresses:type_name -> cellindex.peer.v1.LocateNodesResponse.AddressesEntry
-	7, // 5: cellindex.peer.v1.GossipState.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	0, // 6: cellindex.peer.v1.GossipService.Exchange:input_type -> cellindex.peer.v1.GossipRequest
-	2, // 7: cellindex.peer.v1.GossipService.LocateNodes:input_type -> cellindex.peer.v1.LocateNodesRequest
-	1, // 8: cellindex.peer.v1.GossipService.Exchange:output_type -> cellindex.peer.v1.GossipResponse
-	3, // 9: cellindex.peer.v1.GossipService.LocateNodes:output_type -> cellindex.peer.v1.LocateNodesResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4,  // 0: cellindex.peer.v1.GossipRequest.sender:type_name -> cellindex.peer.v1.GossipState
+	5,  // 1: cellindex.peer.v1.GossipRequest.claim:type_name -> cellindex.peer.v1.GenerationClaim
+	4,  // 2: cellindex.peer.v1.GossipResponse.recipient:type_name -> cellindex.peer.v1.GossipState
+	5,  // 3: cellindex.peer.v1.GossipResponse.claim:type_name -> cellindex.peer.v1.GenerationClaim
+	4,  // 4: cellindex.peer.v1.LocateNodesRequest.sender:type_name -> cellindex.peer.v1.GossipState
+	6,  // 5: cellindex.peer.v1.LocateNodesResponse.addresses:type_name -> cellindex.peer.v1.LocateNodesResponse.AddressesEntry
+	8,  // 6: cellindex.peer.v1.GossipState.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	7,  // 7: cellindex.peer.v1.GenerationClaim.earlier_boots:type_name -> cellindex.peer.v1.GenerationClaim.Boot
+	0,  // 8: cellindex.peer.v1.GossipService.Exchange:input_type -> cellindex.peer.v1.GossipRequest
+	2,  // 9: cellindex.peer.v1.GossipService.LocateNodes:input_type -> cellindex.peer.v1.LocateNodesRequest
+	1,  // 10: cellindex.peer.v1.GossipService.Exchange:output_type -> cellindex.peer.v1.GossipResponse
+	3,  // 11: cellindex.peer.v1.GossipService.LocateNodes:output_type -> cellindex.peer.v1.LocateNodesResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_gossip_proto_init() }
@@ -479,7 +567,7 @@ func file_internal_base_peerpb_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_gossip_proto_rawDesc), len(file_internal_base_peerpb_gossip_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ func (m *GossipRequest) CloneVT() *GossipRequest {
 	r.Sender = m.Sender.CloneVT()
 	r.Recipient = m.Recipient
 	r.Claim = m.Claim.CloneVT()
+	r.IsCallback = m.IsCallback
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -47,6 +48,7 @@ func (m *GossipResponse) CloneVT() *GossipResponse {
 	r := new(GossipResponse)
 	r.Recipient = m.Recipient.CloneVT()
 	r.RefutingGeneration = m.RefutingGeneration
+	r.Claim = m.Claim.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,6 +133,24 @@ func (m *GossipState) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *GenerationClaim_Boot) CloneVT() *GenerationClaim_Boot {
+	if m == nil {
+		return (*GenerationClaim_Boot)(nil)
+	}
+	r := new(GenerationClaim_Boot)
+	r.Id = m.Id
+	r.StartGeneration = m.StartGeneration
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *GenerationClaim_Boot) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *GenerationClaim) CloneVT() *GenerationClaim {
 	if m == nil {
 		return (*GenerationClaim)(nil)
@@ -140,6 +160,13 @@ func (m *GenerationClaim) CloneVT() *GenerationClaim {
 	r.BootId = m.BootId
 	r.StartGeneration = m.StartGeneration
 	r.Generation = m.Generation
+	if rhs := m.EarlierBoots; rhs != nil {
+		tmpContainer := make([]*GenerationClaim_Boot, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierBoots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -166,6 +193,9 @@ func (this *GossipRequest) EqualVT(that *GossipRequest) bool {
 	if !this.Claim.EqualVT(that.Claim) {
 		return false
 	}
+	if this.IsCallback != that.IsCallback {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -186,6 +216,9 @@ func (this *GossipResponse) EqualVT(that *GossipResponse) bool {
 		return false
 	}
 	if this.RefutingGeneration != that.RefutingGeneration {
+		return false
+	}
+	if !this.Claim.EqualVT(that.Claim) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -294,6 +327,28 @@ func (this *GossipState) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *GenerationClaim_Boot) EqualVT(that *GenerationClaim_Boot) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.StartGeneration != that.StartGeneration {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *GenerationClaim_Boot) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*GenerationClaim_Boot)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *GenerationClaim) EqualVT(that *GenerationClaim) bool {
 	if this == that {
 		return true
@@ -311,6 +366,23 @@ func (this *GenerationClaim) EqualVT(that *GenerationClaim) bool {
 	}
 	if this.Generation != that.Generation {
 		return false
+	}
+	if len(this.EarlierBoots) != len(that.EarlierBoots) {
+		return false
+	}
+	for i, vx := range this.EarlierBoots {
+		vy := that.EarlierBoots[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &GenerationClaim_Boot{}
+			}
+			if q == nil {
+				q = &GenerationClaim_Boot{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -351,6 +423,16 @@ func (m *GossipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCallback {
+		i--
+		if m.IsCallback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Claim != nil {
 		size, err := m.Claim.MarshalToSizedBufferVT(dAtA[:i])
@@ -411,6 +493,16 @@ func (m *GossipResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Claim != nil {
+		size, err := m.Claim.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.RefutingGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefutingGeneration))
@@ -625,6 +717,50 @@ func (m *GossipState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *GenerationClaim_Boot) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *GenerationClaim_Boot) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *GenerationClaim_Boot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartGeneration))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Id != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *GenerationClaim) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -654,6 +790,18 @@ func (m *GenerationClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlierBoots) > 0 {
+		for iNdEx := len(m.EarlierBoots) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierBoots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -698,6 +846,9 @@ func (m *GossipRequest) SizeVT() (n int) {
 		l = m.Claim.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsCallback {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -714,6 +865,10 @@ func (m *GossipResponse) SizeVT() (n int) {
 	}
 	if m.RefutingGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefutingGeneration))
+	}
+	if m.Claim != nil {
+		l = m.Claim.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -795,6 +950,22 @@ func (m *GossipState) SizeVT() (n int) {
 	return n
 }
 
+func (m *GenerationClaim_Boot) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Id != 0 {
+		n += 9
+	}
+	if m.StartGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartGeneration))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *GenerationClaim) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -812,6 +983,12 @@ func (m *GenerationClaim) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if len(m.EarlierBoots) > 0 {
+		for _, e := range m.EarlierBoots {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -950,6 +1127,26 @@ func (m *GossipRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCallback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCallback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1056,6 +1253,42 @@ func (m *GossipResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claim", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Claim == nil {
+				m.Claim = &GenerationClaim{}
+			}
+			if err := m.Claim.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1605,6 +1838,86 @@ func (m *GossipState) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *GenerationClaim_Boot) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: GenerationClaim_Boot: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: GenerationClaim_Boot: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartGeneration", wireType)
+			}
+			m.StartGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *GenerationClaim) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -1692,6 +2005,40 @@ func (m *GenerationClaim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierBoots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierBoots = append(m.EarlierBoots, &GenerationClaim_Boot{})
+			if err := m.EarlierBoots[len(m.EarlierBoots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

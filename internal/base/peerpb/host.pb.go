@@ -842,7 +842,9 @@ type Suspicion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The data is wrong, and not merely outdated.
-	Corrupt       bool `protobuf:"varint,2,opt,name=corrupt,proto3" json:"corrupt,omitempty"`
+	Corrupt bool `protobuf:"varint,2,opt,name=corrupt,proto3" json:"corrupt,omitempty"`
+	// The replica holds committed entries that its cell lacks, so it is archived and not deleted.
+	Conflicting   bool `protobuf:"varint,3,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +889,13 @@ func (x *Suspicion) GetReason() string {
 func (x *Suspicion) GetCorrupt() bool {
 	if x != nil {
 		return x.Corrupt
+	}
+	return false
+}
+
+func (x *Suspicion) GetConflicting() bool {
+	if x != nil {
+		return x.Conflicting
 	}
 	return false
 }
@@ -1008,10 +1017,11 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x125\n" +
 	"\x04cell\x18\x02 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12:\n" +
 	"\tsuspicion\x18\x03 \x01(\v2\x1c.cellindex.peer.v1.SuspicionR\tsuspicion\x123\n" +
-	"\x05owner\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x05owner\"=\n" +
+	"\x05owner\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x05owner\"_\n" +
 	"\tSuspicion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\acorrupt\x18\x02 \x01(\bR\acorrupt2\xd7\x04\n" +
+	"\acorrupt\x18\x02 \x01(\bR\acorrupt\x12 \n" +
+	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xd7\x04\n" +
 	"\vHostService\x12V\n" +
 	"\fProbeReplica\x12\x1d.cellindex.peer.v1.HostTarget\x1a'.cellindex.peer.v1.ProbeReplicaResponse\x12b\n" +
 	"\rCreateLearner\x12'.cellindex.peer.v1.CreateLearnerRequest\x1a(.cellindex.peer.v1.CreateLearnerResponse\x12Z\n" +

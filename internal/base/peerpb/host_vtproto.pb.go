@@ -330,6 +330,7 @@ func (m *Suspicion) CloneVT() *Suspicion {
 	r := new(Suspicion)
 	r.Reason = m.Reason
 	r.Corrupt = m.Corrupt
+	r.Conflicting = m.Conflicting
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -736,6 +737,9 @@ func (this *Suspicion) EqualVT(that *Suspicion) bool {
 		return false
 	}
 	if this.Corrupt != that.Corrupt {
+		return false
+	}
+	if this.Conflicting != that.Conflicting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1567,6 +1571,16 @@ func (m *Suspicion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Conflicting {
+		i--
+		if m.Conflicting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Corrupt {
 		i--
 		if m.Corrupt {
@@ -1893,6 +1907,9 @@ func (m *Suspicion) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Corrupt {
+		n += 2
+	}
+	if m.Conflicting {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3842,6 +3859,26 @@ func (m *Suspicion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Corrupt = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Conflicting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Conflicting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

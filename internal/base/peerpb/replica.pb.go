@@ -553,11 +553,13 @@ type RaftMessage struct {
 	LogTerm uint64 `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	Index   uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// In a PRE_VOTE_RESPONSE that rejects, the sender's applied entry, with log_term.
-	Commit     uint64       `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
-	Entries    []*RaftEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
-	Reject     bool         `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint uint64       `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context    []byte       `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
+	Commit uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	// In HEARTBEAT, the checksum of the entry at commit, whose term is log_term. 0 if unknown.
+	CommitChecksum uint32       `protobuf:"fixed32,25,opt,name=commit_checksum,json=commitChecksum,proto3" json:"commit_checksum,omitempty"`
+	Entries        []*RaftEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
+	Reject         bool         `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint     uint64       `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context        []byte       `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// From a leader, its latest read confirmation round. To a leader, the
 	// highest round that the sender has received in term. In READ_INDEX and its
 	// response, the ID of the follower's round.
@@ -670,6 +672,13 @@ func (x *RaftMessage) GetIndex() uint64 {
 func (x *RaftMessage) GetCommit() uint64 {
 	if x != nil {
 		return x.Commit
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetCommitChecksum() uint32 {
+	if x != nil {
+		return x.CommitChecksum
 	}
 	return 0
 }
@@ -1529,7 +1538,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xe9\b\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x92\t\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1539,7 +1548,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\a \x01(\x04R\alogTerm\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x16\n" +
-	"\x06commit\x18\t \x01(\x04R\x06commit\x126\n" +
+	"\x06commit\x18\t \x01(\x04R\x06commit\x12'\n" +
+	"\x0fcommit_checksum\x18\x19 \x01(\aR\x0ecommitChecksum\x126\n" +
 	"\aentries\x18\n" +
 	" \x03(\v2\x1c.cellindex.peer.v1.RaftEntryR\aentries\x12\x16\n" +
 	"\x06reject\x18\v \x01(\bR\x06reject\x12\x1f\n" +

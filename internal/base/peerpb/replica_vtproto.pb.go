@@ -132,6 +132,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.LogTerm = m.LogTerm
 	r.Index = m.Index
 	r.Commit = m.Commit
+	r.CommitChecksum = m.CommitChecksum
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
 	r.ReadRound = m.ReadRound
@@ -599,6 +600,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.RegionHash != that.RegionHash {
+		return false
+	}
+	if this.CommitChecksum != that.CommitChecksum {
 		return false
 	}
 	if this.GrantsLease != that.GrantsLease {
@@ -1309,6 +1313,14 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.CommitChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.CommitChecksum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xcd
 	}
 	if m.RegionHash != 0 {
 		i -= 8
@@ -2207,6 +2219,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.RegionHash != 0 {
 		n += 10
+	}
+	if m.CommitChecksum != 0 {
+		n += 6
 	}
 	if m.GrantsLease {
 		n += 3
@@ -3498,6 +3513,16 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RegionHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 25:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitChecksum", wireType)
+			}
+			m.CommitChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GrantsLease", wireType)

@@ -2,7 +2,7 @@
 // spread while the control cell is down: generation claims (see package
 // witness), routing map versions, addresses, and whether a disk is full.
 //
-// A node calls at most peersPerRound peers and one control node per second,
+// A node calls about peersPerRound witnesses and one control node per second,
 // whatever the size of the region.
 package gossip
 
@@ -30,8 +30,12 @@ type Host interface {
 	ListPeers() []routing.Node
 	// HasStoredReplicas reports whether the process started with a replica that is not suspect.
 	HasStoredReplicas() bool
-	// SuspectStoredReplicas durably marks the replicas with which the process started as suspect.
-	SuspectStoredReplicas(reason string) error
+	// SuspectReplicas durably marks every replica as suspect.
+	SuspectReplicas(reason string) error
+	// FindCellsByPeers returns the hosted cells whose other nodes satisfy matches.
+	FindCellsByPeers(matches func(peers []routing.Node) bool) []routing.CellID
+	// AdmitCells is AdmitReplicas for the current replicas of some cells.
+	AdmitCells(cells []routing.CellID)
 	// AdmitReplicas lets replicas that are not suspect vote and answer.
 	AdmitReplicas()
 	IsDiskFull() bool
@@ -83,9 +87,7 @@ func (a *Agent) Run(ctx context.Context) {
 	defer helpers.Wait()
 	helpers.Go(func() { a.refreshMaps(ctx) })
 	helpers.Go(func() { a.locatePeersWhileMoved(ctx) })
-	if a.verifyDirectory(ctx) {
-		a.adoptWitnessMap(ctx)
-		a.config.Host.AdmitReplicas()
+	if a.admitReplicas(ctx) {
 		a.runRounds(ctx)
 	}
 }
@@ -102,55 +104,108 @@ func (a *Agent) Exchange(ctx context.Context, request *peerpb.GossipRequest) (*p
 	if err := a.config.Directory.BindRegion(ctx, request.Sender.GetRegionId()); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	a.observeState(request.Sender)
-	refutingGeneration, err := a.ledger.Witness(witness.Claim{
-		DirectoryID:     request.Claim.GetDirectoryId(),
-		BootID:          request.Claim.GetBootId(),
-		StartGeneration: request.Claim.GetStartGeneration(),
-		Generation:      request.Claim.GetGeneration(),
-	})
-	if err != nil {
-		return nil, err
+	response := &peerpb.GossipResponse{Recipient: a.describeSelf()}
+	var err error
+	if request.IsCallback {
+		response.RefutingGeneration = a.ledger.Check(decodeClaim(request.Claim))
+	} else {
+		response.RefutingGeneration, err = a.witnessSender(ctx, request)
 	}
-	return &peerpb.GossipResponse{Recipient: a.describeSelf(), RefutingGeneration: refutingGeneration}, nil
+	response.Claim = encodeClaim(a.ledger.Claim())
+	return response, err
+}
+
+// witnessSender returns the generation that refutes the sender's claim, or 0.
+func (a *Agent) witnessSender(ctx context.Context, request *peerpb.GossipRequest) (uint64, error) {
+	if err := a.verifyAddress(ctx, parseNode(request.Sender)); err != nil {
+		return 0, err
+	}
+	refutingGeneration, err := a.ledger.Witness(decodeClaim(request.Claim))
+	if refutingGeneration == 0 {
+		a.observeState(request.Sender)
+	}
+	return refutingGeneration, err
+}
+
+func parseNode(state *peerpb.GossipState) routing.Node {
+	return routing.Node{Name: state.GetNode(), Address: state.GetAddress()}
+}
+
+func encodeClaim(claim witness.Claim) *peerpb.GenerationClaim {
+	encoded := &peerpb.GenerationClaim{
+		DirectoryId:     claim.DirectoryID,
+		BootId:          claim.BootID,
+		StartGeneration: claim.StartGeneration,
+		Generation:      claim.Generation,
+	}
+	for _, boot := range claim.EarlierBoots {
+		encodedBoot := &peerpb.GenerationClaim_Boot{Id: boot.ID, StartGeneration: boot.StartGeneration}
+		encoded.EarlierBoots = append(encoded.EarlierBoots, encodedBoot)
+	}
+	return encoded
+}
+
+func decodeClaim(encoded *peerpb.GenerationClaim) witness.Claim {
+	claim := witness.Claim{
+		DirectoryID:     encoded.GetDirectoryId(),
+		BootID:          encoded.GetBootId(),
+		StartGeneration: encoded.GetStartGeneration(),
+		Generation:      encoded.GetGeneration(),
+	}
+	for _, boot := range encoded.GetEarlierBoots() {
+		claim.EarlierBoots = append(claim.EarlierBoots, witness.Boot{
+			ID:              boot.Id,
+			StartGeneration: boot.StartGeneration,
+		})
+	}
+	return claim
 }
 
 // rollbackError reports that a witness refuted this node's claim.
 type rollbackError struct {
-	witness                              string
-	startGeneration, witnessedGeneration uint64
+	witness                         string
+	generation, witnessedGeneration uint64
 }
 
 func (e *rollbackError) Error() string {
-	return fmt.Sprintf("the data directory is an old copy: its generation was %d at startup, but %s has witnessed %d",
-		e.startGeneration, e.witness, e.witnessedGeneration)
+	return fmt.Sprintf(
+		"the data directory is an old copy: its generation is %d, but %s has witnessed %d, which it lacks",
+		e.generation, e.witness, e.witnessedGeneration)
 }
 
 // exchangeWith presents the current claim to node. A refutation is a *rollbackError.
+// It also fails if node is no witness, because it is a duplicate or runs on an old copy.
 func (a *Agent) exchangeWith(ctx context.Context, node routing.Node) error {
-	connection, err := a.config.Pool.Get(node.Address)
+	response, err := a.callExchange(ctx, node, &peerpb.GossipRequest{})
 	if err != nil {
 		return err
 	}
-	claim := a.ledger.Claim()
-	response, err := peerpb.NewGossipServiceClient(connection).Exchange(ctx, &peerpb.GossipRequest{
-		Sender:    a.describeSelf(),
-		Recipient: node.Name,
-		Claim: &peerpb.GenerationClaim{
-			DirectoryId:     claim.DirectoryID,
-			BootId:          claim.BootID,
-			StartGeneration: claim.StartGeneration,
-			Generation:      claim.Generation,
-		},
-	})
-	if err != nil {
-		return err
+	if err := a.verifyAddress(ctx, parseNode(response.Recipient)); err != nil {
+		// The code of err would mean that this node is the duplicate.
+		return status.Error(codes.FailedPrecondition, status.Convert(err).Message())
+	}
+	// After a failed write the record stays in memory, and the next round reports the error.
+	generation, _ := a.ledger.Witness(decodeClaim(response.Claim))
+	if generation != 0 {
+		return fmt.Errorf("%s lacks generation %d of its data directory", node.Name, generation)
 	}
 	a.observeState(response.Recipient)
 	if response.RefutingGeneration != 0 {
-		return &rollbackError{node.Name, claim.StartGeneration, response.RefutingGeneration}
+		return &rollbackError{node.Name, a.ledger.Claim().Generation, response.RefutingGeneration}
 	}
 	return nil
+}
+
+// callExchange completes request and sends it.
+func (a *Agent) callExchange(
+	ctx context.Context, node routing.Node, request *peerpb.GossipRequest,
+) (*peerpb.GossipResponse, error) {
+	connection, err := a.config.Pool.Get(node.Address)
+	if err != nil {
+		return nil, err
+	}
+	request.Sender, request.Recipient, request.Claim = a.describeSelf(), node.Name, encodeClaim(a.ledger.Claim())
+	return peerpb.NewGossipServiceClient(connection).Exchange(ctx, request)
 }
 
 func (a *Agent) describeSelf() *peerpb.GossipState {

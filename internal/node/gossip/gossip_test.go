@@ -37,7 +37,11 @@ func (n *testNode) HasStoredReplicas() bool   { return !n.isSuspect.Load() }
 func (n *testNode) AdmitReplicas()            { n.isAdmitted.Store(true) }
 func (n *testNode) IsDiskFull() bool          { return n.isFull.Load() }
 
-func (n *testNode) SuspectStoredReplicas(string) error {
+func (n *testNode) AdmitCells([]routing.CellID) {}
+
+func (n *testNode) FindCellsByPeers(func([]routing.Node) bool) []routing.CellID { return nil }
+
+func (n *testNode) SuspectReplicas(string) error {
 	n.isSuspect.Store(true)
 	return nil
 }
@@ -60,7 +64,7 @@ func runInRegion(t *testing.T, test func(*testing.T, testRegion)) {
 func (r testRegion) startNode(fs vfs.FS, name string, peerNames ...string) *testNode {
 	node := &testNode{}
 	for _, peerName := range peerNames {
-		node.peers = append(node.peers, routing.Node{Name: peerName, Address: peerName})
+		node.peers = append(node.peers, routing.Node{Name: peerName, Rack: peerName, Address: peerName})
 	}
 	directory, err := datadir.Open(fs, "/data", name)
 	require.NoError(r.t, err)
@@ -174,9 +178,12 @@ func TestRoundsRotateOverPeersAndAFullDiskReachesAllAtOnce(t *testing.T) {
 		node := region.startNode(vfs.NewMem(), "a", peerNames...)
 		time.Sleep(10*roundInterval + roundInterval/2)
 		const startupCallCount = 2
+		var callCount int64
 		for _, peer := range peers {
-			require.EqualValues(t, startupCallCount+peersPerRound, peer.receivedCallCount.Load())
+			callCount += peer.receivedCallCount.Load()
+			require.GreaterOrEqual(t, peer.receivedCallCount.Load(), int64(startupCallCount+peersPerRound))
 		}
+		require.LessOrEqual(t, callCount, int64(10*(startupCallCount+peersPerRound+1)))
 
 		node.isFull.Store(true)
 		time.Sleep(roundInterval)

@@ -14,9 +14,14 @@ import (
 )
 
 // LocateNodes implements peerpb.GossipServiceServer.
-func (a *Agent) LocateNodes(_ context.Context, request *peerpb.LocateNodesRequest) (*peerpb.LocateNodesResponse, error) {
+func (a *Agent) LocateNodes(
+	ctx context.Context, request *peerpb.LocateNodesRequest,
+) (*peerpb.LocateNodesResponse, error) {
 	if actual, expected := request.Sender.GetRegionId(), a.config.Directory.RegionID(); actual != expected {
 		return nil, status.Errorf(codes.FailedPrecondition, "region is %q, expected %q", actual, expected)
+	}
+	if err := a.verifyAddress(ctx, parseNode(request.Sender)); err != nil {
+		return nil, err
 	}
 	a.observeState(request.Sender)
 	response := &peerpb.LocateNodesResponse{Addresses: map[string]string{}}
@@ -54,7 +59,7 @@ func (a *Agent) hasMoved() bool {
 
 func (a *Agent) locatePeers(ctx context.Context, seeds []routing.Node) {
 	request := &peerpb.LocateNodesRequest{Sender: a.describeSelf()}
-	for _, node := range a.config.Host.ListPeers() {
+	for _, node := range a.listWitnesses() {
 		request.Nodes = append(request.Nodes, node.Name)
 	}
 	responses := peer.CallAll(ctx, a.config.Pool, seeds, roundInterval,

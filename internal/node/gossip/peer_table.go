@@ -42,6 +42,17 @@ func (t *PeerTable) IsDiskFull(node string) bool {
 	return time.Now().Before(t.getState(node).diskFullExpiry)
 }
 
+func (t *PeerTable) hasAddress(address string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, state := range t.peers {
+		if state.address == address {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *PeerTable) getState(node string) peerState {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

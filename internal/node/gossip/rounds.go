@@ -14,7 +14,7 @@ import (
 
 const (
 	roundInterval = time.Second
-	peersPerRound = 4
+	peersPerRound = 8
 	// controlCallsPerRound limits the calls of the whole region to the control nodes.
 	controlCallsPerRound = 200
 )
@@ -23,6 +23,10 @@ const (
 func (a *Agent) runRounds(ctx context.Context) {
 	ticker := time.NewTicker(roundInterval)
 	defer ticker.Stop()
+	// A process that a machine snapshot has reverted must not count past the evidence. Each round
+	// therefore repeats a witness of the previous one, and advances only if that one had any.
+	var accepted []routing.Node
+	isWitnessed := true
 	// The offset spreads nodes that started together over the control nodes.
 	for round := xxhash.Sum64String(a.config.Self.Name); ; round++ {
 		select {
@@ -30,35 +34,53 @@ func (a *Agent) runRounds(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		writeLedger := a.ledger.Sync
+		if isWitnessed {
+			writeLedger = a.ledger.Advance
+		}
 		// Peers must still learn of a full disk on which the write fails.
-		if err := a.ledger.Advance(); err != nil {
-			a.config.Logger.Error("failed to advance the generation", "error", err)
+		err := writeLedger()
+		if err != nil {
+			a.config.Logger.Error("failed to write the generations", "error", err)
 		}
-		peers := a.config.Host.ListPeers()
-		if !a.config.Host.IsDiskFull() {
-			peers = selectInRotation(peers, peersPerRound, round)
-		}
-		err := a.exchangeWithAll(ctx, mergeNodes(peers, a.selectControlNode(round)))
+		accepted, err = a.exchangeWithAll(ctx, mergeNodes(a.selectWitnesses(round), accepted[:min(1, len(accepted))]))
+		isWitnessed = len(accepted) > 0
 		if err := a.handleRollback(err); err != nil {
 			a.config.Logger.Error("failed to record a rollback", "error", err)
 		}
 	}
 }
 
-// exchangeWithAll calls nodes concurrently and returns a *rollbackError or nil.
-func (a *Agent) exchangeWithAll(ctx context.Context, nodes []routing.Node) error {
+// selectWitnesses returns all witnesses while they need this node's state urgently.
+func (a *Agent) selectWitnesses(round uint64) []routing.Node {
+	witnesses := a.listWitnesses()
+	if !a.config.Host.IsDiskFull() && !a.hasMoved() {
+		witnesses = selectInRotation(witnesses, peersPerRound, round)
+	}
+	return mergeNodes(witnesses, a.selectControlNode(round))
+}
+
+// exchangeWithAll calls nodes concurrently, and returns those that accepted the claim.
+// The error is a *rollbackError or nil.
+func (a *Agent) exchangeWithAll(ctx context.Context, nodes []routing.Node) ([]routing.Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, roundInterval)
 	defer cancel()
 	calls, ctx := errgroup.WithContext(ctx)
-	for _, node := range nodes {
+	accepted := make([]routing.Node, len(nodes))
+	for i, node := range nodes {
 		calls.Go(func() error {
-			if rollback, found := errors.AsType[*rollbackError](a.exchangeWith(ctx, node)); found {
+			err := a.exchangeWith(ctx, node)
+			if rollback, found := errors.AsType[*rollbackError](err); found {
 				return rollback
+			}
+			if err == nil {
+				accepted[i] = node
 			}
 			return nil
 		})
 	}
-	return calls.Wait()
+	err := calls.Wait()
+	return slices.DeleteFunc(accepted, func(node routing.Node) bool { return node.Name == "" }), err
 }
 
 // handleRollback resolves a *rollbackError, and returns any other err unchanged.
@@ -74,7 +96,7 @@ func (a *Agent) handleRollback(err error) error {
 // abandonDirectoryID starts a new generation counter. The replicas are marked
 // first, because no witness refutes the new counter.
 func (a *Agent) abandonDirectoryID(reason string) error {
-	if err := a.config.Host.SuspectStoredReplicas(reason); err != nil {
+	if err := a.config.Host.SuspectReplicas(reason); err != nil {
 		return err
 	}
 	return a.ledger.Renew()

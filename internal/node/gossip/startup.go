@@ -3,121 +3,144 @@ package gossip
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (
-	// witnessTimeout bounds the wait for the remaining witnesses once the first
-	// has answered. Until then the node is cut off and has nobody to vote for,
-	// so it keeps trying. A restart beside a dead peer takes this long.
-	witnessTimeout = 2 * time.Second
-	// controlWitnessTimeout applies once every peer has answered. The peers then
+	// witnessTimeout bounds the wait for the remaining peers once a witness has
+	// answered. A restart beside a dead peer takes this long.
+	witnessTimeout = time.Second
+	// optionalWitnessTimeout applies once every peer has answered. The peers then
 	// hold every write that this node helped to commit.
-	controlWitnessTimeout = 250 * time.Millisecond
-	witnessRetryDelay     = 50 * time.Millisecond
+	optionalWitnessTimeout = 250 * time.Millisecond
+	// firstAnswerTimeout ends an attempt, so that the next one uses newer addresses.
+	firstAnswerTimeout = 2 * time.Second
+	witnessRetryDelay  = 50 * time.Millisecond
 )
 
-var errNoWitness = errors.New("no witness answers")
+var errTooFewWitnesses = errors.New("too few witnesses answer")
 
-// verifyDirectory performs steps 1 to 3 of the protocol in package witness. It
-// returns false if ctx ends first.
-func (a *Agent) verifyDirectory(ctx context.Context) bool {
+// verification performs steps 1 to 3 of the protocol in package witness.
+type verification struct {
+	*Agent
+	witnessPoll
+}
+
+// admitReplicas returns true once it has admitted every replica, and false if ctx ends first.
+func (a *Agent) admitReplicas(ctx context.Context) bool {
+	v := &verification{a, witnessPoll{self: a.config.Self, accepted: map[string]routing.Node{}}}
 	for {
-		err := a.attemptVerification(ctx)
+		err := v.attemptAdmission(ctx)
 		if ctx.Err() != nil || err == nil {
 			return ctx.Err() == nil
 		}
 		a.config.Logger.Warn("replicas do not vote until the data directory is verified", "error", err)
-		if !errors.Is(err, errNoWitness) {
+		if !errors.Is(err, errTooFewWitnesses) {
 			concurrent.Sleep(ctx, roundInterval)
 		}
 	}
 }
 
-func (a *Agent) attemptVerification(ctx context.Context) error {
-	var reachable []routing.Node
-	if a.config.Host.HasStoredReplicas() {
-		var err error
-		reachable, err = a.consultWitnesses(ctx)
-		if err := a.handleRollback(err); err != nil {
+// attemptAdmission admits every replica if a quorum of witnesses accepts the directory.
+// Otherwise it admits those whose peers have all accepted it, and returns an error.
+func (v *verification) attemptAdmission(ctx context.Context) error {
+	host := v.config.Host
+	if host.HasStoredReplicas() {
+		if err := v.handleRollback(v.consultWitnesses(ctx)); err != nil {
 			return err
 		}
 	}
-	if err := a.ledger.Advance(); err != nil {
+	if !host.HasStoredReplicas() || v.haveAllAccepted(host.ListPeers()) || (len(v.accepted) > 0 && v.hasQuorum()) {
+		err := v.publishNextGeneration(ctx)
+		if err == nil {
+			host.AdmitReplicas()
+		}
 		return err
 	}
-	return a.handleRollback(a.exchangeWithAll(ctx, reachable))
+	if cells := host.FindCellsByPeers(v.haveAllAccepted); len(cells) > 0 {
+		if err := v.publishNextGeneration(ctx); err != nil {
+			return err
+		}
+		host.AdmitCells(cells)
+	}
+	return fmt.Errorf("%w: %d of %d, expected half of those in most racks, or every other node of a cell",
+		errTooFewWitnesses, len(v.accepted), len(v.witnesses))
 }
 
-// adoptWitnessMap fetches a newer routing map that a witness has announced. A replica
+// publishNextGeneration also fetches a newer routing map that a witness has announced. A replica
 // probes its cell's nodes in the map before it votes, and so finds a later incarnation.
-func (a *Agent) adoptWitnessMap(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+func (v *verification) publishNextGeneration(ctx context.Context) error {
+	if err := v.ledger.Advance(); err != nil {
+		return err
+	}
+	_, err := v.exchangeWithAll(ctx, slices.Collect(maps.Values(v.accepted)))
+	if err := v.handleRollback(err); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
 	defer cancel()
-	a.fetchNewestMap(ctx)
+	v.fetchNewestMap(ctx)
+	return nil
 }
 
 type witnessAnswer struct {
 	node routing.Node
-	// err is nil or a *rollbackError.
+	// err is nil if the witness has accepted the claim.
 	err error
 }
 
-// consultWitnesses presents the frozen claim to every witness, and returns those that answered.
-func (a *Agent) consultWitnesses(ctx context.Context) (reachable []routing.Node, err error) {
+// consultWitnesses presents the claim to every witness, and returns the first objection.
+func (v *verification) consultWitnesses(ctx context.Context) error {
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	peers := a.config.Host.ListPeers()
-	witnesses := mergeNodes(peers, a.listControlNodes())
-	answers := make(chan witnessAnswer, len(witnesses))
-	silentNames := map[string]bool{}
-	for _, node := range witnesses {
-		silentNames[node.Name] = true
-		callers.Go(func() { a.askUntilAnswered(ctx, node, answers) })
+	peers := v.config.Host.ListPeers()
+	v.controlNodes = v.listControlNodes()
+	v.witnesses = mergeNodes(v.listWitnesses(), v.controlNodes)
+	answers := make(chan witnessAnswer, len(v.witnesses))
+	for _, node := range v.witnesses {
+		callers.Go(func() { v.askUntilAnswered(ctx, node, answers) })
 	}
 
-	timeout := time.NewTimer(witnessTimeout)
-	for len(silentNames) > 0 {
+	deadline := time.Now().Add(firstAnswerTimeout)
+	for answerCount := 0; !v.haveAllAccepted(v.witnesses); answerCount++ {
 		select {
 		case answer := <-answers:
 			if answer.err != nil {
-				return reachable, answer.err
+				delete(v.accepted, answer.node.Name)
+				return answer.err
 			}
-			reachable = append(reachable, answer.node)
-			delete(silentNames, answer.node.Name)
-			if !slices.ContainsFunc(peers, func(peer routing.Node) bool { return silentNames[peer.Name] }) {
-				timeout.Reset(controlWitnessTimeout)
-			} else if len(reachable) == 1 {
-				timeout.Reset(witnessTimeout)
-			}
-		case <-timeout.C:
-			// A cell with a single replica needs no other node to serve.
-			if len(reachable) == 0 && len(peers) > 0 {
-				return nil, errNoWitness
-			}
-			a.config.Logger.Warn("starting without some witnesses", "answered", len(reachable), "silent", len(silentNames))
-			return reachable, nil
+			v.accepted[answer.node.Name] = answer.node
+		case <-time.After(time.Until(deadline)):
+			return nil
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
+		}
+		if v.haveAllAccepted(peers) {
+			deadline = time.Now().Add(optionalWitnessTimeout)
+		} else if answerCount == 0 {
+			deadline = time.Now().Add(witnessTimeout)
 		}
 	}
-	return reachable, nil
+	return nil
 }
 
 func (a *Agent) askUntilAnswered(ctx context.Context, node routing.Node, answers chan<- witnessAnswer) {
 	for {
-		attemptContext, cancel := context.WithTimeout(ctx, witnessTimeout)
-		err := a.exchangeWith(attemptContext, node)
-		cancel()
-		if _, isRollback := errors.AsType[*rollbackError](err); isRollback || err == nil {
+		err := a.exchangeWith(ctx, node)
+		_, isRollback := errors.AsType[*rollbackError](err)
+		if err == nil || isRollback || status.Code(err) == duplicateCode {
 			answers <- witnessAnswer{node, err}
 			return
 		}

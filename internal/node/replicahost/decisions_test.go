@@ -2,7 +2,6 @@ package replicahost
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,34 +73,34 @@ func TestDecideDisposition(t *testing.T) {
 }
 
 func TestVoteFloorFollowsPeersThatCanCampaign(t *testing.T) {
-	var floor voteFloor
-	floor.set(maxLogPosition)
-	own := newRunningPeer(1, logPosition{4, 10}).report.Status
-	allows := func(term, index uint64) bool {
-		return floor.allowsCandidate(&peerpb.RaftMessage{LogTerm: term, Index: index})
+	voter := newRunningPeer(2, logPosition{4, 20}).report.Status
+	stalledVoter := newRunningPeer(3, logPosition{4, 99}).report.Status
+	stalledVoter.Stalled, stalledVoter.CommitIndex = true, 15
+	learner := newRunningPeer(5, logPosition{4, 99}).report.Status
+	floor := voteFloor{term: 6}.withPeers([]*peerpb.ReplicaStatus{voter, stalledVoter, learner})
+	require.False(t, floor.allowsCandidate(newVoteRequest(7, logPosition{4, 19})))
+	require.True(t, floor.allowsCandidate(newVoteRequest(7, logPosition{4, 20})))
+	require.True(t, floor.allowsCandidate(newVoteRequest(7, logPosition{5, 15})))
+	require.False(t, floor.allowsCandidate(newVoteRequest(6, logPosition{5, 20})), "the replica may have voted")
+
+	floor = floor.withPeers(nil)
+	require.True(t, floor.allowsCandidate(newVoteRequest(7, logPosition{4, 15})))
+	require.False(t, floor.allowsCandidate(newVoteRequest(7, logPosition{4, 14})), "a commit index outlasts its peer")
+}
+
+func newVoteRequest(term uint64, last logPosition) *peerpb.RaftMessage {
+	return &peerpb.RaftMessage{Type: peerpb.RaftMessage_VOTE, Term: term, LogTerm: last.term, Index: last.index}
+}
+
+func TestVoteFloorIsLiftedOnceTheReplicaIsCurrent(t *testing.T) {
+	for last, expected := range map[logPosition]bool{{4, 15}: false, {5, 14}: false, {5, 15}: true} {
+		var gate restartGate
+		gate.floor.Store(&voteFloor{commitIndex: 15})
+		gate.liftFloorIfCurrent(func() *peerpb.ReplicaStatus {
+			return &peerpb.ReplicaStatus{Term: 5, LeaderReplicaId: 2, LastTerm: last.term, LastIndex: last.index}
+		})
+		require.Equal(t, expected, gate.allowsMessage(newVoteRequest(6, logPosition{})), last)
 	}
-	stalledVoter := newRunningPeer(3, logPosition{4, 99})
-	stalledVoter.report.Status.Stalled = true
-	peers := []probeResult{
-		newRunningPeer(2, logPosition{4, 20}), stalledVoter, newRunningPeer(5, logPosition{4, 99}),
-		{report: newReport(3, peerpb.ReplicaReport_STARTING, 0)},
-	}
-
-	floor.update(own, peers, 0)
-	require.False(t, allows(9, 9), "a starting peer may have any position")
-
-	floor.update(own, peers, startingPeerTimeout)
-	require.False(t, allows(4, 19))
-	require.True(t, allows(4, 20))
-	require.True(t, allows(5, 1))
-
-	own.Term, own.LeaderReplicaId = 5, 2
-	floor.liftIfCurrent(own, time.Second)
-	require.False(t, allows(4, 19), "the log has no entry of the leader's term")
-	own.LastTerm = 5
-	floor.liftIfCurrent(own, time.Second)
-	floor.update(own, peers, startingPeerTimeout)
-	require.True(t, allows(4, 19))
 }
 
 func TestFindDivergentMembers(t *testing.T) {

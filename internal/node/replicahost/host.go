@@ -6,7 +6,7 @@
 // A replica is in one of four states:
 //
 //	STARTING     replays its log, then waits for AdmitReplicas
-//	RUNNING      votes and answers
+//	RUNNING      votes and answers, once its restartGate is open
 //	QUARANTINED  failed, and restarts from its files after a delay
 //	SUSPECT      has corrupt or outdated files, and never runs again
 //
@@ -93,10 +93,12 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// admitted is closed by AdmitReplicas, and recovered when the stored
-	// replicas serve or the wait for them has timed out.
-	admitted, recovered chan struct{}
-	isShuttingDown      atomic.Bool
+	// admitted ends at AdmitReplicas.
+	admitted context.Context
+	admitAll context.CancelFunc
+	// recovered is closed when the stored replicas serve or the wait for them has timed out.
+	recovered      chan struct{}
+	isShuttingDown atomic.Bool
 
 	// directorySlot serializes the creation, recovery and deletion of replicas.
 	directorySlot *semaphore.Weighted
@@ -120,12 +122,12 @@ func Open(config Config) (*Host, error) {
 		disk:          newDiskMonitor(config),
 		snapshots:     newSnapshotLimits(config),
 		scrubs:        newScrubLimits(config),
-		admitted:      make(chan struct{}),
 		recovered:     make(chan struct{}),
 		directorySlot: semaphore.NewWeighted(1),
 		replicas:      map[routing.CellID][]*hostedReplica{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.admitted, h.admitAll = context.WithCancel(context.Background())
 	for _, name := range names {
 		manifest, err := readManifest(config.Directory, name)
 		if err != nil {
@@ -144,25 +146,6 @@ func (h *Host) Start() {
 	stored := h.listReplicas()
 	h.goroutines.Go(func() { h.disk.run(h.ctx) })
 	h.goroutines.Go(func() { h.recoverStoredReplicas(stored) })
-}
-
-// AdmitReplicas lets replicas vote and answer. Call it once, when witnesses have
-// had the opportunity to show that the data directory is an old copy.
-func (h *Host) AdmitReplicas() { close(h.admitted) }
-
-// HasStoredReplicas reports whether the process started with a replica that is not suspect.
-func (h *Host) HasStoredReplicas() bool {
-	return slices.ContainsFunc(h.listReplicas(), func(r *hostedReplica) bool { return r.isStored && !r.isSuspect() })
-}
-
-// SuspectStoredReplicas durably marks the replicas with which the process started as outdated.
-func (h *Host) SuspectStoredReplicas(reason string) (firstErr error) {
-	for _, r := range h.listReplicas() {
-		if r.isStored {
-			firstErr = cmp.Or(firstErr, r.markSuspect(&peerpb.Suspicion{Reason: reason}))
-		}
-	}
-	return firstErr
 }
 
 // ListPeers returns the other nodes of the hosted cells, sorted by name. A node

@@ -50,7 +50,10 @@ type hostedReplica struct {
 	// inspectionDue makes the monitor inspect the cell before its next tick.
 	inspectionDue chan struct{}
 
-	voteFloor voteFloor
+	// admitted ends when witnesses have accepted the replica's data directory.
+	admitted context.Context
+	admit    context.CancelFunc
+	gate     restartGate
 	// fullDiskStatus is the latest status if a voter had a full disk then, and otherwise nil.
 	fullDiskStatus atomic.Pointer[peerpb.ReplicaStatus]
 	diskBytes      atomic.Uint64
@@ -97,6 +100,7 @@ func (h *Host) newHostedReplica(name datadir.ReplicaName, manifest *peerpb.Repli
 		manifest:      manifest,
 	}
 	r.runContext, r.stopRunning = context.WithCancel(h.ctx)
+	r.admitted, r.admit = context.WithCancel(h.admitted)
 	if manifest.Suspicion != nil {
 		r.stopRunning()
 	}
@@ -104,9 +108,6 @@ func (h *Host) newHostedReplica(name datadir.ReplicaName, manifest *peerpb.Repli
 }
 
 func (r *hostedReplica) start() {
-	if r.isStored {
-		r.voteFloor.set(maxLogPosition)
-	}
 	r.host.goroutines.Go(r.supervise)
 	r.host.goroutines.Go(r.monitor)
 }
@@ -145,6 +146,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	}
 	defer files.closeOrLog(r.logger)
 
+	r.gate.isClosed.Store(r.isStored)
 	manifest := r.getManifest()
 	application := r.host.config.NewApplication(Environment{Cell: r.name.Cell, Store: files.store, IsDiskFull: r.isCellFull, Logger: r.logger})
 	started, err := replica.Start(replica.Config{
@@ -168,7 +170,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	finishReplay()
 
 	select {
-	case <-r.host.admitted:
+	case <-r.admitted.Done():
 		r.serve(application, started, files.store)
 	case <-started.Done():
 	case <-r.runContext.Done():
@@ -198,7 +200,11 @@ func (r *hostedReplica) serve(application Application, started *replica.Replica,
 		started.Stop()
 		_ = running.storeUsers.Acquire(context.Background(), maxStoreUserCount)
 	})
-	application.Serve(ctx, started)
+	isOpen := running.openGate()
+	if isOpen {
+		helpers.Go(running.maintainVoteFloor)
+		application.Serve(ctx, started)
+	}
 }
 
 // useStore runs use while the store is open. It returns false, and does not run
@@ -258,6 +264,8 @@ func (r *hostedReplica) handleFailure(err error) {
 		r.requestInspection()
 	case errors.Is(err, kv.ErrCorruption) || errors.Is(err, replica.ErrLogBehind):
 		r.markSuspectOrLog(&peerpb.Suspicion{Reason: err.Error(), Corrupt: errors.Is(err, kv.ErrCorruption)})
+	case errors.Is(err, replica.ErrLogConflict):
+		r.markSuspectOrLog(&peerpb.Suspicion{Reason: err.Error(), Conflicting: true})
 	default:
 		r.logger.Error("replica is quarantined", "error", err, "restart_in", quarantine)
 		concurrent.Sleep(r.runContext, quarantine)

@@ -12,11 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/replica"
 )
 
-const (
-	inspectionInterval = 500 * time.Millisecond
-	// voteFloorInterval applies while the vote floor may be delaying an election.
-	voteFloorInterval = 100 * time.Millisecond
-)
+const inspectionInterval = 500 * time.Millisecond
 
 // disposition is what must happen to a replica's directory.
 type disposition int
@@ -43,19 +39,12 @@ func (r *hostedReplica) monitor() {
 			r.logger.Error("failed to remove the replica's directory", "error", err)
 		}
 		select {
-		case <-time.After(r.getInspectionDelay()):
+		case <-time.After(getDelayUntilTick(inspectionInterval)):
 		case <-r.inspectionDue:
 		case <-r.host.ctx.Done():
 			return
 		}
 	}
-}
-
-func (r *hostedReplica) getInspectionDelay() time.Duration {
-	if r.voteFloor.isSet() && r.getInstance() != nil {
-		return getDelayUntilTick(voteFloorInterval)
-	}
-	return getDelayUntilTick(inspectionInterval)
 }
 
 // getDelayUntilTick aligns the periodic work of all replicas, so that an idle
@@ -80,7 +69,7 @@ func (r *hostedReplica) inspectCell() disposition {
 		return deleteDirectory
 	case running != nil:
 		return running.inspectCell()
-	case failure == nil && !r.isSuspect():
+	case !r.isReplayed() && !r.isSuspect():
 		return keepDirectory
 	}
 	return r.decideDisposition(r.probeNodes(r.listPeers()))
@@ -90,7 +79,6 @@ func (i *instance) inspectCell() disposition {
 	status := i.replica.Status()
 	i.recordMembers(status.Cell)
 	i.inspectDisks(status)
-	i.voteFloor.liftIfCurrent(status, time.Since(i.startTime))
 	switch {
 	case status.Serving:
 		i.raiseProtocol()
@@ -102,7 +90,6 @@ func (i *instance) inspectCell() disposition {
 	outcome := i.decideDisposition(peers)
 	if outcome == keepDirectory {
 		i.reportAddresses(status.Cell, peers)
-		i.voteFloor.update(status, peers, time.Since(i.startTime))
 	}
 	return outcome
 }
@@ -190,12 +177,12 @@ func (r *hostedReplica) removeDirectory(outcome disposition) error {
 	}
 	defer r.manifestSlot.Release(1)
 	directory := r.host.config.Directory
-	if outcome == archiveDirectory {
+	if outcome == archiveDirectory || r.getManifest().Suspicion.GetConflicting() {
 		path, err := directory.ArchiveReplica(r.name)
 		if err != nil {
 			return err
 		}
-		r.logger.Warn("archived a replica of an earlier incarnation", "path", path)
+		r.logger.Warn("archived a replica that may hold writes which its cell lacks", "path", path)
 	} else {
 		if err := directory.DeleteReplica(r.name); err != nil {
 			return err

@@ -2,7 +2,6 @@ package replicahost
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -87,17 +86,16 @@ func (n *network) Closed(stream *transport.Stream, _ error) {
 }
 
 func (i *instance) allowsIncoming(message *peerpb.RaftMessage) bool {
-	if i.voteFloor.isSet() {
-		i.voteFloor.liftIfCurrent(i.replica.Status(), time.Since(i.startTime))
+	if i.gate.isClosed.Load() {
+		i.gate.hasDroppedMessage.Store(true)
 	}
-	if message.Type == peerpb.RaftMessage_TIMEOUT_NOW {
-		return !i.host.isShuttingDown.Load()
-	}
-	return !isVoteRequest(message) || i.voteFloor.allowsCandidate(message)
+	i.gate.liftFloorIfCurrent(i.replica.Status)
+	isRefusedTransfer := message.Type == peerpb.RaftMessage_TIMEOUT_NOW && i.host.isShuttingDown.Load()
+	return i.gate.allowsMessage(message) && !isRefusedTransfer
 }
 
 func (r *hostedReplica) allowsOutgoing(message *peerpb.RaftMessage) bool {
-	return !isVoteRequest(message) || (r.voteFloor.allowsCandidate(message) && !r.host.isShuttingDown.Load())
+	return r.gate.allowsMessage(message) && (!isVoteRequest(message) || !r.host.isShuttingDown.Load())
 }
 
 func isVoteRequest(message *peerpb.RaftMessage) bool {

@@ -74,11 +74,18 @@ func (r *hostedReplica) describe() *peerpb.ReplicaReport {
 }
 
 func (r *hostedReplica) describeStartup() string {
+	if r.isReplayed() {
+		return "waiting for witnesses"
+	}
+	return "replaying its log"
+}
+
+func (r *hostedReplica) isReplayed() bool {
 	select {
 	case <-r.replayed:
-		return "waiting for witnesses"
+		return true
 	default:
-		return "replaying its log"
+		return false
 	}
 }
 

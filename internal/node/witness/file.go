@@ -17,7 +17,8 @@ import (
 // overwrite costs one sync and needs no free space.
 //
 // Each file holds big-endian 64-bit words: the record count, a ledgerHeader,
-// the records, and a checksum of the preceding words.
+// the records, and a checksum of the preceding words. Since format version 2, the
+// boot count, the boots and a second checksum follow.
 type ledgerFile struct {
 	slots [2]vfs.File
 	// nextSlot is the index of the slot that does not hold the newest content.
@@ -31,12 +32,14 @@ type ledgerHeader struct {
 type ledgerContent struct {
 	ledgerHeader
 	records []record
+	boots   []Boot
 }
 
 const (
 	wordSize        = 8
 	headerWordCount = 4
 	recordWordCount = 4
+	bootWordCount   = 2
 )
 
 // openLedgerFile returns the newest valid content, or nil if there is none.
@@ -102,22 +105,38 @@ func (c ledgerContent) encode() []byte {
 		appendWords(r.DirectoryID, r.BootID, r.Generation, r.UpdateSequence)
 	}
 	appendWords(xxhash.Sum64(encoded))
+	appendWords(uint64(len(c.boots)))
+	for _, boot := range c.boots {
+		appendWords(boot.ID, boot.StartGeneration)
+	}
+	appendWords(xxhash.Sum64(encoded))
 	return encoded
 }
 
 // decodeLedger returns nil unless encoded starts with a complete, intact ledger.
 func decodeLedger(encoded []byte) *ledgerContent {
-	getWord := func(index int) uint64 { return binary.BigEndian.Uint64(encoded[index*wordSize:]) }
-	if len(encoded) < wordSize || getWord(0) > maxRecordCount {
-		return nil
+	getWord := func(index int) uint64 {
+		if len(encoded) < (index+1)*wordSize {
+			return 0
+		}
+		return binary.BigEndian.Uint64(encoded[index*wordSize:])
 	}
-	checksumIndex := headerWordCount + int(getWord(0))*recordWordCount
-	if len(encoded) < (checksumIndex+1)*wordSize || getWord(checksumIndex) != xxhash.Sum64(encoded[:checksumIndex*wordSize]) {
+	isChecksum := func(index int) bool {
+		return len(encoded) > index*wordSize && getWord(index) == xxhash.Sum64(encoded[:index*wordSize])
+	}
+	recordsEnd := headerWordCount + int(min(getWord(0), maxRecordCount))*recordWordCount
+	if !isChecksum(recordsEnd) {
 		return nil
 	}
 	content := &ledgerContent{ledgerHeader: ledgerHeader{getWord(1), getWord(2), getWord(3)}}
-	for i := headerWordCount; i < checksumIndex; i += recordWordCount {
+	for i := headerWordCount; i < recordsEnd; i += recordWordCount {
 		content.records = append(content.records, record{getWord(i), getWord(i + 1), getWord(i + 2), getWord(i + 3)})
+	}
+	bootsStart := recordsEnd + 2
+	if bootsEnd := bootsStart + int(min(getWord(bootsStart-1), maxBootCount))*bootWordCount; isChecksum(bootsEnd) {
+		for i := bootsStart; i < bootsEnd; i += bootWordCount {
+			content.boots = append(content.boots, Boot{getWord(i), getWord(i + 1)})
+		}
 	}
 	return content
 }

@@ -4,8 +4,8 @@
 // Such a copy passes every checksum, but has forgotten votes and acknowledged
 // entries. Each directory therefore has a generation counter, which is synced
 // before it is advertised, and other nodes remember the highest generation that
-// they have seen. A process that started below a generation that another
-// process advertised for the same directory has been rolled back.
+// they have seen, and the process that advertised it. A directory whose history
+// lacks that generation of that process has been rolled back, or is a copy that ran elsewhere.
 //
 // The caller's obligations, in order:
 //
@@ -15,7 +15,7 @@
 //     suspect, then call Renew.
 //  3. Call Advance and present the new Claim. Only then may replicas vote.
 //  4. Repeat step 3 periodically. The period bounds the age of a copy that the
-//     counter cannot reveal.
+//     counter cannot reveal. Call Advance only while no answer is awaited.
 //
 // A Ledger is safe for concurrent use.
 package witness
@@ -46,6 +46,38 @@ type Claim struct {
 	StartGeneration uint64
 	// Generation is the latest synced generation.
 	Generation uint64
+	// EarlierBoots lists the last processes that advanced the generation, newest first.
+	EarlierBoots []Boot
+}
+
+// Boot is a process. It wrote the generations after StartGeneration, up to that of its successor.
+type Boot struct {
+	ID, StartGeneration uint64
+}
+
+// maxBootCount bounds Claim.EarlierBoots.
+const maxBootCount = 16
+
+// listBoots returns the last processes that advanced the generation, newest first.
+func (c Claim) listBoots() []Boot {
+	if c.Generation == c.StartGeneration {
+		return c.EarlierBoots
+	}
+	return append([]Boot{{c.BootID, c.StartGeneration}}, c.EarlierBoots[:min(len(c.EarlierBoots), maxBootCount-1)]...)
+}
+
+// includesRecord reports whether the directory's history can include witnessed.
+func (c Claim) includesRecord(witnessed record) bool {
+	if witnessed.Generation > c.Generation {
+		return false
+	}
+	for _, boot := range append([]Boot{{c.BootID, c.StartGeneration}}, c.EarlierBoots...) {
+		if witnessed.Generation >= boot.StartGeneration {
+			// Any process that never advanced may have presented a start generation.
+			return witnessed.Generation == boot.StartGeneration || witnessed.BootID == boot.ID
+		}
+	}
+	return true
 }
 
 // record is the highest claim witnessed for one directory.
@@ -88,7 +120,7 @@ func Open(fs vfs.FS, directory string) (ledger *Ledger, found bool, err error) {
 	if stored == nil {
 		return ledger, false, nil
 	}
-	ledger.claim.DirectoryID = stored.DirectoryID
+	ledger.claim.DirectoryID, ledger.claim.EarlierBoots = stored.DirectoryID, stored.boots
 	ledger.claim.StartGeneration, ledger.claim.Generation = stored.Generation, stored.Generation
 	ledger.sequence, ledger.syncedSequence = stored.Sequence, stored.Sequence
 	for _, witnessed := range stored.records {
@@ -112,6 +144,12 @@ func (l *Ledger) Advance() error {
 	return l.write(next)
 }
 
+// Sync syncs all witnessed claims without advancing the generation.
+func (l *Ledger) Sync() error {
+	defer l.acquireWriteSlot()()
+	return l.write(l.Claim())
+}
+
 // Renew gives the directory a new ID after a rollback. Witnesses keep their
 // record of the old ID, so they also refute the next restore of the same copy.
 func (l *Ledger) Renew() error {
@@ -119,15 +157,25 @@ func (l *Ledger) Renew() error {
 	return l.write(Claim{DirectoryID: newRandomID(), BootID: l.Claim().BootID})
 }
 
-// Witness checks and records a peer's claim. If the peer has been rolled back,
-// it returns the generation that refutes the claim, and otherwise 0. The first
+// Check returns the generation that refutes a peer's claim, or 0. A claim that a later
+// one of the same process has overtaken is refuted too.
+func (l *Ledger) Check(claim Claim) (refutingGeneration uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if known := l.records[claim.DirectoryID]; !claim.includesRecord(known) {
+		return known.Generation
+	}
+	return 0
+}
+
+// Witness is Check, and records a claim that has advanced and is not refuted. The first
 // generation of each peer process is synced before Witness returns; later ones
 // are synced by the next Advance.
 func (l *Ledger) Witness(claim Claim) (refutingGeneration uint64, err error) {
 	l.mutex.Lock()
 	known, sequence := l.records[claim.DirectoryID], l.sequence
-	isRefuted := known.BootID != claim.BootID && known.Generation > claim.StartGeneration
-	isRecorded := !isRefuted && claim.Generation > known.Generation
+	isRefuted := !claim.includesRecord(known)
+	isRecorded := !isRefuted && claim.Generation > max(known.Generation, claim.StartGeneration)
 	if isRecorded {
 		l.records[claim.DirectoryID] = record{claim.DirectoryID, claim.BootID, claim.Generation, sequence}
 	}
@@ -161,7 +209,11 @@ func (l *Ledger) acquireWriteSlot() (release func()) {
 func (l *Ledger) write(next Claim) error {
 	l.mutex.Lock()
 	l.sequence++
-	content := ledgerContent{ledgerHeader{l.sequence, next.DirectoryID, next.Generation}, l.trimRecordsLocked()}
+	content := ledgerContent{
+		ledgerHeader: ledgerHeader{l.sequence, next.DirectoryID, next.Generation},
+		records:      l.trimRecordsLocked(),
+		boots:        next.listBoots(),
+	}
 	l.mutex.Unlock()
 
 	if err := l.file.write(content); err != nil {

@@ -83,7 +83,7 @@ func TestDelayedClaimDoesNotLowerTheRecord(t *testing.T) {
 	delayed, oldCopy := subject.Claim(), copySyncedData(disk)
 	advanceAndPresent(t, subject, witness)
 
-	require.Zero(t, presentClaim(t, witness, delayed))
+	require.EqualValues(t, 2, presentClaim(t, witness, delayed), "its sender no longer awaits the answer")
 	require.EqualValues(t, 2, presentClaim(t, witness, openLedger(t, oldCopy).Claim()))
 }
 
@@ -121,11 +121,45 @@ func TestLeastRecentlyUpdatedRecordIsEvicted(t *testing.T) {
 }
 
 func FuzzDecodeLedger(f *testing.F) {
-	f.Add(ledgerContent{ledgerHeader{1, 2, 3}, []record{{4, 5, 6, 7}}}.encode())
+	f.Add(ledgerContent{ledgerHeader{1, 2, 3}, []record{{4, 5, 6, 7}}, []Boot{{8, 9}}}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if content := decodeLedger(encoded); content != nil {
-			actual := content.encode()
-			require.Equal(t, encoded[:len(actual)], actual)
+			require.Equal(t, content, decodeLedger(content.encode()))
 		}
 	})
+}
+
+// A machine snapshot that includes memory resumes with the same boot ID.
+func TestRevertedProcessIsRefuted(t *testing.T) {
+	ledger, _, err := Open(vfs.NewMem(), "/")
+	require.NoError(t, err)
+	for _, step := range []struct{ generation, expected uint64 }{{86400, 0}, {86400, 0}, {100, 86400}} {
+		actual, err := ledger.Witness(Claim{DirectoryID: 1, BootID: 7, StartGeneration: 1, Generation: step.generation})
+		require.NoError(t, err)
+		require.Equal(t, step.expected, actual)
+	}
+}
+
+func TestCopyThatHasCountedPastTheOriginalIsRefuted(t *testing.T) {
+	runProcess := func(fs vfs.FS, generationCount int) Claim {
+		ledger, _, err := Open(fs, "/")
+		require.NoError(t, err)
+		defer ledger.Close()
+		for range generationCount {
+			require.NoError(t, ledger.Advance())
+		}
+		return ledger.Claim()
+	}
+	original := vfs.NewCrashableMem()
+	runProcess(original, 5)
+	copied := original.CrashClone(vfs.CrashCloneCfg{})
+	witness, _, err := Open(vfs.NewMem(), "/")
+	require.NoError(t, err)
+	_, err = witness.Witness(runProcess(original, 3))
+	require.NoError(t, err)
+
+	for _, generationCount := range []int{25, 0, 1} {
+		require.EqualValues(t, 8, witness.Check(runProcess(copied, generationCount)))
+		require.Zero(t, witness.Check(runProcess(original, generationCount)))
+	}
 }

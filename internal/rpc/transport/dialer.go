@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 const (
@@ -24,6 +26,8 @@ type Dialer struct {
 	// TLS is called for each connection, so that authorities can rotate. It is nil,
 	// or returns nil, for plaintext. An empty ServerName defaults to the dialed host.
 	TLS func() *tls.Config
+	// GRPCOptions apply to the connections of a Pool.
+	GRPCOptions []grpc.DialOption
 }
 
 // OpenStream returns a stream to the server at address without waiting for the

@@ -42,7 +42,7 @@ type Pool struct {
 func NewPool(dialer Dialer) *Pool {
 	return &Pool{
 		connections: make(map[string]*grpc.ClientConn),
-		options: []grpc.DialOption{
+		options: append([]grpc.DialOption{
 			grpc.WithContextDialer(dialer.dial),
 			grpc.WithTransportCredentials(newDialCredentials(dialer)),
 			grpc.WithStaticStreamWindowSize(grpcWindowSize),
@@ -54,7 +54,7 @@ func NewPool(dialer Dialer) *Pool {
 				Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 				MinConnectTimeout: handshakeTimeout,
 			}),
-		},
+		}, dialer.GRPCOptions...),
 	}
 }
 

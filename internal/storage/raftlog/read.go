@@ -46,11 +46,11 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	return l.index.getTerm(index), nil
 }
 
-// FindChecksum returns the ComputeChecksum of an entry's data, without I/O.
-func (l *Log) FindChecksum(index uint64) (checksum uint32, found bool) {
+// FindChecksum returns the ComputeChecksum of the data of the entry (index, term), without I/O.
+func (l *Log) FindChecksum(index, term uint64) (checksum uint32, found bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if index <= l.index.baseIndex || index > l.index.lastIndex() {
+	if index <= l.index.baseIndex || index > l.index.lastIndex() || l.index.getTerm(index) != term {
 		return 0, false
 	}
 	return l.index.locations[index-l.index.baseIndex-1].checksum, true

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc"
+
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+// acceptRaftStream refuses a process that runs on a copy of a node's data directory.
+func (n *Node) acceptRaftStream(stream *transport.Stream) (transport.Receiver, error) {
+	if !n.gossip.IsKnownAddress(stream.PeerAddress()) {
+		return nil, fmt.Errorf("%s knows no node at %s", n.self.Name, stream.PeerAddress())
+	}
+	return n.host.AcceptRaftStream(stream)
+}
+
+// newDuplicateFilters does the same for gRPC calls. The interceptor signatures require the type any.
+func (n *Node) newDuplicateFilters() []grpc.ServerOption {
+	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if err := n.gossip.CheckCaller(ctx, info.FullMethod); err != nil {
+			return nil, err
+		}
+		return handle(ctx, request)
+	}
+	stream := func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		if err := n.gossip.CheckCaller(stream.Context(), info.FullMethod); err != nil {
+			return err
+		}
+		return handle(server, stream)
+	}
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(unary), grpc.ChainStreamInterceptor(stream)}
+}

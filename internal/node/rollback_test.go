@@ -1,0 +1,211 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/replicahost"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
+)
+
+func (r *testRegion) setBlocked(from, to string, isBlocked bool) {
+	link := faultnet.Link{From: from, To: to}
+	r.network.ResetConnections(from, []string{to})
+	r.network.SetConditions(link, faultnet.Conditions{Blocked: isBlocked})
+	r.network.SetConditions(link.Reverse(), faultnet.Conditions{Blocked: isBlocked})
+}
+
+func TestRecentCopyDoesNotConfirmADeposedLeader(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.setBlocked("stale", "c", true)
+		config := client.Config{Endpoints: []string{r.w.address}, Network: r.network.NewEndpoint("stale")}
+		staleClient, err := client.New(t.Context(), config)
+		require.NoError(t, err)
+		defer staleClient.Close()
+		request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "key"}
+		_, err = staleClient.GetObject(t.Context(), request)
+		require.Error(t, err)
+		oldCopy := r.b.disk.copySyncedData()
+
+		for _, other := range []string{"client", "b", "c"} {
+			r.setBlocked("a", other, true)
+		}
+		time.Sleep(20 * time.Millisecond)
+		require.NoError(t, r.putObject(testCell, "key"))
+		r.b.powerOff()
+		r.b.disk = oldCopy
+		r.setBlocked("a", "b", false)
+		r.b.start()
+		time.Sleep(250 * time.Millisecond)
+		time.AfterFunc(300*time.Millisecond, r.network.Heal)
+
+		_, err = staleClient.GetObject(t.Context(), request)
+		require.NoError(t, err)
+		require.NoError(t, r.putObject(testCell, "later-key"))
+		r.waitUntilHealthy()
+		r.requireKeys(testCell, "key", "later-key")
+	})
+}
+
+func runInLargeRegion(t *testing.T, test func(*testing.T, *testRegion)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestRegion(t)
+		for _, name := range []string{"a2", "a3", "b2", "b3", "c2", "c3"} {
+			r.spares = append(r.spares, r.newMachine(name))
+		}
+		r.startAll()
+		r.initialize(1)
+		test(t, r)
+	})
+}
+
+func (r *testRegion) restartOnly(names ...string) {
+	for _, machine := range r.listMachines() {
+		machine.powerOff()
+	}
+	for _, name := range names {
+		r.findMachine(name).start()
+	}
+}
+
+func TestOldCopyWaitsForAQuorumOfWitnesses(t *testing.T) {
+	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
+		oldCopy := r.b.disk.copySyncedData()
+		r.restartOnly("a", "a2", "a3", "b", "b2", "b3")
+		require.NoError(t, r.putObject(testCell, "key"), "a rack and the control cell may be down")
+		r.restartOnly()
+		r.b.disk = oldCopy
+		r.restartOnly("b", "c", "c2", "c3")
+		r.requireNoLeaderFor(30 * time.Second)
+
+		r.findMachine("b2").start()
+		r.b.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)
+		r.a.start()
+		r.requireKeys(testCell, "key")
+	})
+}
+
+func TestCompleteCellStartsWithoutAnyOtherNode(t *testing.T) {
+	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
+		// The nodes of a second cell of node a stay down.
+		var members []*peerpb.Member
+		for _, name := range []string{"a", "b2", "c2"} {
+			node := r.findMachine(name).describe()
+			members = append(members, &peerpb.Member{Node: name, Rack: node.Rack, Address: node.Address})
+		}
+		require.NoError(t, r.a.node.host.BootstrapReplica(t.Context(), replica.NewDescriptor(2, members...), nil))
+
+		r.restartOnly("a", "b", "c")
+		require.NoError(t, r.putObject(testCell, "key"))
+		require.Equal(t, peerpb.ReplicaReport_STARTING, r.a.findReplica(2).State)
+	})
+}
+
+func TestReplicaWithAConflictingCommittedEntryIsArchivedAtOnce(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		reconnect := r.c.isolate()
+		oldCopy, oldWitness := r.b.disk.copySyncedData(), r.w.disk.copySyncedData()
+		require.NoError(t, r.putObject(testCell, "lost"))
+		r.writeOnlyToAAndB("also-lost")
+		reconnect()
+		r.w.powerOff()
+		r.b.disk, r.w.disk = oldCopy, oldWitness
+		r.restartOnly("b", "c", "w")
+		require.NoError(t, r.putObject(testCell, "key"))
+
+		r.a.start()
+		r.waitForRebuild(r.a, testCell)
+		require.Equal(t, []string{"cell-001.1"}, r.a.listDirectory("/data/archive"))
+	})
+}
+
+// copyRegion returns a region on another network that starts from copies of all disks.
+func (r *testRegion) copyRegion() *testRegion {
+	copied := newTestRegion(r.t)
+	copied.routingMap = r.routingMap
+	for i, machine := range copied.listMachines() {
+		machine.disk = r.listMachines()[i].disk.copySyncedData()
+	}
+	return copied
+}
+
+func TestCopyOfARegionIsRejected(t *testing.T) {
+	for name, originals := range map[string][]string{
+		"all originals run":    {"a", "b", "c", "w"},
+		"one original is down": {"a", "c", "w"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				r.restartOnly()
+				copied := r.copyRegion()
+				// The copy gets a higher generation, term and routing map version than the original.
+				for range 5 {
+					copied.restartOnly("a", "b", "c", "w")
+					time.Sleep(5 * time.Second)
+				}
+				for _, machine := range copied.listMachines() {
+					machine.address = machine.name + "-copy:1"
+				}
+				var err error
+				copied.routingMap, err = r.routingMap.Apply(routing.Change{SetNodes: copied.describeNodes()[:2]})
+				require.NoError(t, err)
+				copied.pushMap(copied.listMachines()...)
+
+				r.restartOnly(originals...)
+				require.NoError(t, r.putObject(testCell, "key"))
+				copied.network = r.network
+				copied.restartOnly("a", "b", "c", "w")
+				time.Sleep(20 * time.Second)
+				requireRefusal(t, copied.b, r.c)
+
+				require.NoError(t, r.putObject(testCell, "later-key"))
+				r.requireKeys(testCell, "key", "later-key")
+				for _, machine := range []*testMachine{r.a, r.c} {
+					require.Equal(t, r.routingMap.Version(), machine.node.maps.Current().Version())
+					require.EqualValues(t, 4, machine.findReplica(testCell).GetStatus().GetCell().GetNextReplicaId())
+				}
+				require.Equal(t, peerpb.ReplicaReport_STARTING, copied.a.findReplica(testCell).State)
+			})
+		})
+	}
+}
+
+// requireRefusal checks that original accepts neither a peer call nor a Raft stream of duplicate.
+func requireRefusal(t *testing.T, duplicate, original *testMachine) {
+	connection, err := duplicate.node.pool.Get(original.address)
+	require.NoError(t, err)
+	update := &cellindexv1.RoutingMapUpdate{Full: duplicate.region.routingMap.Proto()}
+	_, err = peerpb.NewNodeServiceClient(connection).PushRoutingMap(t.Context(), update)
+	require.ErrorContains(t, err, "is a duplicate")
+
+	stream := duplicate.node.dialer.OpenStream(original.address, replicahost.RaftProtocol, discardingReceiver{})
+	defer stream.Close()
+	time.Sleep(time.Second)
+	require.ErrorContains(t, stream.Err(), "knows no node")
+}
+
+type discardingReceiver struct{}
+
+func (discardingReceiver) Receive(*transport.Stream, [][]byte) error { return nil }
+func (discardingReceiver) Closed(*transport.Stream, error)           {}
+
+func TestCurrentCopyOfARunningNodeIsRejected(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		duplicate := r.newMachine("b")
+		duplicate.disk, duplicate.address = r.b.disk.copySyncedData(), "b-copy:1"
+		duplicate.start()
+		time.Sleep(10 * time.Second)
+		requireRefusal(t, duplicate, r.a)
+		require.EqualValues(t, 4, r.b.findReplica(testCell).GetStatus().GetCell().GetNextReplicaId())
+	})
+}
