@@ -124,13 +124,17 @@ func (l *tableLog) requireReplay(t *testing.T, store *Store) {
 
 func TestTablesSurvivePowerLossBetweenEveryTwoOperations(t *testing.T) {
 	t.Parallel()
-	log := newTableLog(t)
+	requireReplayAfterEachPowerLoss(t, func(*Store) *tableLog { return newTableLog(t) })
+}
+
+func requireReplayAfterEachPowerLoss(t *testing.T, newLog func(*Store) *tableLog) {
 	for _, flushInterval := range []int{3, 100} {
 		var mutex sync.Mutex
 		var crashedDisks []*faultfs.FS
 		disk := faultfs.New(uint64(flushInterval))
 		store, err := newEngine(t, disk).Open(storeDirectory)
 		require.NoError(t, err)
+		log := newLog(store)
 		disk.SetHook(func() error {
 			mutex.Lock()
 			defer mutex.Unlock()

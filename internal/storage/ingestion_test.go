@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+)
+
+// newIngestionLog returns a log that ingests one table twice, and adds its tables to store.
+func newIngestionLog(t *testing.T, store *Store) *tableLog {
+	log := &tableLog{expected: kvtest.NewStore()}
+	addEntry := func(end int, value string, write func(kv.Writer)) {
+		table, err := store.Tables().Write(t.Context(), encodeTable(t, store, end-10, end, value))
+		require.NoError(t, err)
+		var effects kv.Batch
+		effects.IngestTable(table)
+		for number := end - 10; number < end; number++ {
+			log.expected.Set(makeKey(number), []byte(value))
+		}
+		write(&effects)
+		write(log.expected)
+		log.entries = append(log.entries, effects)
+	}
+	addEntry(10, "first", func(writer kv.Writer) { writer.DeleteRange(testKeys) })
+	addEntry(10, "first", func(writer kv.Writer) { writer.Delete(makeKey(1)) })
+	addEntry(20, "second", func(writer kv.Writer) { writer.Set(makeKey(2), []byte("overwritten")) })
+	addEntry(30, "third", func(kv.Writer) {})
+	return log
+}
+
+func TestIngestionsSurvivePowerLossBetweenEveryTwoOperations(t *testing.T) {
+	t.Parallel()
+	requireReplayAfterEachPowerLoss(t, func(store *Store) *tableLog { return newIngestionLog(t, store) })
+}
+
+func TestMissingTableFileIsCorruption(t *testing.T) {
+	log := newIngestionLog(t, openStore(t, vfs.NewMem()))
+	require.ErrorIs(t, log.applyEntries(openStore(t, vfs.NewMem()), 1, 100), kv.ErrCorruption)
+}
+
+func TestOnlyAnIngestionChangesTheEpochOfViews(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	log, firstEpoch := newIngestionLog(t, store), kv.GetIngestionEpoch(openView(t, store))
+	require.NoError(t, log.applyEntries(store, 1, 100))
+	secondEpoch := kv.GetIngestionEpoch(openView(t, store))
+	require.NotEqual(t, firstEpoch, secondEpoch)
+	applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), nil) })
+	require.Equal(t, secondEpoch, kv.GetIngestionEpoch(openView(t, store)))
+}
