@@ -33,7 +33,7 @@ func (l *Leader) NewImportBatch() (*ImportBatch, error) {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
 			"%v has a replica on a node that cannot import; finish the upgrade first", l.cell.config.ID)
 	}
-	if l.cell.config.IsDiskFull() {
+	if l.cell.config.IsAnyDiskFull() {
 		return nil, l.cell.newDiskFullError()
 	}
 	return &ImportBatch{leader: l, rows: importedRows{store: l.cell.config.Store}}, nil

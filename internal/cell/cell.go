@@ -20,6 +20,8 @@ type Config struct {
 	Store *storage.Store
 	// IsDiskFull makes the cell refuse new data. It must not block.
 	IsDiskFull func() bool
+	// IsAnyDiskFull makes it refuse tables, which would use up the reserve of a disk within seconds.
+	IsAnyDiskFull func() bool
 	// WallClock supplies displayed times and the floor of new IDs. It orders nothing.
 	WallClock func() time.Time
 	// Lead, if set, runs for each term in which the replica leads. It must

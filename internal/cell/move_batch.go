@@ -41,7 +41,7 @@ func (l *Leader) CheckCanReceiveSpans() error {
 // StageBatch checks a batch whose TableChunk is a whole table or empty, and copies that
 // table to the cell's members. Like a mutation, it is refused with Error_DISK_FULL.
 func (l *Leader) StageBatch(ctx context.Context, move ownership.Move, batch Batch) (_ *StagedBatch, err error) {
-	if l.cell.config.IsDiskFull() {
+	if l.cell.config.IsAnyDiskFull() {
 		return nil, l.cell.newDiskFullError()
 	}
 	if err := checkChanges(batch.Changes, move); err != nil {

@@ -77,7 +77,7 @@ func (m *mover) planMove(message *cellindexv1.Span) (ownership.Move, error) {
 }
 
 // chooseDestination checks the requested cell or, if name is empty, returns the
-// least used cell that passes the check.
+// least used cell that passes the check. It prefers healthy cells, for which a move need not wait.
 func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes uint64) (routing.CellID, error) {
 	if name != "" {
 		destination, err := m.findDataCell(name)
@@ -90,7 +90,9 @@ func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes 
 		return destination.ID, m.checkDestination(destination, source, diskBytes)
 	}
 	candidates := slices.DeleteFunc(slices.Clone(m.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source })
-	slices.SortStableFunc(candidates, func(a, b *status.Cell) int { return cmp.Compare(m.estimateUsage(a), m.estimateUsage(b)) })
+	slices.SortStableFunc(candidates, func(a, b *status.Cell) int {
+		return cmp.Or(countUnhealthyVoters(a)-countUnhealthyVoters(b), cmp.Compare(m.estimateUsage(a), m.estimateUsage(b)))
+	})
 	var firstRefusal error
 	for _, candidate := range candidates {
 		refusal := m.checkDestination(candidate, source, diskBytes)
@@ -100,6 +102,10 @@ func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes 
 		firstRefusal = cmp.Or(firstRefusal, refusal)
 	}
 	return 0, cmp.Or(firstRefusal, newRefusal("the region has no other data cell", nil))
+}
+
+func countUnhealthyVoters(cell *status.Cell) int {
+	return len(cell.Status.Voters) - int(cell.Status.HealthyVoterCount)
 }
 
 // estimateUsage adds a cell's load and its future size, as fractions of their limits.

@@ -15,12 +15,13 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		return n.control
 	}
 	return dataCell{node: n, id: environment.Cell, Cell: cell.New(cell.Config{
-		ID:         environment.Cell,
-		Store:      environment.Store,
-		IsDiskFull: environment.IsDiskFull,
-		WallClock:  n.config.WallClock,
-		Lead:       n.moves.Lead,
-		Logger:     environment.Logger,
+		ID:            environment.Cell,
+		Store:         environment.Store,
+		IsDiskFull:    environment.IsDiskFull,
+		IsAnyDiskFull: environment.IsAnyDiskFull,
+		WallClock:     n.config.WallClock,
+		Lead:          n.moves.Lead,
+		Logger:        environment.Logger,
 	})}
 }
 

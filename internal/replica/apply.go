@@ -54,7 +54,9 @@ func (r *Replica) queueUnsyncedCommitsLocked() {
 		return
 	}
 	for _, proposal := range r.leading.proposed {
-		if proposal.index == r.machine.lastQueuedIndex+1 && proposal.index <= r.hardState.GetCommit() && proposal.system == nil {
+		isNextCommitted := proposal.index == r.machine.lastQueuedIndex+1 && proposal.index <= r.hardState.GetCommit()
+		// An ingestion is durable by itself, so a crash must not lose the rest of its entry.
+		if isNextCommitted && proposal.system == nil && len(proposal.effects.Tables()) == 0 {
 			r.machine.queueEntry(&raftpb.Entry{Index: &proposal.index, Term: &r.leading.term, Data: proposal.effects})
 		}
 	}

@@ -63,7 +63,14 @@ func Start(t testing.TB, options Options) *Cell {
 }
 
 func (c *Cell) newReplica(node *replicatest.Node, options Options) *cell.Cell {
-	config := cell.Config{ID: options.ID, Store: node.Store(), IsDiskFull: c.IsDiskFull.Load, WallClock: time.Now, Logger: slog.Default()}
+	config := cell.Config{
+		ID:            options.ID,
+		Store:         node.Store(),
+		IsDiskFull:    c.IsDiskFull.Load,
+		IsAnyDiskFull: c.IsDiskFull.Load,
+		WallClock:     time.Now,
+		Logger:        slog.Default(),
+	}
 	if options.Lead != nil {
 		config.Lead = func(ctx context.Context, leader *cell.Leader) { options.Lead(ctx, node, leader) }
 	}

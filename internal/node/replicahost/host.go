@@ -52,7 +52,9 @@ type Environment struct {
 	Store *storage.Store
 	// IsDiskFull reports whether the cell's majority depends on a voter that is within its disk reserve.
 	IsDiskFull func() bool
-	Logger     *slog.Logger
+	// IsAnyDiskFull reports whether any voter is within its disk reserve.
+	IsAnyDiskFull func() bool
+	Logger        *slog.Logger
 }
 
 // Config configures a Host.

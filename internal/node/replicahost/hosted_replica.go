@@ -148,7 +148,13 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 
 	r.gate.isClosed.Store(r.isStored)
 	manifest := r.getManifest()
-	application := r.host.config.NewApplication(Environment{Cell: r.name.Cell, Store: files.store, IsDiskFull: r.isCellFull, Logger: r.logger})
+	application := r.host.config.NewApplication(Environment{
+		Cell:          r.name.Cell,
+		Store:         files.store,
+		IsDiskFull:    r.isCellFull,
+		IsAnyDiskFull: func() bool { return r.fullDiskStatus.Load() != nil },
+		Logger:        r.logger,
+	})
 	started, err := replica.Start(replica.Config{
 		ReplicaID:    manifest.ReplicaId,
 		Descriptor:   manifest.Cell,
