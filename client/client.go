@@ -66,6 +66,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.stopBackground = stop
 	c.background.Go(func() { c.maps.run(lifetime) })
 	c.background.Go(func() { c.monitor.run(lifetime) })
+	c.background.Go(func() { c.checkReachability(lifetime) })
 	return c, nil
 }
 

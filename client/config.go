@@ -48,6 +48,10 @@ type Config struct {
 	// 250 ms which that report takes. See journal/follower-reads.md.
 	FollowerReads bool
 
+	// ObserveCall, if set, receives the result of every call. It must not block or use the
+	// Client. Package clientmetrics implements it for Prometheus.
+	ObserveCall func(CallResult)
+
 	// Network defaults to TCP. Tests replace it to inject faults.
 	Network Network
 	// Logger receives problems with MapCacheFile. It defaults to slog.Default().

@@ -19,10 +19,15 @@ func (c *Client) Ping(ctx context.Context, nodeName string) error {
 	if !found {
 		return fmt.Errorf("ping node %q: not in the routing map", nodeName)
 	}
+	return c.sendPing(ctx, node, nil)
+}
+
+func (c *Client) sendPing(ctx context.Context, node routing.Node, unreachableNodes []string) error {
 	id, answered := c.pings.add()
 	defer c.pings.complete(id)
 	stream := c.streams.Stream(node.Address)
-	err := stream.Send(&callpb.Call{Kind: callpb.Call_PING, Id: id, Cell: uint32(pingCell)})
+	ping := &callpb.Call{Kind: callpb.Call_PING, Id: id, Cell: uint32(pingCell), UnreachableNodes: unreachableNodes}
+	err := stream.Send(ping)
 	if err == nil {
 		select {
 		case <-answered:
@@ -33,7 +38,7 @@ func (c *Client) Ping(ctx context.Context, nodeName string) error {
 			err = ctx.Err()
 		}
 	}
-	return fmt.Errorf("ping node %q: %w", nodeName, err)
+	return fmt.Errorf("ping node %q: %w", node.Name, err)
 }
 
 // pingTable holds the pings that await a reply.

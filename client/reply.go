@@ -103,6 +103,10 @@ func (s *session) retryLocked(c *call) bool {
 		s.backOffLocked(c)
 	case cellindexv1.Error_OVERLOADED:
 		s.delayRetryLocked(c, s.throttle.takeRetryDelay(c.attemptCount))
+	case cellindexv1.Error_RATE_LIMITED:
+		s.limits.addRefusal(c, s.now)
+		s.progress.recordResult(s.now, s.calls.len()-1)
+		return false
 	case cellindexv1.Error_DEADLINE_PASSED, cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD:
 		if !c.canChangeDeadline() {
 			return false

@@ -46,6 +46,8 @@ type session struct {
 	owners   ownerSearch
 	reads    readBalancer
 	throttle throttle
+	limits   rateLimitCache
+	report   resultReport
 }
 
 func newSession(client *Client, cell CellID) *session {
@@ -142,6 +144,7 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 		Relay:             s.search.leader.state.Relayed,
 		FollowerReadCount: s.reads.takeUnreportedCount(c.request),
 	}
+	s.report.moveTo(&s.message, s.now)
 	err := s.sendMessageLocked(s.search.leader.stream, c)
 	if err == nil {
 		return
@@ -203,6 +206,9 @@ func (s *session) withdrawLocked(c *call) {
 // releaseLocked makes dispatchAndUnlock complete c if it is finished, and
 // otherwise forward it to c.cell.
 func (s *session) releaseLocked(c *call) {
+	if c.finished {
+		s.report.addCall(c, s.now, s.client.config.ObserveCall)
+	}
 	c.session.Store(nil)
 	s.calls.remove(c)
 	c.next, s.released = s.released, c

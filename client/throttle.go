@@ -70,7 +70,7 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "calls of account %q have waited for %v, over half of the timeout",
 			c.account, (s.now - oldest.stateTime).Round(time.Millisecond))
 	}
-	return nil
+	return s.limits.findRefusal(c, s.now)
 }
 
 // getBacklogCallLimit reserves an eighth of Config.MaxCallsPerCell for accounts without queued calls.

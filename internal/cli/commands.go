@@ -47,6 +47,7 @@ func newCommands(env *environment) []*cobra.Command {
 		newOperationCommand(env),
 		newGroupCommand("move", "List and cancel moves", newMoveListCommand(env), newMoveCancelCommand(env)),
 		newAutomationCommand(env),
+		newLimitCommand(env),
 		newGroupCommand("control", "Recover the control cell", newControlRecoverCommand(env)),
 		newGroupCommand("cell", "Add, remove, verify and recover cells",
 			newCellAddCommand(env),

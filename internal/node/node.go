@@ -24,6 +24,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/node/callserver"
+	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/node/replicahost"
@@ -58,6 +59,7 @@ type Node struct {
 	host      *replicahost.Host
 	gossip    *gossip.Agent
 	calls     *callserver.Server
+	callStats *callstats.Node
 	control   *control.Controller
 	moves     *move.Service
 	// cells holds the data cells whose replicas may answer.
@@ -209,7 +211,16 @@ func (n *Node) openHost() (err error) {
 	peers := gossip.NewPeerTable()
 	processDelay := &scheduling.DelayMeter{}
 	n.runInBackground(processDelay.Run)
-	shared := replica.NodeConfig{ProcessDelay: processDelay, GrantLeases: n.config.ReadLease, StartTime: time.Now()}
+	n.callStats = callstats.NewNode(callstats.Config{
+		GetMap: n.maps.Current, ProcessDelay: processDelay, Logger: n.config.Logger,
+	})
+	n.runInBackground(n.callStats.LogSlowCalls)
+	shared := replica.NodeConfig{
+		ProcessDelay:   processDelay,
+		ObserveLogSync: n.callStats.RecordLogSync,
+		GrantLeases:    n.config.ReadLease,
+		StartTime:      time.Now(),
+	}
 	n.host, err = replicahost.Open(replicahost.Config{
 		Replicas:               shared,
 		Self:                   n.self,

@@ -24,11 +24,12 @@ import (
 // Package security decides who may call what.
 func (n *Node) registerServices() error {
 	n.calls = callserver.New(callserver.Config{
-		Maps:      n.maps,
-		FindCell:  n.findCell,
-		Dialer:    n.dialer,
-		Address:   n.self.Address,
-		UseLeases: n.config.ReadLease,
+		Maps:       n.maps,
+		FindCell:   n.findCell,
+		Dialer:     n.dialer,
+		Address:    n.self.Address,
+		UseLeases:  n.config.ReadLease,
+		Statistics: n.callStats,
 	})
 	n.runOnExit(n.calls.Close)
 	// Moves have their own connections, so that their bulk data delays no other call.

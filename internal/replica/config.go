@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/raftlog"
@@ -52,6 +53,8 @@ type Config struct {
 type NodeConfig struct {
 	// ProcessDelay may be nil.
 	ProcessDelay *scheduling.DelayMeter
+	// ObserveLogSync may be nil. It must not block.
+	ObserveLogSync func(routing.CellID, time.Duration)
 	// GrantLeases makes the replica promise its leader not to vote for LeaseDuration. With a
 	// majority of such promises, a read takes one round trip instead of two. It is off by
 	// default, because a read then depends on the clock of the leader or of the client, and a

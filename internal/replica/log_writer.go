@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (
@@ -139,5 +141,8 @@ func (r *Replica) finishWritesLocked(writes []logWrite, duration time.Duration) 
 		r.speed.logSync.Add(duration)
 		r.counters.LogSyncs++
 		r.counters.LogSyncNanoseconds += uint64(duration)
+		if observe := r.config.Node.ObserveLogSync; observe != nil {
+			observe(routing.CellID(r.Descriptor().CellId), duration)
+		}
 	}
 }

@@ -1031,6 +1031,114 @@ func (x *Automation) GetAcceptExposure() bool {
 	return false
 }
 
+// RateLimit bounds the calls that each cell accepts for an account or bucket.
+type RateLimit struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// Empty for all buckets of the account together.
+	Bucket string `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// In a request, 0 removes the limit.
+	CallsPerSecond uint32 `protobuf:"varint,3,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RateLimit) Reset() {
+	*x = RateLimit{}
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateLimit) ProtoMessage() {}
+
+func (x *RateLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateLimit.ProtoReflect.Descriptor instead.
+func (*RateLimit) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RateLimit) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *RateLimit) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *RateLimit) GetCallsPerSecond() uint32 {
+	if x != nil {
+		return x.CallsPerSecond
+	}
+	return 0
+}
+
+type RateLimits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by account and bucket.
+	Limits        []*RateLimit `protobuf:"bytes,1,rep,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RateLimits) Reset() {
+	*x = RateLimits{}
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateLimits) ProtoMessage() {}
+
+func (x *RateLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateLimits.ProtoReflect.Descriptor instead.
+func (*RateLimits) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RateLimits) GetLimits() []*RateLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 type RecreateCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1044,7 +1152,7 @@ type RecreateCellRequest struct {
 
 func (x *RecreateCellRequest) Reset() {
 	*x = RecreateCellRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1164,7 @@ func (x *RecreateCellRequest) String() string {
 func (*RecreateCellRequest) ProtoMessage() {}
 
 func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1177,7 @@ func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecreateCellRequest.ProtoReflect.Descriptor instead.
 func (*RecreateCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecreateCellRequest) GetCell() string {
@@ -1105,7 +1213,7 @@ type RepairSpansRequest struct {
 
 func (x *RepairSpansRequest) Reset() {
 	*x = RepairSpansRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1225,7 @@ func (x *RepairSpansRequest) String() string {
 func (*RepairSpansRequest) ProtoMessage() {}
 
 func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1238,7 @@ func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairSpansRequest.ProtoReflect.Descriptor instead.
 func (*RepairSpansRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairSpansRequest) GetDryRun() bool {
@@ -1156,7 +1264,7 @@ type RecoverControlRequest struct {
 
 func (x *RecoverControlRequest) Reset() {
 	*x = RecoverControlRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1276,7 @@ func (x *RecoverControlRequest) String() string {
 func (*RecoverControlRequest) ProtoMessage() {}
 
 func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1289,7 @@ func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverControlRequest.ProtoReflect.Descriptor instead.
 func (*RecoverControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoverControlRequest) GetDryRun() bool {
@@ -1209,7 +1317,7 @@ type ControlRecovery struct {
 
 func (x *ControlRecovery) Reset() {
 	*x = ControlRecovery{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1329,7 @@ func (x *ControlRecovery) String() string {
 func (*ControlRecovery) ProtoMessage() {}
 
 func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1342,7 @@ func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRecovery.ProtoReflect.Descriptor instead.
 func (*ControlRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControlRecovery) GetControlEpoch() uint64 {
@@ -1302,7 +1410,7 @@ type Refusal_Cell struct {
 
 func (x *Refusal_Cell) Reset() {
 	*x = Refusal_Cell{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1422,7 @@ func (x *Refusal_Cell) String() string {
 func (*Refusal_Cell) ProtoMessage() {}
 
 func (x *Refusal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1582,14 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x19max_cell_calls_per_second\x18\x03 \x01(\x04R\x15maxCellCallsPerSecond\x121\n" +
 	"\x15max_cell_record_count\x18\x04 \x01(\x04R\x12maxCellRecordCount\x12'\n" +
 	"\x0faccept_exposure\x18\x05 \x01(\bR\x0eacceptExposureB\t\n" +
-	"\a_paused\"k\n" +
+	"\a_paused\"g\n" +
+	"\tRateLimit\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12(\n" +
+	"\x10calls_per_second\x18\x03 \x01(\rR\x0ecallsPerSecond\"=\n" +
+	"\n" +
+	"RateLimits\x12/\n" +
+	"\x06limits\x18\x01 \x03(\v2\x17.cellindex.v1.RateLimitR\x06limits\"k\n" +
 	"\x13RecreateCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
@@ -1496,14 +1611,15 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x06 \x03(\v2\x17.cellindex.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost2\xf4\x05\n" +
+	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost2\xb7\x06\n" +
 	"\fAdminService\x12N\n" +
 	"\x0eStartOperation\x12#.cellindex.v1.StartOperationRequest\x1a\x17.cellindex.v1.Operation\x12M\n" +
 	"\fReleaseNodes\x12!.cellindex.v1.ReleaseNodesRequest\x1a\x1a.cellindex.v1.NodeSelector\x12P\n" +
 	"\x0fCancelOperation\x12$.cellindex.v1.CancelOperationRequest\x1a\x17.cellindex.v1.Operation\x12[\n" +
 	"\x0eListOperations\x12#.cellindex.v1.ListOperationsRequest\x1a$.cellindex.v1.ListOperationsResponse\x12V\n" +
 	"\x0fPlanMaintenance\x12$.cellindex.v1.PlanMaintenanceRequest\x1a\x1d.cellindex.v1.MaintenancePlan\x12F\n" +
-	"\x10UpdateAutomation\x12\x18.cellindex.v1.Automation\x1a\x18.cellindex.v1.Automation\x12Q\n" +
+	"\x10UpdateAutomation\x12\x18.cellindex.v1.Automation\x1a\x18.cellindex.v1.Automation\x12A\n" +
+	"\fSetRateLimit\x12\x17.cellindex.v1.RateLimit\x1a\x18.cellindex.v1.RateLimits\x12Q\n" +
 	"\fRecreateCell\x12!.cellindex.v1.RecreateCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlan\x12M\n" +
 	"\vRepairSpans\x12 .cellindex.v1.RepairSpansRequest\x1a\x1c.cellindex.v1.SpanRepairPlan\x12T\n" +
 	"\x0eRecoverControl\x12#.cellindex.v1.RecoverControlRequest\x1a\x1d.cellindex.v1.ControlRecoveryB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
@@ -1521,7 +1637,7 @@ func file_api_cellindex_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(Operation_Kind)(0),            // 0: cellindex.v1.Operation.Kind
 	(Operation_State)(0),           // 1: cellindex.v1.Operation.State
@@ -1538,20 +1654,22 @@ var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(*PlanMaintenanceRequest)(nil), // 12: cellindex.v1.PlanMaintenanceRequest
 	(*MaintenancePlan)(nil),        // 13: cellindex.v1.MaintenancePlan
 	(*Automation)(nil),             // 14: cellindex.v1.Automation
-	(*RecreateCellRequest)(nil),    // 15: cellindex.v1.RecreateCellRequest
-	(*RepairSpansRequest)(nil),     // 16: cellindex.v1.RepairSpansRequest
-	(*RecoverControlRequest)(nil),  // 17: cellindex.v1.RecoverControlRequest
-	(*ControlRecovery)(nil),        // 18: cellindex.v1.ControlRecovery
-	(*Refusal_Cell)(nil),           // 19: cellindex.v1.Refusal.Cell
-	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 21: google.protobuf.Duration
-	(*CellRecoveryPlan)(nil),       // 22: cellindex.v1.CellRecoveryPlan
-	(*SpanRepairPlan)(nil),         // 23: cellindex.v1.SpanRepairPlan
+	(*RateLimit)(nil),              // 15: cellindex.v1.RateLimit
+	(*RateLimits)(nil),             // 16: cellindex.v1.RateLimits
+	(*RecreateCellRequest)(nil),    // 17: cellindex.v1.RecreateCellRequest
+	(*RepairSpansRequest)(nil),     // 18: cellindex.v1.RepairSpansRequest
+	(*RecoverControlRequest)(nil),  // 19: cellindex.v1.RecoverControlRequest
+	(*ControlRecovery)(nil),        // 20: cellindex.v1.ControlRecovery
+	(*Refusal_Cell)(nil),           // 21: cellindex.v1.Refusal.Cell
+	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 23: google.protobuf.Duration
+	(*CellRecoveryPlan)(nil),       // 24: cellindex.v1.CellRecoveryPlan
+	(*SpanRepairPlan)(nil),         // 25: cellindex.v1.SpanRepairPlan
 }
 var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Operation.kind:type_name -> cellindex.v1.Operation.Kind
 	1,  // 1: cellindex.v1.Operation.state:type_name -> cellindex.v1.Operation.State
-	20, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
+	22, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
 	5,  // 3: cellindex.v1.Operation.planned_moves:type_name -> cellindex.v1.ReplicaMove
 	4,  // 4: cellindex.v1.Operation.exposure_before:type_name -> cellindex.v1.Exposure
 	4,  // 5: cellindex.v1.Operation.exposure_after:type_name -> cellindex.v1.Exposure
@@ -1559,38 +1677,41 @@ var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	2,  // 7: cellindex.v1.StartOperationRequest.selector:type_name -> cellindex.v1.NodeSelector
 	0,  // 8: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
 	2,  // 9: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
-	19, // 10: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
+	21, // 10: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
 	4,  // 11: cellindex.v1.Refusal.exposure_before:type_name -> cellindex.v1.Exposure
 	4,  // 12: cellindex.v1.Refusal.exposure_after:type_name -> cellindex.v1.Exposure
 	3,  // 13: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
 	14, // 14: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
 	2,  // 15: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
-	21, // 16: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
-	14, // 17: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
-	3,  // 18: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
-	6,  // 19: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
-	7,  // 20: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
-	8,  // 21: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
-	10, // 22: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
-	12, // 23: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
-	14, // 24: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
-	15, // 25: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
-	16, // 26: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
-	17, // 27: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
-	3,  // 28: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
-	2,  // 29: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
-	3,  // 30: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
-	11, // 31: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
-	13, // 32: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
-	14, // 33: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
-	22, // 34: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
-	23, // 35: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
-	18, // 36: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 16: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
+	15, // 17: cellindex.v1.RateLimits.limits:type_name -> cellindex.v1.RateLimit
+	14, // 18: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
+	3,  // 19: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
+	6,  // 20: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
+	7,  // 21: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
+	8,  // 22: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
+	10, // 23: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
+	12, // 24: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
+	14, // 25: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
+	15, // 26: cellindex.v1.AdminService.SetRateLimit:input_type -> cellindex.v1.RateLimit
+	17, // 27: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
+	18, // 28: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
+	19, // 29: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
+	3,  // 30: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
+	2,  // 31: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
+	3,  // 32: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
+	11, // 33: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
+	13, // 34: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
+	14, // 35: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
+	16, // 36: cellindex.v1.AdminService.SetRateLimit:output_type -> cellindex.v1.RateLimits
+	24, // 37: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
+	25, // 38: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
+	20, // 39: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_admin_proto_init() }
@@ -1606,7 +1727,7 @@ func file_api_cellindex_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_admin_proto_rawDesc), len(file_api_cellindex_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

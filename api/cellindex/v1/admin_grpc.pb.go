@@ -25,6 +25,7 @@ const (
 	AdminService_ListOperations_FullMethodName   = "/cellindex.v1.AdminService/ListOperations"
 	AdminService_PlanMaintenance_FullMethodName  = "/cellindex.v1.AdminService/PlanMaintenance"
 	AdminService_UpdateAutomation_FullMethodName = "/cellindex.v1.AdminService/UpdateAutomation"
+	AdminService_SetRateLimit_FullMethodName     = "/cellindex.v1.AdminService/SetRateLimit"
 	AdminService_RecreateCell_FullMethodName     = "/cellindex.v1.AdminService/RecreateCell"
 	AdminService_RepairSpans_FullMethodName      = "/cellindex.v1.AdminService/RepairSpans"
 	AdminService_RecoverControl_FullMethodName   = "/cellindex.v1.AdminService/RecoverControl"
@@ -49,6 +50,8 @@ type AdminServiceClient interface {
 	PlanMaintenance(ctx context.Context, in *PlanMaintenanceRequest, opts ...grpc.CallOption) (*MaintenancePlan, error)
 	// Changes the fields that are set, and returns all of them.
 	UpdateAutomation(ctx context.Context, in *Automation, opts ...grpc.CallOption) (*Automation, error)
+	// Adds, replaces or removes one limit, and returns all of them.
+	SetRateLimit(ctx context.Context, in *RateLimit, opts ...grpc.CallOption) (*RateLimits, error)
 	// Starts a new, empty incarnation of a cell that has no readable replica. Every
 	// bucket of the cell is lost.
 	RecreateCell(ctx context.Context, in *RecreateCellRequest, opts ...grpc.CallOption) (*CellRecoveryPlan, error)
@@ -126,6 +129,16 @@ func (c *adminServiceClient) UpdateAutomation(ctx context.Context, in *Automatio
 	return out, nil
 }
 
+func (c *adminServiceClient) SetRateLimit(ctx context.Context, in *RateLimit, opts ...grpc.CallOption) (*RateLimits, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RateLimits)
+	err := c.cc.Invoke(ctx, AdminService_SetRateLimit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) RecreateCell(ctx context.Context, in *RecreateCellRequest, opts ...grpc.CallOption) (*CellRecoveryPlan, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CellRecoveryPlan)
@@ -175,6 +188,8 @@ type AdminServiceServer interface {
 	PlanMaintenance(context.Context, *PlanMaintenanceRequest) (*MaintenancePlan, error)
 	// Changes the fields that are set, and returns all of them.
 	UpdateAutomation(context.Context, *Automation) (*Automation, error)
+	// Adds, replaces or removes one limit, and returns all of them.
+	SetRateLimit(context.Context, *RateLimit) (*RateLimits, error)
 	// Starts a new, empty incarnation of a cell that has no readable replica. Every
 	// bucket of the cell is lost.
 	RecreateCell(context.Context, *RecreateCellRequest) (*CellRecoveryPlan, error)
@@ -209,6 +224,9 @@ func (UnimplementedAdminServiceServer) PlanMaintenance(context.Context, *PlanMai
 }
 func (UnimplementedAdminServiceServer) UpdateAutomation(context.Context, *Automation) (*Automation, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateAutomation not implemented")
+}
+func (UnimplementedAdminServiceServer) SetRateLimit(context.Context, *RateLimit) (*RateLimits, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRateLimit not implemented")
 }
 func (UnimplementedAdminServiceServer) RecreateCell(context.Context, *RecreateCellRequest) (*CellRecoveryPlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecreateCell not implemented")
@@ -348,6 +366,24 @@ func _AdminService_UpdateAutomation_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_SetRateLimit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RateLimit)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).SetRateLimit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_SetRateLimit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).SetRateLimit(ctx, req.(*RateLimit))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_RecreateCell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecreateCellRequest)
 	if err := dec(in); err != nil {
@@ -432,6 +468,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateAutomation",
 			Handler:    _AdminService_UpdateAutomation_Handler,
+		},
+		{
+			MethodName: "SetRateLimit",
+			Handler:    _AdminService_SetRateLimit_Handler,
 		},
 		{
 			MethodName: "RecreateCell",

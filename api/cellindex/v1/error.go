@@ -44,6 +44,7 @@ var reasonClasses = map[Error_Reason]reasonClass{
 	Error_WRONG_CELL:             {codes.Unavailable, Error_NOT_APPLIED},
 	Error_MOVING:                 {codes.Unavailable, Error_NOT_APPLIED},
 	Error_OVERLOADED:             {codes.ResourceExhausted, Error_NOT_APPLIED},
+	Error_RATE_LIMITED:           {codes.ResourceExhausted, Error_NOT_APPLIED},
 	Error_DISK_FULL:              {codes.ResourceExhausted, Error_NOT_APPLIED},
 	Error_UNAVAILABLE:            {codes.Unavailable, Error_NOT_APPLIED},
 	Error_DEADLINE_PASSED:        {codes.DeadlineExceeded, Error_NOT_APPLIED},

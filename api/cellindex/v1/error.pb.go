@@ -63,6 +63,8 @@ const (
 	Error_DEADLINE_TOO_FAR_AHEAD Error_Reason = 47
 	Error_OUTCOME_UNKNOWN        Error_Reason = 48
 	Error_INTERNAL               Error_Reason = 49
+	// The call exceeds an operator's limit for its account or bucket.
+	Error_RATE_LIMITED Error_Reason = 50
 )
 
 // Enum value maps for Error_Reason.
@@ -101,6 +103,7 @@ var (
 		47: "DEADLINE_TOO_FAR_AHEAD",
 		48: "OUTCOME_UNKNOWN",
 		49: "INTERNAL",
+		50: "RATE_LIMITED",
 	}
 	Error_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":          0,
@@ -136,6 +139,7 @@ var (
 		"DEADLINE_TOO_FAR_AHEAD":      47,
 		"OUTCOME_UNKNOWN":             48,
 		"INTERNAL":                    49,
+		"RATE_LIMITED":                50,
 	}
 )
 
@@ -320,7 +324,7 @@ var File_api_cellindex_v1_error_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\x8d\b\n" +
+	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\x9f\b\n" +
 	"\x05Error\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.cellindex.v1.Error.ReasonR\x06reason\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.cellindex.v1.Error.OutcomeR\aoutcome\x12\x18\n" +
@@ -329,7 +333,7 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12#\n" +
 	"\rdelete_marker\x18\x06 \x01(\bR\fdeleteMarker\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\a \x01(\tR\tversionId\"\xb7\x05\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"\xc9\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10INVALID_ARGUMENT\x10\x01\x12\x17\n" +
@@ -367,7 +371,8 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\x0fDEADLINE_PASSED\x10.\x12\x1a\n" +
 	"\x16DEADLINE_TOO_FAR_AHEAD\x10/\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x100\x12\f\n" +
-	"\bINTERNAL\x101\"5\n" +
+	"\bINTERNAL\x101\x12\x10\n" +
+	"\fRATE_LIMITED\x102\"5\n" +
 	"\aOutcome\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\f\n" +
 	"\bREJECTED\x10\x01\x12\x0f\n" +

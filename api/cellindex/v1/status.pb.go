@@ -132,7 +132,8 @@ type RegionStatus struct {
 	WorstRackFailure *FailureImpact `protobuf:"bytes,11,opt,name=worst_rack_failure,json=worstRackFailure,proto3" json:"worst_rack_failure,omitempty"`
 	// The largest number of nodes that two data cells share. If it is a majority
 	// of a cell, losing every node of one cell stops another.
-	MaxCellOverlap uint32 `protobuf:"varint,12,opt,name=max_cell_overlap,json=maxCellOverlap,proto3" json:"max_cell_overlap,omitempty"`
+	MaxCellOverlap uint32       `protobuf:"varint,12,opt,name=max_cell_overlap,json=maxCellOverlap,proto3" json:"max_cell_overlap,omitempty"`
+	RateLimits     []*RateLimit `protobuf:"bytes,13,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -249,6 +250,13 @@ func (x *RegionStatus) GetMaxCellOverlap() uint32 {
 		return x.MaxCellOverlap
 	}
 	return 0
+}
+
+func (x *RegionStatus) GetRateLimits() []*RateLimit {
+	if x != nil {
+		return x.RateLimits
+	}
+	return nil
 }
 
 type Problem struct {
@@ -856,8 +864,8 @@ var File_api_cellindex_v1_status_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/status.proto\x12\fcellindex.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xe8\x04\n" +
+	"\x1dapi/cellindex/v1/status.proto\x12\fcellindex.v1\x1a\x1capi/cellindex/v1/admin.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xa2\x05\n" +
 	"\fRegionStatus\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12.\n" +
@@ -871,7 +879,9 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x12worst_node_failure\x18\n" +
 	" \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstNodeFailure\x12I\n" +
 	"\x12worst_rack_failure\x18\v \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstRackFailure\x12(\n" +
-	"\x10max_cell_overlap\x18\f \x01(\rR\x0emaxCellOverlap\"\x83\x01\n" +
+	"\x10max_cell_overlap\x18\f \x01(\rR\x0emaxCellOverlap\x128\n" +
+	"\vrate_limits\x18\r \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
+	"rateLimits\"\x83\x01\n" +
 	"\aProblem\x120\n" +
 	"\bseverity\x18\x01 \x01(\x0e2\x14.cellindex.v1.HealthR\bseverity\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
@@ -963,6 +973,7 @@ var file_api_cellindex_v1_status_proto_goTypes = []any{
 	(*CellReplicaStatus)(nil), // 6: cellindex.v1.CellReplicaStatus
 	(*NodeStatus)(nil),        // 7: cellindex.v1.NodeStatus
 	(*AccountLocation)(nil),   // 8: cellindex.v1.AccountLocation
+	(*RateLimit)(nil),         // 9: cellindex.v1.RateLimit
 }
 var file_api_cellindex_v1_status_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.RegionStatus.health:type_name -> cellindex.v1.Health
@@ -972,17 +983,18 @@ var file_api_cellindex_v1_status_proto_depIdxs = []int32{
 	7,  // 4: cellindex.v1.RegionStatus.nodes:type_name -> cellindex.v1.NodeStatus
 	4,  // 5: cellindex.v1.RegionStatus.worst_node_failure:type_name -> cellindex.v1.FailureImpact
 	4,  // 6: cellindex.v1.RegionStatus.worst_rack_failure:type_name -> cellindex.v1.FailureImpact
-	0,  // 7: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
-	0,  // 8: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
-	6,  // 9: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
-	5,  // 10: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
-	1,  // 11: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
-	2,  // 12: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 7: cellindex.v1.RegionStatus.rate_limits:type_name -> cellindex.v1.RateLimit
+	0,  // 8: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
+	0,  // 9: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
+	6,  // 10: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
+	5,  // 11: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
+	1,  // 12: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
+	2,  // 13: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_status_proto_init() }
@@ -990,6 +1002,7 @@ func file_api_cellindex_v1_status_proto_init() {
 	if File_api_cellindex_v1_status_proto != nil {
 		return
 	}
+	file_api_cellindex_v1_admin_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -136,8 +136,10 @@ type ControlState struct {
 	ExpectedExposure float64 `protobuf:"fixed64,12,opt,name=expected_exposure,json=expectedExposure,proto3" json:"expected_exposure,omitempty"`
 	// An operator has set automation.max_cell_calls_per_second.
 	HasCallRateLimit bool `protobuf:"varint,13,opt,name=has_call_rate_limit,json=hasCallRateLimit,proto3" json:"has_call_rate_limit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Nodes read these from the copy in their routing map.
+	RateLimits    []*v1.RateLimit `protobuf:"bytes,30,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -261,6 +263,13 @@ func (x *ControlState) GetHasCallRateLimit() bool {
 	return false
 }
 
+func (x *ControlState) GetRateLimits() []*v1.RateLimit {
+	if x != nil {
+		return x.RateLimits
+	}
+	return nil
+}
+
 type Withdrawal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -329,7 +338,7 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
-	"\x14RegisterNodeResponse\"\x87\x05\n" +
+	"\x14RegisterNodeResponse\"\xc1\x05\n" +
 	"\fControlState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x128\n" +
@@ -349,7 +358,9 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	" \x01(\x03H\x00R\x12garbageGracePeriod\x88\x01\x01\x12?\n" +
 	"\vwithdrawals\x18\v \x03(\v2\x1d.cellindex.peer.v1.WithdrawalR\vwithdrawals\x12+\n" +
 	"\x11expected_exposure\x18\f \x01(\x01R\x10expectedExposure\x12-\n" +
-	"\x13has_call_rate_limit\x18\r \x01(\bR\x10hasCallRateLimitB\x17\n" +
+	"\x13has_call_rate_limit\x18\r \x01(\bR\x10hasCallRateLimit\x128\n" +
+	"\vrate_limits\x18\x1e \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
+	"rateLimitsB\x17\n" +
 	"\x15_garbage_grace_period\"L\n" +
 	"\n" +
 	"Withdrawal\x12\x12\n" +
@@ -382,6 +393,7 @@ var file_internal_base_peerpb_control_proto_goTypes = []any{
 	(*v1.Operation)(nil),         // 6: cellindex.v1.Operation
 	(*v1.Move)(nil),              // 7: cellindex.v1.Move
 	(*v1.RoutingCell)(nil),       // 8: cellindex.v1.RoutingCell
+	(*v1.RateLimit)(nil),         // 9: cellindex.v1.RateLimit
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
 	4, // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
@@ -390,13 +402,14 @@ var file_internal_base_peerpb_control_proto_depIdxs = []int32{
 	7, // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
 	8, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
 	3, // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
-	0, // 6: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
-	1, // 7: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 6: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
+	0, // 7: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
+	1, // 8: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_control_proto_init() }

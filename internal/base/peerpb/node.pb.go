@@ -74,11 +74,13 @@ func (x ReplicaReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaReport_State.Descriptor instead.
 func (ReplicaReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type GetNodeReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for NodeReport.calls, which the rounds of the control cell do not need.
+	IncludeCalls  bool `protobuf:"varint,1,opt,name=include_calls,json=includeCalls,proto3" json:"include_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetNodeReportRequest) GetIncludeCalls() bool {
+	if x != nil {
+		return x.IncludeCalls
+	}
+	return false
+}
+
 type NodeReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -131,8 +140,11 @@ type NodeReport struct {
 	Machine *MachineReport `protobuf:"bytes,30,opt,name=machine,proto3" json:"machine,omitempty"`
 	// The CurrentProtocol of the node's build.
 	ProtocolVersion uint32 `protobuf:"varint,10,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Where Prometheus and browsers reach the node. Empty if it serves no HTTP.
+	HttpAddress   string      `protobuf:"bytes,40,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Calls         *CallReport `protobuf:"bytes,41,opt,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -242,6 +254,146 @@ func (x *NodeReport) GetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *NodeReport) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
+func (x *NodeReport) GetCalls() *CallReport {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+// CallReport is what clients have recently told a node, and what delays its calls.
+type CallReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By cell ID.
+	ClientResults           map[uint32]*ClientResults `protobuf:"bytes,1,rep,name=client_results,json=clientResults,proto3" json:"client_results,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	UnreachableNodes        []string                  `protobuf:"bytes,2,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	ProcessDelayNanoseconds int64                     `protobuf:"varint,3,opt,name=process_delay_nanoseconds,json=processDelayNanoseconds,proto3" json:"process_delay_nanoseconds,omitempty"`
+	// The median over the node's replicas of their latest log sync.
+	LogSyncNanoseconds int64 `protobuf:"varint,4,opt,name=log_sync_nanoseconds,json=logSyncNanoseconds,proto3" json:"log_sync_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CallReport) Reset() {
+	*x = CallReport{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallReport) ProtoMessage() {}
+
+func (x *CallReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
+func (*CallReport) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CallReport) GetClientResults() map[uint32]*ClientResults {
+	if x != nil {
+		return x.ClientResults
+	}
+	return nil
+}
+
+func (x *CallReport) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *CallReport) GetProcessDelayNanoseconds() int64 {
+	if x != nil {
+		return x.ProcessDelayNanoseconds
+	}
+	return 0
+}
+
+func (x *CallReport) GetLogSyncNanoseconds() int64 {
+	if x != nil {
+		return x.LogSyncNanoseconds
+	}
+	return 0
+}
+
+// ClientResults counts the calls to one cell that clients reported in the last 10 s.
+type ClientResults struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By callpb.Result.
+	Counts map[uint32]uint64 `protobuf:"bytes,1,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The OVERLOADED calls of some accounts.
+	OverloadCounts map[string]uint64 `protobuf:"bytes,2,rep,name=overload_counts,json=overloadCounts,proto3" json:"overload_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClientResults) Reset() {
+	*x = ClientResults{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientResults) ProtoMessage() {}
+
+func (x *ClientResults) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
+func (*ClientResults) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClientResults) GetCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *ClientResults) GetOverloadCounts() map[string]uint64 {
+	if x != nil {
+		return x.OverloadCounts
+	}
+	return nil
+}
+
 type DiskReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the file system does not report its size.
@@ -256,7 +408,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +420,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +433,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskReport) GetTotalBytes() uint64 {
@@ -329,7 +481,7 @@ type MachineReport struct {
 
 func (x *MachineReport) Reset() {
 	*x = MachineReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +493,7 @@ func (x *MachineReport) String() string {
 func (*MachineReport) ProtoMessage() {}
 
 func (x *MachineReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +506,7 @@ func (x *MachineReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineReport.ProtoReflect.Descriptor instead.
 func (*MachineReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MachineReport) GetCoreCount() float64 {
@@ -405,7 +557,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +569,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +582,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProcessReport) GetBuildVersion() string {
@@ -485,7 +637,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +649,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +662,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaReport) GetCellId() uint32 {
@@ -603,7 +755,7 @@ type ScrubReport struct {
 
 func (x *ScrubReport) Reset() {
 	*x = ScrubReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +767,7 @@ func (x *ScrubReport) String() string {
 func (*ScrubReport) ProtoMessage() {}
 
 func (x *ScrubReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +780,7 @@ func (x *ScrubReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubReport.ProtoReflect.Descriptor instead.
 func (*ScrubReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScrubReport) GetCompletedCount() uint64 {
@@ -662,7 +814,7 @@ type PushRoutingMapResponse struct {
 
 func (x *PushRoutingMapResponse) Reset() {
 	*x = PushRoutingMapResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +826,7 @@ func (x *PushRoutingMapResponse) String() string {
 func (*PushRoutingMapResponse) ProtoMessage() {}
 
 func (x *PushRoutingMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +839,7 @@ func (x *PushRoutingMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRoutingMapResponse.ProtoReflect.Descriptor instead.
 func (*PushRoutingMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PushRoutingMapResponse) GetVersion() *v1.RoutingMapVersion {
@@ -710,7 +862,7 @@ type BootstrapReplicaRequest struct {
 
 func (x *BootstrapReplicaRequest) Reset() {
 	*x = BootstrapReplicaRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +874,7 @@ func (x *BootstrapReplicaRequest) String() string {
 func (*BootstrapReplicaRequest) ProtoMessage() {}
 
 func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +887,7 @@ func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BootstrapReplicaRequest) GetRegionId() string {
@@ -767,7 +919,7 @@ type BootstrapReplicaResponse struct {
 
 func (x *BootstrapReplicaResponse) Reset() {
 	*x = BootstrapReplicaResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +931,7 @@ func (x *BootstrapReplicaResponse) String() string {
 func (*BootstrapReplicaResponse) ProtoMessage() {}
 
 func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +944,7 @@ func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{11}
 }
 
 type ChangeCellRequest struct {
@@ -815,7 +967,7 @@ type ChangeCellRequest struct {
 
 func (x *ChangeCellRequest) Reset() {
 	*x = ChangeCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +979,7 @@ func (x *ChangeCellRequest) String() string {
 func (*ChangeCellRequest) ProtoMessage() {}
 
 func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +992,7 @@ func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeCellRequest) GetRegionId() string {
@@ -974,7 +1126,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1138,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1151,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompareReplicasRequest) GetCellId() uint32 {
@@ -1019,7 +1171,7 @@ type DeleteCellRequest struct {
 
 func (x *DeleteCellRequest) Reset() {
 	*x = DeleteCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1183,7 @@ func (x *DeleteCellRequest) String() string {
 func (*DeleteCellRequest) ProtoMessage() {}
 
 func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1196,7 @@ func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteCellRequest) GetRegionId() string {
@@ -1069,7 +1221,7 @@ type DeleteCellResponse struct {
 
 func (x *DeleteCellResponse) Reset() {
 	*x = DeleteCellResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1233,7 @@ func (x *DeleteCellResponse) String() string {
 func (*DeleteCellResponse) ProtoMessage() {}
 
 func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1246,7 @@ func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{15}
 }
 
 type ChangeCellRequest_ReplaceMember struct {
@@ -1109,7 +1261,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1273,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1286,7 @@ func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ChangeCellRequest_ReplaceMember) GetOldReplicaId() uint64 {
@@ -1159,7 +1311,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1323,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1336,7 @@ func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_CancelReplacement.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10, 1}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12, 1}
 }
 
 type ChangeCellRequest_ReleasePermit struct {
@@ -1196,7 +1348,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1360,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1373,7 @@ func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReleasePermit.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReleasePermit) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10, 2}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *ChangeCellRequest_ReleasePermit) GetOperationId() string {
@@ -1239,7 +1391,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1403,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1416,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_FenceControlEpoch.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_FenceControlEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10, 3}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12, 3}
 }
 
 type ChangeCellRequest_TransferLeadership struct {
@@ -1277,7 +1429,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1441,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1454,7 @@ func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeCellRequest_TransferLeadership.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10, 4}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12, 4}
 }
 
 func (x *ChangeCellRequest_TransferLeadership) GetReplicaId() uint64 {
@@ -1316,8 +1468,9 @@ var File_internal_base_peerpb_node_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"\x16\n" +
-	"\x14GetNodeReportRequest\"\xf3\x03\n" +
+	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\";\n" +
+	"\x14GetNodeReportRequest\x12#\n" +
+	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\"\xcb\x04\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1331,7 +1484,27 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\aprocess\x18\t \x01(\v2 .cellindex.peer.v1.ProcessReportR\aprocess\x12:\n" +
 	"\amachine\x18\x1e \x01(\v2 .cellindex.peer.v1.MachineReportR\amachine\x12)\n" +
 	"\x10protocol_version\x18\n" +
-	" \x01(\rR\x0fprotocolVersion\"\x8f\x01\n" +
+	" \x01(\rR\x0fprotocolVersion\x12!\n" +
+	"\fhttp_address\x18( \x01(\tR\vhttpAddress\x123\n" +
+	"\x05calls\x18) \x01(\v2\x1d.cellindex.peer.v1.CallReportR\x05calls\"\xe4\x02\n" +
+	"\n" +
+	"CallReport\x12W\n" +
+	"\x0eclient_results\x18\x01 \x03(\v20.cellindex.peer.v1.CallReport.ClientResultsEntryR\rclientResults\x12+\n" +
+	"\x11unreachable_nodes\x18\x02 \x03(\tR\x10unreachableNodes\x12:\n" +
+	"\x19process_delay_nanoseconds\x18\x03 \x01(\x03R\x17processDelayNanoseconds\x120\n" +
+	"\x14log_sync_nanoseconds\x18\x04 \x01(\x03R\x12logSyncNanoseconds\x1ab\n" +
+	"\x12ClientResultsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .cellindex.peer.v1.ClientResultsR\x05value:\x028\x01\"\xb2\x02\n" +
+	"\rClientResults\x12D\n" +
+	"\x06counts\x18\x01 \x03(\v2,.cellindex.peer.v1.ClientResults.CountsEntryR\x06counts\x12]\n" +
+	"\x0foverload_counts\x18\x02 \x03(\v24.cellindex.peer.v1.ClientResults.OverloadCountsEntryR\x0eoverloadCounts\x1a9\n" +
+	"\vCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
+	"\x13OverloadCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8f\x01\n" +
 	"\n" +
 	"DiskReport\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
@@ -1436,73 +1609,83 @@ func file_internal_base_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
 	(*NodeReport)(nil),                           // 2: cellindex.peer.v1.NodeReport
-	(*DiskReport)(nil),                           // 3: cellindex.peer.v1.DiskReport
-	(*MachineReport)(nil),                        // 4: cellindex.peer.v1.MachineReport
-	(*ProcessReport)(nil),                        // 5: cellindex.peer.v1.ProcessReport
-	(*ReplicaReport)(nil),                        // 6: cellindex.peer.v1.ReplicaReport
-	(*ScrubReport)(nil),                          // 7: cellindex.peer.v1.ScrubReport
-	(*PushRoutingMapResponse)(nil),               // 8: cellindex.peer.v1.PushRoutingMapResponse
-	(*BootstrapReplicaRequest)(nil),              // 9: cellindex.peer.v1.BootstrapReplicaRequest
-	(*BootstrapReplicaResponse)(nil),             // 10: cellindex.peer.v1.BootstrapReplicaResponse
-	(*ChangeCellRequest)(nil),                    // 11: cellindex.peer.v1.ChangeCellRequest
-	(*CompareReplicasRequest)(nil),               // 12: cellindex.peer.v1.CompareReplicasRequest
-	(*DeleteCellRequest)(nil),                    // 13: cellindex.peer.v1.DeleteCellRequest
-	(*DeleteCellResponse)(nil),                   // 14: cellindex.peer.v1.DeleteCellResponse
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 15: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 16: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 17: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 18: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 19: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 20: cellindex.v1.RoutingMapVersion
-	(*ReplicaStatus)(nil),                        // 21: cellindex.peer.v1.ReplicaStatus
-	(*CellReport)(nil),                           // 22: cellindex.peer.v1.CellReport
-	(*CellDescriptor)(nil),                       // 23: cellindex.peer.v1.CellDescriptor
-	(*Permit)(nil),                               // 24: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 25: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 26: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 27: cellindex.peer.v1.DigestReport
+	(*CallReport)(nil),                           // 3: cellindex.peer.v1.CallReport
+	(*ClientResults)(nil),                        // 4: cellindex.peer.v1.ClientResults
+	(*DiskReport)(nil),                           // 5: cellindex.peer.v1.DiskReport
+	(*MachineReport)(nil),                        // 6: cellindex.peer.v1.MachineReport
+	(*ProcessReport)(nil),                        // 7: cellindex.peer.v1.ProcessReport
+	(*ReplicaReport)(nil),                        // 8: cellindex.peer.v1.ReplicaReport
+	(*ScrubReport)(nil),                          // 9: cellindex.peer.v1.ScrubReport
+	(*PushRoutingMapResponse)(nil),               // 10: cellindex.peer.v1.PushRoutingMapResponse
+	(*BootstrapReplicaRequest)(nil),              // 11: cellindex.peer.v1.BootstrapReplicaRequest
+	(*BootstrapReplicaResponse)(nil),             // 12: cellindex.peer.v1.BootstrapReplicaResponse
+	(*ChangeCellRequest)(nil),                    // 13: cellindex.peer.v1.ChangeCellRequest
+	(*CompareReplicasRequest)(nil),               // 14: cellindex.peer.v1.CompareReplicasRequest
+	(*DeleteCellRequest)(nil),                    // 15: cellindex.peer.v1.DeleteCellRequest
+	(*DeleteCellResponse)(nil),                   // 16: cellindex.peer.v1.DeleteCellResponse
+	nil,                                          // 17: cellindex.peer.v1.CallReport.ClientResultsEntry
+	nil,                                          // 18: cellindex.peer.v1.ClientResults.CountsEntry
+	nil,                                          // 19: cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 20: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 21: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 22: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 23: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 24: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 25: cellindex.v1.RoutingMapVersion
+	(*ReplicaStatus)(nil),                        // 26: cellindex.peer.v1.ReplicaStatus
+	(*CellReport)(nil),                           // 27: cellindex.peer.v1.CellReport
+	(*CellDescriptor)(nil),                       // 28: cellindex.peer.v1.CellDescriptor
+	(*Permit)(nil),                               // 29: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 30: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 31: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 32: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
-	20, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	3,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
-	6,  // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
-	5,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
-	4,  // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
-	0,  // 5: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	21, // 6: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	22, // 7: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
-	7,  // 8: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	20, // 9: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	23, // 10: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	15, // 11: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	16, // 12: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	24, // 13: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	17, // 14: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	18, // 15: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	19, // 16: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	25, // 17: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 18: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	26, // 19: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	9,  // 20: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	11, // 21: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	12, // 22: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	13, // 23: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 24: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	8,  // 25: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	10, // 26: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	23, // 27: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	27, // 28: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	14, // 29: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	25, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	5,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
+	8,  // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
+	7,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
+	6,  // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
+	3,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
+	17, // 6: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
+	18, // 7: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
+	19, // 8: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	0,  // 9: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
+	26, // 10: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	27, // 11: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	9,  // 12: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
+	25, // 13: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	28, // 14: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	20, // 15: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	21, // 16: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	29, // 17: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	22, // 18: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	23, // 19: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	24, // 20: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	4,  // 21: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	30, // 22: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 23: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	31, // 24: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	11, // 25: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	13, // 26: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	14, // 27: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	15, // 28: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 29: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	10, // 30: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	12, // 31: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	28, // 32: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	32, // 33: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	16, // 34: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	29, // [29:35] is the sub-list for method output_type
+	23, // [23:29] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }
@@ -1512,7 +1695,7 @@ func file_internal_base_peerpb_node_proto_init() {
 	}
 	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_node_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_base_peerpb_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*ChangeCellRequest_ReplaceMember_)(nil),
 		(*ChangeCellRequest_CancelReplacement_)(nil),
 		(*ChangeCellRequest_GrantPermit)(nil),
@@ -1526,7 +1709,7 @@ func file_internal_base_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_node_proto_rawDesc), len(file_internal_base_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

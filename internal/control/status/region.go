@@ -12,6 +12,7 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 		RegionId:          routingMap.RegionID(),
 		RoutingMapVersion: routingMap.Version().String(),
 		Health:            cellindexv1.Health_HEALTH_HEALTHY,
+		RateLimits:        peerpb.ReadSettings(routingMap.ControlBackup()).RateLimits,
 	}
 	cells := ObserveCells(routingMap, reports)
 	for _, cell := range cells {

@@ -24,6 +24,8 @@ type call struct {
 	ticket   ticket
 	cellCall cell.Call
 	reply    callpb.Reply
+	// startTime is when the call left the admission queue.
+	startTime time.Time
 }
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
@@ -78,6 +80,7 @@ func (c *call) prepare(executor *executor, hasher routing.Hasher, size int, now 
 // CompleteCall sends the cell's result.
 func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.queue.Release(&c.ticket)
+	c.executor.statistics.RecordCall(c.message.Request, c.ticket.ArrivalTime, c.startTime)
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
 	c.reply.Busy = result.RequestsFollowerReads || c.executor.demand.busy.Load()
 	if c.message.ReportSpan && result.SpanTime != 0 {

@@ -48,6 +48,7 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		case callpb.Call_PROBE:
 			c.answerProbe(received)
 		case callpb.Call_PING:
+			c.server.config.Statistics.RecordUnreachableNodes(received.message.UnreachableNodes)
 			received.sendReply(&received.reply)
 		default:
 			received.fail(cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED, "call has unknown kind %d", kind))
@@ -76,6 +77,11 @@ func (c *connection) addToFrame(received *call, size int, now time.Time) *cellin
 	}
 	if received.message.Relay && c.server.relay.forwardCall(received, c.server.config.FindCell(cellID)) {
 		return nil
+	}
+	executor.statistics.Clients.AddReport(&received.message, now)
+	refusal := c.server.limits.AdmitCall(routingMap, &received.message)
+	if refusal != nil {
+		return refusal
 	}
 	received.prepare(executor, routingMap.Hasher(), size, now)
 	if c.server.config.UseLeases {

@@ -7,6 +7,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/node/admission"
+	"github.com/vokara/cellindex/internal/node/callstats"
 )
 
 // maxUnsentReplySize is the backlog of replies on a connection beyond which its
@@ -18,14 +19,15 @@ var errSlowClient = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 
 // executor connects the admission queue of one cell to whichever replica of it the node hosts.
 type executor struct {
-	id       routing.CellID
-	findCell func(routing.CellID) Cell
-	queue    *admission.Queue[*call]
-	demand   demandMeter
+	id         routing.CellID
+	findCell   func(routing.CellID) Cell
+	queue      *admission.Queue[*call]
+	demand     demandMeter
+	statistics *callstats.Cell
 }
 
 func newExecutor(server *Server, id routing.CellID) *executor {
-	e := &executor{id: id, findCell: server.config.FindCell}
+	e := &executor{id: id, findCell: server.config.FindCell, statistics: server.config.Statistics.GetCell(id)}
 	e.queue = admission.NewQueue(server.controller, e)
 	return e
 }
@@ -35,6 +37,7 @@ func (e *executor) Execute(calls []*call) {
 	cellCalls := make([]*cell.Call, 0, len(calls))
 	batch := demandSample{startTime: time.Now(), callCount: len(calls)}
 	for _, c := range calls {
+		c.startTime = batch.startTime
 		c.reply.QueueDelayMilliseconds = uint32(batch.startTime.Sub(c.ticket.ArrivalTime).Milliseconds())
 		batch.followerReadCount += c.cellCall.FollowerReadCount
 		switch {

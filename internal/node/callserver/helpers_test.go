@@ -12,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
@@ -80,10 +81,11 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 	routes := routing.InitialRoutes(2)
 	cells := map[routing.CellID]Cell{1: &fakeCell{routes[0].Span, observeFirstCell}, 2: &fakeCell{span: routes[1].Span}}
 	server := New(Config{
-		Maps:     maps,
-		FindCell: func(id routing.CellID) Cell { return cells[id] },
-		Dialer:   transport.Dialer{Network: network, TLS: credentials.ClientConfig},
-		Address:  node.address,
+		Maps:       maps,
+		FindCell:   func(id routing.CellID) Cell { return cells[id] },
+		Dialer:     transport.Dialer{Network: network, TLS: credentials.ClientConfig},
+		Address:    node.address,
+		Statistics: callstats.NewNode(callstats.Config{GetMap: maps.Current}),
 	})
 	node.server = server
 	t.Cleanup(server.Close)

@@ -16,6 +16,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/node/admission"
+	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/security"
@@ -46,6 +47,8 @@ type Config struct {
 	Address string
 	// UseLeases lets a lease replace the confirmation of a read; see replica.NodeConfig.GrantLeases.
 	UseLeases bool
+	// Statistics receives the durations of calls and the reports of clients.
+	Statistics *callstats.Node
 }
 
 // Server serves the calls of all cells of one node.
@@ -53,6 +56,7 @@ type Server struct {
 	config     Config
 	controller *admission.Controller
 	relay      *relay
+	limits     admission.RateLimits
 
 	executors concurrent.Map[routing.CellID, *executor]
 	// creationMutex serializes additions to executors.

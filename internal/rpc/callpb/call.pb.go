@@ -106,9 +106,15 @@ type Call struct {
 	// With PROBE, if set: a node of any other region answers with an error.
 	RegionId string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	// Asks a follower to forward the call or probe to its leader.
-	Relay         bool `protobuf:"varint,15,opt,name=relay,proto3" json:"relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relay bool `protobuf:"varint,15,opt,name=relay,proto3" json:"relay,omitempty"`
+	// How the client's earlier calls to the cell ended; see Results.
+	Results []uint64 `protobuf:"varint,16,rep,packed,name=results,proto3" json:"results,omitempty"`
+	// An account whose calls are among the OVERLOADED ones of results.
+	OverloadedAccount string `protobuf:"bytes,17,opt,name=overloaded_account,json=overloadedAccount,proto3" json:"overloaded_account,omitempty"`
+	// With PING: the names of nodes that the client cannot reach.
+	UnreachableNodes []string `protobuf:"bytes,18,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -237,6 +243,27 @@ func (x *Call) GetRelay() bool {
 		return x.Relay
 	}
 	return false
+}
+
+func (x *Call) GetResults() []uint64 {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *Call) GetOverloadedAccount() string {
+	if x != nil {
+		return x.OverloadedAccount
+	}
+	return ""
+}
+
+func (x *Call) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
 }
 
 type Reply struct {
@@ -451,7 +478,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xa5\x04\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x9b\x05\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -468,7 +495,10 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12.\n" +
 	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12\x1b\n" +
 	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x14\n" +
-	"\x05relay\x18\x0f \x01(\bR\x05relay\"(\n" +
+	"\x05relay\x18\x0f \x01(\bR\x05relay\x12\x18\n" +
+	"\aresults\x18\x10 \x03(\x04R\aresults\x12-\n" +
+	"\x12overloaded_account\x18\x11 \x01(\tR\x11overloadedAccount\x12+\n" +
+	"\x11unreachable_nodes\x18\x12 \x03(\tR\x10unreachableNodes\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +

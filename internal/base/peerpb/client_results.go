@@ -1,0 +1,6 @@
+package peerpb
+
+import "time"
+
+// ClientResultWindow is the period that ClientResults covers.
+const ClientResultWindow = 10 * time.Second

@@ -1,0 +1,109 @@
+package admission
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+)
+
+// RateLimits enforces the operator's limits. They travel in the routing map, so they
+// hold without the control cell and across restarts. Each cell counts its own calls,
+// in bursts of one second. The zero value is usable.
+type RateLimits struct {
+	current atomic.Pointer[limitTable]
+}
+
+// limitScope has an empty bucket for the limit of an account.
+type limitScope struct{ account, bucket string }
+
+// limitTable holds the limits of one routing map.
+type limitTable struct {
+	source *routing.Map
+	limits map[limitScope]*rateLimit
+}
+
+type rateLimit struct {
+	callsPerSecond uint32
+	refusal        *cellindexv1.Error
+
+	mutex    sync.Mutex
+	limiters map[routing.CellID]*rate.Limiter
+}
+
+// AdmitCall charges call to its bucket and then to its account, so that the excess of a
+// bucket does not use up the allowance of the account. It returns nil or RATE_LIMITED.
+func (r *RateLimits) AdmitCall(routingMap *routing.Map, call *callpb.Call) *cellindexv1.Error {
+	limits := r.loadLimits(routingMap)
+	if len(limits) == 0 {
+		return nil
+	}
+	account, bucket := call.Request.Account(), call.Request.Bucket()
+	refusal := limits[limitScope{account, bucket}].chargeCall(call)
+	if refusal != nil || bucket == "" {
+		return refusal
+	}
+	return limits[limitScope{account: account}].chargeCall(call)
+}
+
+func (r *RateLimits) loadLimits(routingMap *routing.Map) map[limitScope]*rateLimit {
+	previous := r.current.Load()
+	if previous != nil && previous.source == routingMap {
+		return previous.limits
+	}
+	next := &limitTable{routingMap, make(map[limitScope]*rateLimit)}
+	for _, setting := range peerpb.ReadSettings(routingMap.ControlBackup()).RateLimits {
+		scope := limitScope{setting.Account, setting.Bucket}
+		if previous != nil && previous.limits[scope].hasRate(setting.CallsPerSecond) {
+			next.limits[scope] = previous.limits[scope]
+		} else {
+			next.limits[scope] = newRateLimit(setting)
+		}
+	}
+	r.current.CompareAndSwap(previous, next)
+	return next.limits
+}
+
+func newRateLimit(setting *cellindexv1.RateLimit) *rateLimit {
+	subject := fmt.Sprintf("account %q", setting.Account)
+	if setting.Bucket != "" {
+		subject = fmt.Sprintf("bucket %q", setting.Bucket)
+	}
+	return &rateLimit{
+		callsPerSecond: setting.CallsPerSecond,
+		refusal: cellindexv1.Errorf(cellindexv1.Error_RATE_LIMITED,
+			"an operator has limited %s to %d calls/s", subject, setting.CallsPerSecond),
+		limiters: make(map[routing.CellID]*rate.Limiter),
+	}
+}
+
+func (l *rateLimit) hasRate(callsPerSecond uint32) bool {
+	return l != nil && l.callsPerSecond == callsPerSecond
+}
+
+// chargeCall admits every call if l is nil.
+func (l *rateLimit) chargeCall(call *callpb.Call) *cellindexv1.Error {
+	if l == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	limiter := l.limiters[routing.CellID(call.Cell)]
+	if limiter == nil {
+		limiter = rate.NewLimiter(rate.Limit(l.callsPerSecond), int(l.callsPerSecond))
+		l.limiters[routing.CellID(call.Cell)] = limiter
+	}
+	if !limiter.Allow() {
+		return l.refusal
+	}
+	// The reads that followers have answered become a debt.
+	limiter.ReserveN(time.Now(), int(min(call.FollowerReadCount, callpb.MaxFollowerReadCount, l.callsPerSecond)))
+	return nil
+}

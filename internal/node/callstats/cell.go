@@ -1,0 +1,49 @@
+package callstats
+
+import (
+	"sync/atomic"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/latency"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Cell holds the statistics of one cell on one node.
+type Cell struct {
+	// Queue is the wait for admission. Read and Commit are the time from then until
+	// the reply, for reads and for mutations.
+	Queue, Read, Commit, LogSync latency.Histogram
+	Clients                      ClientResults
+
+	id          routing.CellID
+	node        *Node
+	lastLogSync atomic.Int64
+}
+
+// LastLogSync returns the duration of the latest sync of the cell's Raft log.
+func (c *Cell) LastLogSync() time.Duration { return time.Duration(c.lastLogSync.Load()) }
+
+// RecordCall counts a call that left the admission queue at startTime and has just ended.
+func (c *Cell) RecordCall(request *cellindexv1.Request, arrivalTime, startTime time.Time) {
+	queued, executed := startTime.Sub(arrivalTime), time.Since(startTime)
+	c.Queue.Add(queued)
+	phase, histogram := "read", &c.Read
+	if request.IsMutation() {
+		phase, histogram = "commit", &c.Commit
+	}
+	histogram.Add(executed)
+	if queued+executed >= slowCallDuration {
+		c.node.slowCalls.addCall(slowCall{
+			cell:         c.id,
+			method:       request.Method(),
+			account:      request.Account(),
+			bucket:       request.Bucket(),
+			phase:        phase,
+			queued:       queued,
+			executed:     executed,
+			logSync:      c.LastLogSync(),
+			processDelay: c.node.ProcessDelay(),
+		})
+	}
+}

@@ -1,0 +1,100 @@
+// Package callstats records where the calls of a node spend their time, and what
+// clients report about them.
+//
+// Recording never blocks or performs I/O. Memory is proportional to the node's cells,
+// whatever the number of clients and accounts. All types are safe for concurrent use.
+package callstats
+
+import (
+	"iter"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+)
+
+// unreachableReportLifetime covers two rounds of a client's pings.
+const unreachableReportLifetime = 7 * time.Second
+
+// Config configures a Node.
+type Config struct {
+	// GetMap returns nil until the node is part of a region.
+	GetMap func() *routing.Map
+	// ProcessDelay may be nil.
+	ProcessDelay *scheduling.DelayMeter
+	Logger       *slog.Logger
+}
+
+// Node holds the statistics of one node.
+type Node struct {
+	config    Config
+	cells     concurrent.Map[routing.CellID, *Cell]
+	slowCalls slowCallLog
+
+	// mutex guards unreachableTimes and serializes additions to cells.
+	mutex sync.Mutex
+	// unreachableTimes holds when a client last reported each node.
+	unreachableTimes map[string]time.Time
+}
+
+// NewNode returns empty statistics.
+func NewNode(config Config) *Node {
+	return &Node{config: config, unreachableTimes: make(map[string]time.Time)}
+}
+
+// GetCell returns the statistics of a cell, which outlast its replica.
+func (n *Node) GetCell(id routing.CellID) *Cell {
+	if cell := n.cells.Load(id); cell != nil {
+		return cell
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.cells.Load(id) == nil {
+		n.cells.Store(id, &Cell{id: id, node: n})
+	}
+	return n.cells.Load(id)
+}
+
+// Cells yields every cell that GetCell has returned.
+func (n *Node) Cells() iter.Seq2[routing.CellID, *Cell] { return n.cells.All() }
+
+// ProcessDelay returns how late the process has recently reacted to events.
+func (n *Node) ProcessDelay() time.Duration { return n.config.ProcessDelay.Delay() }
+
+// RecordLogSync counts one sync of a cell's Raft log.
+func (n *Node) RecordLogSync(id routing.CellID, duration time.Duration) {
+	cell := n.GetCell(id)
+	cell.LogSync.Add(duration)
+	cell.lastLogSync.Store(int64(duration))
+}
+
+// RecordUnreachableNodes notes the nodes that a client cannot reach. It ignores unknown names.
+func (n *Node) RecordUnreachableNodes(names []string) {
+	routingMap := n.config.GetMap()
+	if len(names) == 0 || routingMap == nil {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, name := range names[:min(len(names), callpb.MaxUnreachableNodeCount)] {
+		if _, found := routingMap.Node(name); found {
+			n.unreachableTimes[name] = time.Now()
+		}
+	}
+}
+
+// ListUnreachableNodes returns the nodes that a client has recently reported, sorted.
+func (n *Node) ListUnreachableNodes() []string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	maps.DeleteFunc(n.unreachableTimes, func(_ string, reportTime time.Time) bool {
+		return time.Since(reportTime) > unreachableReportLifetime
+	})
+	return slices.Sorted(maps.Keys(n.unreachableTimes))
+}
