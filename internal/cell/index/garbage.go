@@ -73,11 +73,15 @@ func (i *garbageItem) hasKey() bool { return len(i.key) > 0 }
 // decode overwrites c and reuses its items. Locations alias encoded.
 func (c *garbageChunk) decode(encoded []byte) error {
 	d := decoder{remaining: encoded}
-	*c = garbageChunk{spanTime: time.Duration(d.readInteger()), wallTimeMs: d.readInteger(), items: c.items[:0]}
+	c.readHeader(&d)
 	for d.hasMore() {
 		c.items = append(c.items, d.readGarbageItem())
 	}
 	return d.finish("garbage chunk", encoded)
+}
+
+func (c *garbageChunk) readHeader(d *decoder) {
+	*c = garbageChunk{spanTime: time.Duration(d.readInteger()), wallTimeMs: d.readInteger(), items: c.items[:0]}
 }
 
 // recordID identifies a garbage record. It also serves as the cursor of a scan.

@@ -96,18 +96,16 @@ func (b *bucketReader) findReleasesWithoutKey(states locationStates) error {
 	bounds := encodeSpanRange(garbageKeyspace, routing.SingleKeySpan(b.routingKey))
 	return kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
 		_, number, err := decodeSequenceKey(storageKey)
-		if err := cmp.Or(err, chunk.decode(value)); err != nil {
-			return err
-		}
-		for _, item := range chunk.items {
+		d := decoder{remaining: value}
+		chunk.readHeader(&d)
+		for err == nil && d.hasMore() {
+			item := d.readGarbageItem()
 			if item.hasKey() {
 				return kv.ErrStopScan
 			}
 			visit := states.newReleaseVisitor(recordPosition{chunk: number, ordinal: item.ordinal})
-			if err := b.visitLocations(item.location, item.upload, visit); err != nil {
-				return err
-			}
+			err = b.visitLocations(item.location, item.upload, visit)
 		}
-		return nil
+		return cmp.Or(err, d.finish("garbage chunk", value))
 	})
 }
