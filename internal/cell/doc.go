@@ -8,6 +8,7 @@
 //   - Time. Cell time advances by the leader's monotonic clock and is logged with
 //     each entry. A span's time is cell time plus an offset that moves with it.
 //   - Exactly-once retries, by package dedup.
+//   - Isolation of long scans, which continue in a queue that no other call waits for.
 //   - The storage side of a move, which package move drives through a Leader.
 //
 // Followers apply effects and evaluate nothing, so nearly all in-memory state

@@ -3,7 +3,8 @@
 //
 // It knows nothing of replication, ownership or retries, and reads no clock.
 // The caller checks a request with Validate, then passes it with a Scope to
-// Reader.Read or, if it is a mutation, to Evaluator.Evaluate in log order.
+// Reader.Read, to FetchGarbage or, if it is a mutation, to Evaluator.Evaluate in
+// log order.
 //
 // An error of type *cellindexv1.Error is the request's result. Any other error
 // is a storage failure and says nothing about the bucket.
