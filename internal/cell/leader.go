@@ -25,8 +25,8 @@ const tickInterval = 4 * time.Second
 // Leader is a replica's leadership for one term. Its methods are safe for
 // concurrent use, and fail once the term has ended.
 type Leader struct {
-	cell               *Cell
-	garbageGracePeriod time.Duration
+	cell      *Cell
+	retention retention
 	// term ends with the leadership.
 	term    context.Context
 	endTerm context.CancelFunc
@@ -61,12 +61,11 @@ type entry struct {
 	head
 	// isOpen is true from an entry's first command until finishEntry.
 	isOpen     bool
-	wallTime   time.Time
 	state      *ownership.State
 	evaluator  index.Evaluator
 	results    *dedup.Results
 	journal    journal
-	headBuffer [headSize]byte
+	headBuffer [datedHeadSize]byte
 	// lastProposalSequence is the last entry of the term with a Proposal other than a tick.
 	lastProposalSequence ownership.Sequence
 	// buckets is the one field that reads use too. It has its own lock.
@@ -88,16 +87,16 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 		return nil, fmt.Errorf("load retry results: %w", err)
 	}
 	l := &Leader{
-		cell:               c,
-		garbageGracePeriod: time.Duration(settings.GarbageGracePeriod),
-		startCellTime:      logged.time,
-		startTime:          time.Now(),
-		entry:              entry{head: logged, state: state, results: results},
-		changed:            make(chan struct{}),
+		cell:          c,
+		startCellTime: logged.time,
+		startTime:     time.Now(),
+		entry:         entry{head: logged, state: state, results: results},
+		changed:       make(chan struct{}),
 	}
 	l.term, l.endTerm = context.WithCancel(context.Background())
 	l.entry.journal.trackMoves(state)
 	l.applied.Store(state)
+	l.retention.initialize(&settings, logged.time)
 	l.loggedTime.Store(int64(logged.time))
 	return l, nil
 }
@@ -141,16 +140,24 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		Key:                key,
 		Span:               record.Span,
 		Time:               cellTime + record.TimeOffset,
-		GarbageGracePeriod: l.garbageGracePeriod + record.SkippedTime,
+		GarbageGracePeriod: l.retention.getGarbageDelay(cellTime) + record.SkippedTime,
 		Deliveries:         &l.deliveries,
 	}
+}
+
+// newWriteScope returns the scope of a write in the open entry.
+func (l *Leader) newWriteScope(key routing.Key, record *ownership.Record) index.Scope {
+	scope := l.newScope(key, record, l.entry.time)
+	// Only the wall clock survives the loss of a cell's state. No bucket sustains a write per microsecond.
+	scope.WallTime, scope.MinIdentifier = l.entry.wallTime, uint64(max(l.entry.wallTime.UnixMicro(), 0))
+	return scope
 }
 
 // beginEntry returns the entry being evaluated, and opens it for its first command.
 func (l *Leader) beginEntry() *entry {
 	e := &l.entry
 	if !e.isOpen {
-		e.isOpen, e.head, e.wallTime = true, head{e.sequence + 1, l.readClock()}, l.cell.config.WallClock()
+		e.isOpen, e.head = true, head{e.sequence + 1, l.readClock(), l.cell.config.WallClock()}
 		e.results.BeginEntry(uint64(e.sequence), e.time)
 	}
 	return e
@@ -164,7 +171,11 @@ func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e.evaluator.Flush(journaled)
 	e.results.Flush(journaled)
 	l.load.resultCount.Store(int64(e.results.Count()))
-	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
+	logged := e.head
+	if !l.retention.isBackupEnabled() {
+		logged.wallTime = time.Time{} // A member with protocol version 1 cannot decode it.
+	}
+	transaction.Set(headKey, logged.encode(e.headBuffer[:0]))
 	return e.journal.flush(transaction, e.sequence)
 }
 
@@ -184,6 +195,6 @@ func (l *Leader) runTasks(ctx context.Context) {
 func (l *Leader) runTicks() {
 	for concurrent.Sleep(l.term, tickInterval) {
 		// A tick fails only with the term, or under overload, when mutations log the time.
-		_ = l.propose(nil).Wait(l.term)
+		_ = l.LogTime(l.term)
 	}
 }

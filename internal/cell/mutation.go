@@ -47,9 +47,7 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 		m.result = m.cell.newRedirect(entry.state, m.Key)
 		return nil
 	}
-	scope := l.newScope(m.Key, record, entry.time)
-	// Only the wall clock survives the loss of a cell's state. No bucket sustains a write per microsecond.
-	scope.WallTime, scope.MinIdentifier = entry.wallTime, uint64(max(entry.wallTime.UnixMicro(), 0))
+	scope := l.newWriteScope(m.Key, record)
 	m.result = Result{Span: record.Span, SpanTime: scope.Time}
 	if entry.state.IsFenced(scope.Span) {
 		scope.Span = routing.SingleKeySpan(m.Key)

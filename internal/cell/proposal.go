@@ -114,6 +114,7 @@ func (l *Leader) publish(state *ownership.State, loggedTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.applied.Swap(state) != state {
+		l.retention.ownershipChangeTime.Store(int64(loggedTime))
 		l.notifyLocked()
 	}
 	// The time comes second: a read must not combine a time after a handoff with

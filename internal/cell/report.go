@@ -26,7 +26,7 @@ func (c *Cell) Report() *peerpb.CellReport {
 		return report
 	}
 	report.IsLeader, report.Load, report.Contents = true, leader.load.latest.Load(), leader.contents.Load()
-	report.GarbageGracePeriod = int64(leader.garbageGracePeriod)
+	leader.retention.addToReport(report, c.config.WallClock())
 	leader.applied.Load().AddToReport(report)
 	return report
 }

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -46,30 +45,6 @@ func InitialEffects(id routing.CellID, garbageGracePeriod time.Duration, spans .
 		writeMessage(&effects, settingsKey, &peerpb.CellSettings{GarbageGracePeriod: int64(garbageGracePeriod)}),
 	)
 	return effects, err
-}
-
-// head identifies the latest entry in which the cell evaluated a command.
-// Neither field ever decreases.
-type head struct {
-	sequence ownership.Sequence
-	time     time.Duration
-}
-
-const headSize = 16
-
-func (h head) encode(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(h.sequence)), uint64(h.time))
-}
-
-func readHead(reader valueReader) (head, error) {
-	value, _, err := reader.Get(headKey)
-	if err != nil {
-		return head{}, err
-	}
-	if len(value) != headSize {
-		return head{}, fmt.Errorf("the cell's head record has %d bytes, expected %d", len(value), headSize)
-	}
-	return head{ownership.Sequence(binary.BigEndian.Uint64(value)), time.Duration(binary.BigEndian.Uint64(value[8:]))}, nil
 }
 
 func readOwnership(reader valueReader) (*ownership.State, error) {

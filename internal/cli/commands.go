@@ -24,6 +24,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newBucketVersioningCommand(env),
 			newBucketUsageCommand(env),
 			newBucketMoveCommand(env),
+			newBucketRestoreCommand(env),
 			newBucketExportCommand(env),
 			newBucketImportCommand(env),
 			newBucketCancelImportCommand(env),
@@ -54,9 +55,12 @@ func newCommands(env *environment) []*cobra.Command {
 			newCellRemoveCommand(env),
 			newCellScrubCommand(env),
 			newCellRecoverCommand(env),
+			newCellRestoreCommand(env),
 			newCellRecreateCommand(env),
 			newCellRepairSpansCommand(env),
 		),
+		newBackupCommand(env),
+		newGarbageCommand(env),
 
 		// Tools.
 		newVerifyCommand(env),

@@ -33,6 +33,8 @@ type controlConnection struct {
 	client *client.Client
 	pool   *transport.Pool
 	caller *peer.Caller
+	// callTimeout limits one call to the leader.
+	callTimeout time.Duration
 }
 
 // withControl runs use with a connection that it closes afterwards.
@@ -44,7 +46,7 @@ func (e *environment) withControl(ctx context.Context, use func(*controlConnecti
 	defer regionClient.Close()
 	pool := e.newPool()
 	defer pool.Close()
-	return use(&controlConnection{regionClient, pool, peer.NewCaller(pool)})
+	return use(&controlConnection{regionClient, pool, peer.NewCaller(pool), controlCallTimeout})
 }
 
 // Invoke makes a controlConnection usable with generated gRPC clients. It first
@@ -57,7 +59,7 @@ func (c *controlConnection) Invoke(ctx context.Context, method string, request, 
 	}); status.Code(err) != codes.OK && status.Code(err) != codes.PermissionDenied {
 		return errors.Join(fmt.Errorf("%w: %w", errControlUnavailable, simplifyRPCError(err)), c.client.RefreshMap(ctx))
 	}
-	return simplifyRPCError(c.callLeader(ctx, controlCallTimeout, controlCallTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	return simplifyRPCError(c.callLeader(ctx, c.callTimeout, c.callTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		return connection.Invoke(ctx, method, request, response, options...)
 	}))
 }

@@ -25,13 +25,19 @@ func newInitCommand(env *environment) *cobra.Command {
 		Short: "Create a region from running nodes",
 		Long: `Create the control cell and the data cells on the nodes that --endpoints lists,
 and wait until every cell serves. The nodes must span at least three racks.
-Repeating the command resumes it, and does not change an existing region.`,
+Repeating the command resumes it, and does not change an existing region.
+
+With --from-backup, the region gets the cells and data of a backup under a new
+region ID. Its backup is disabled and its garbage is paused.`,
 		Example: "  cellindex init --endpoints 10.0.1.1:7001,10.0.2.1:7001,10.0.3.1:7001 --cells 16",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			request.Addresses = env.endpoints
 			if err := bootstrap.ValidateRequest(request); err != nil {
 				return withExitCode(exitUsage, err)
+			}
+			if request.BackupUrl != "" && !command.Flags().Changed("wait-timeout") {
+				waitTimeout = cellRestoreTimeout
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), waitTimeout)
 			defer cancel()
@@ -45,6 +51,10 @@ Repeating the command resumes it, and does not change an existing region.`,
 			if err != nil {
 				return err
 			}
+			if request.BackupUrl != "" && !region.Created {
+				return withExitCode(exitRefused, fmt.Errorf(
+					"restore refused: the nodes already form region %s, which was not changed", region.RegionId))
+			}
 			verb := "Found existing"
 			if region.Created {
 				verb = "Created"
@@ -57,8 +67,13 @@ Repeating the command resumes it, and does not change an existing region.`,
 	flags.Uint32Var(&request.ReplicaCount, "replicas", 3, "Replicas per cell: 3 or 5")
 	flags.Uint32Var(&request.ShardsPerAccount, "shards-per-account", 2, "Number of cells over which an account's buckets are spread; permanent")
 	flags.DurationVar((*time.Duration)(&request.GarbageGracePeriodNanoseconds), "garbage-grace-period", time.Hour, "Time before the location of a deleted object may be freed")
-	flags.DurationVar(&waitTimeout, "wait-timeout", 5*time.Minute, "Maximum time to wait for the nodes and cells")
-	requireFlags(command, "cells")
+	flags.DurationVar(&waitTimeout, "wait-timeout", 5*time.Minute, "Maximum time to wait for the nodes and cells; 2h with --from-backup")
+	flags.StringVar(&request.BackupUrl, "from-backup", "", "Start from the end of the backup at `URL`")
+	addBackupRegionFlag(command, &request.BackupRegionId)
+	command.MarkFlagsOneRequired("cells", "from-backup")
+	for _, restored := range []string{"cells", "shards-per-account", "garbage-grace-period"} {
+		command.MarkFlagsMutuallyExclusive("from-backup", restored)
+	}
 	return command
 }
 

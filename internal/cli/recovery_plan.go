@@ -54,6 +54,9 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 			{"gets the span instead if it is a later owner or has a newer copy."},
 		})
 	}
+	if plan.BackupTime != nil {
+		return printSections(output, append(sections, summarizeRestoration(plan)))
+	}
 	if plan.Source == nil {
 		return printSections(output, append(sections, summarizeRecreation(plan)))
 	}

@@ -34,12 +34,23 @@ func (r *region) newCellEffects(id routing.CellID) (kv.Batch, error) {
 	if r.state.GarbageGracePeriod == nil {
 		return nil, errors.New("the garbage grace period is unknown, because no data cell has served since the control cell was rebuilt")
 	}
-	return cell.InitialEffects(id, time.Duration(*r.state.GarbageGracePeriod))
+	effects, err := cell.InitialEffects(id, time.Duration(*r.state.GarbageGracePeriod))
+	if retention := r.findRetention(); err == nil && retention != nil {
+		err = cell.WriteRetention(&effects, retention)
+	}
+	return effects, err
 }
 
 // createReplicas bootstraps an incarnation that has never served, and so cannot
 // hold data. It requires every replica, because moves fill a new cell at once.
 func (r *region) createReplicas(ctx context.Context, cell routing.Cell, incarnation uint64, effects []byte) error {
+	return r.createReplicasFrom(ctx, cell, incarnation, nil, effects)
+}
+
+// createReplicasFrom applies effects to stagedStore, or to an empty store if that is nil.
+func (r *region) createReplicasFrom(
+	ctx context.Context, cell routing.Cell, incarnation uint64, stagedStore *peerpb.RestorePoint, effects []byte,
+) error {
 	var nodes []routing.Node
 	var members []*peerpb.Member
 	for _, name := range cell.Nodes {
@@ -47,7 +58,7 @@ func (r *region) createReplicas(ctx context.Context, cell routing.Cell, incarnat
 		nodes, members = append(nodes, node), append(members, &peerpb.Member{Node: name, Rack: node.Rack, Address: node.Address})
 	}
 	request := &peerpb.BootstrapReplicaRequest{RegionId: r.routingMap.RegionID(), Cell: replica.NewDescriptor(cell.ID, members...), InitialEffects: effects}
-	request.Cell.Incarnation = incarnation
+	request.Cell.Incarnation, request.StagedStore = incarnation, stagedStore
 	request.Cell.ProtocolVersion = request.Cell.FindCommonProtocol(func(node string) uint32 {
 		return r.reports[node].GetProtocolVersion()
 	})

@@ -30,7 +30,8 @@ func (c *Controller) RecreateCell(ctx context.Context, request *cellindexv1.Recr
 		if err != nil || request.DryRun {
 			return plan, err
 		}
-		plan.Incarnation, err = l.startEmptyIncarnation(ctx, routing.Cell{ID: lost.ID, Nodes: plan.Voters}, append(effects, spanEffects...))
+		placed := routing.Cell{ID: lost.ID, Nodes: plan.Voters}
+		plan.Incarnation, err = l.startIncarnation(ctx, placed, nil, append(effects, spanEffects...))
 		plan.Applied = true
 		return plan, err
 	})
@@ -42,9 +43,11 @@ func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 	return placement.NewLayout(l.describeNodes(isDataNode), otherCells, int(l.state.ReplicaCount)).PlaceCell(id, 0)
 }
 
-// startEmptyIncarnation publishes the new nodes before it creates their replicas,
+// startIncarnation publishes the new nodes before it creates their replicas,
 // because an old replica that returns finds the new incarnation through the map.
-func (l *leader) startEmptyIncarnation(ctx context.Context, cell routing.Cell, effects kv.Batch) (incarnation uint64, err error) {
+func (l *leader) startIncarnation(
+	ctx context.Context, cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
+) (incarnation uint64, err error) {
 	if err := l.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) { change.SetCells = []routing.Cell{cell} }); err != nil {
 		return 0, err
 	}
@@ -52,8 +55,9 @@ func (l *leader) startEmptyIncarnation(ctx context.Context, cell routing.Cell, e
 		return 0, err
 	}
 	incarnation = deriveIncarnation(l.routingMap.Version())
-	l.Logger.Warn("an operator is recreating a cell without its data", "cell", cell.ID, "nodes", cell.Nodes, "incarnation", incarnation)
-	return incarnation, l.createReplicas(ctx, cell, incarnation, effects)
+	l.Logger.Warn("an operator is restarting a cell that lost every replica",
+		"cell", cell.ID, "nodes", cell.Nodes, "incarnation", incarnation, "from_backup", stagedStore != nil)
+	return incarnation, l.createReplicasFrom(ctx, cell, incarnation, stagedStore, effects)
 }
 
 // deriveIncarnation returns an incarnation above all that a cell had before version.

@@ -81,6 +81,7 @@ func (l *leader) runRound(ctx context.Context) error {
 		l.mover.advanceMoves,
 		l.recordOwners,
 		l.recordCellSettings,
+		l.spreadRetention,
 		l.fenceCells,
 		l.guard.reconcilePermits,
 		l.recordMemberships,

@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"sync"
 
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/node/callserver"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 func (n *Node) newApplication(environment replicahost.Environment) replicahost.Application {
@@ -20,9 +22,16 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		IsDiskFull:    environment.IsDiskFull,
 		IsAnyDiskFull: environment.IsAnyDiskFull,
 		WallClock:     n.config.WallClock,
-		Lead:          n.moves.Lead,
+		Lead:          func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
 		Logger:        environment.Logger,
 	})}
+}
+
+func (n *Node) leadCell(ctx context.Context, leader *cell.Leader, store *storage.Store) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	leader.Go(&tasks, func() { n.backups.Lead(ctx, leader, store) })
+	leader.Go(&tasks, func() { n.moves.Lead(ctx, leader) })
 }
 
 // dataCell exposes a cell to clients for as long as the host lets it serve.

@@ -21,6 +21,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/node/callserver"
@@ -62,6 +63,7 @@ type Node struct {
 	callStats *callstats.Node
 	control   *control.Controller
 	moves     *move.Service
+	backups   *backup.Service
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]
 
@@ -82,7 +84,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n := &Node{config: config.withDefaults(), startTime: time.Now()}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	for _, step := range []func() error{n.openDirectory, n.openNetwork, n.openHost, n.registerServices, n.serveHTTP} {
+	for _, step := range []func() error{n.openDirectory, n.openNetwork, n.openHost, n.registerServices, n.openBackups, n.serveHTTP} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}

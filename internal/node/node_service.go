@@ -87,6 +87,10 @@ func (s *nodeService) BootstrapReplica(ctx context.Context, request *peerpb.Boot
 	if err := s.node.directory.BindRegion(ctx, request.RegionId); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
+	if request.StagedStore != nil {
+		path := s.node.backups.GetStagedPath(request.StagedStore)
+		return &peerpb.BootstrapReplicaResponse{}, s.node.host.RestoreReplica(ctx, request.Cell, path, request.InitialEffects)
+	}
 	return &peerpb.BootstrapReplicaResponse{}, s.node.host.BootstrapReplica(ctx, request.Cell, request.InitialEffects)
 }
 

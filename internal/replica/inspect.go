@@ -44,19 +44,10 @@ func (r *Replica) Inspect(keyspaces []byte) (Inspection, error) {
 	return Inspect(r.config.Log, r.config.Store, keyspaces)
 }
 
-func readKeyspaces(store *storage.Store, keyspaces []byte) (state kv.Batch, err error) {
+func readKeyspaces(store *storage.Store, keyspaces []byte) (kv.Batch, error) {
 	view := store.NewView()
 	defer view.Close()
-	for _, keyspace := range keyspaces {
-		err := kv.Scan(view, kv.PrefixRange([]byte{keyspace}), func(key, value []byte) error {
-			state.Set(key, value)
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return state, nil
+	return kv.ReadKeyspaces(view, keyspaces)
 }
 
 // copyEffects passes the writes of entries that start in keyspaces to writer.

@@ -140,6 +140,9 @@ func (r *Replica) getReplicatedIndexLocked() uint64 {
 		return r.following.replicatedIndex
 	}
 	index := r.log.appliedIndex
+	if r.leading.firstRetainedIndex > 0 {
+		index = min(index, r.leading.firstRetainedIndex-1)
+	}
 	for _, peer := range r.leading.peers.byID {
 		index = min(index, max(peer.matchIndex, peer.snapshotIndex))
 	}

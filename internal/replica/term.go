@@ -71,6 +71,8 @@ type leadership struct {
 	peers peerSet
 	// recentCommits holds the commit index at each of the last ticks.
 	recentCommits [maxLagTicks]uint64
+	// firstRetainedIndex is the argument of RetainLog.
+	firstRetainedIndex uint64
 
 	// descriptorSlot serializes changes of the descriptor, from reading it to
 	// applying its successor. digestSlot serializes digest comparisons.

@@ -29,8 +29,13 @@ type InitializeRegionRequest struct {
 	ReplicaCount                  uint32   `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	ShardsPerAccount              uint32   `protobuf:"varint,4,opt,name=shards_per_account,json=shardsPerAccount,proto3" json:"shards_per_account,omitempty"`
 	GarbageGracePeriodNanoseconds int64    `protobuf:"varint,5,opt,name=garbage_grace_period_nanoseconds,json=garbageGracePeriodNanoseconds,proto3" json:"garbage_grace_period_nanoseconds,omitempty"`
-	unknownFields                 protoimpl.UnknownFields
-	sizeCache                     protoimpl.SizeCache
+	// If set, the region starts with the cells, data and settings of this backup, and the
+	// request's cell count, shard count and grace period are ignored.
+	BackupUrl string `protobuf:"bytes,20,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
+	// Required if backup_url holds the backups of several regions.
+	BackupRegionId string `protobuf:"bytes,21,opt,name=backup_region_id,json=backupRegionId,proto3" json:"backup_region_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InitializeRegionRequest) Reset() {
@@ -96,6 +101,20 @@ func (x *InitializeRegionRequest) GetGarbageGracePeriodNanoseconds() int64 {
 		return x.GarbageGracePeriodNanoseconds
 	}
 	return 0
+}
+
+func (x *InitializeRegionRequest) GetBackupUrl() string {
+	if x != nil {
+		return x.BackupUrl
+	}
+	return ""
+}
+
+func (x *InitializeRegionRequest) GetBackupRegionId() string {
+	if x != nil {
+		return x.BackupRegionId
+	}
+	return ""
 }
 
 type InitializeRegionResponse struct {
@@ -171,14 +190,17 @@ var File_api_cellindex_v1_bootstrap_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\"\xf2\x01\n" +
+	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\"\xbb\x02\n" +
 	"\x17InitializeRegionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x02 \x01(\rR\tcellCount\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12,\n" +
 	"\x12shards_per_account\x18\x04 \x01(\rR\x10shardsPerAccount\x12G\n" +
-	" garbage_grace_period_nanoseconds\x18\x05 \x01(\x03R\x1dgarbageGracePeriodNanoseconds\"\x8f\x01\n" +
+	" garbage_grace_period_nanoseconds\x18\x05 \x01(\x03R\x1dgarbageGracePeriodNanoseconds\x12\x1d\n" +
+	"\n" +
+	"backup_url\x18\x14 \x01(\tR\tbackupUrl\x12(\n" +
+	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\"\x8f\x01\n" +
 	"\x18InitializeRegionResponse\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1d\n" +

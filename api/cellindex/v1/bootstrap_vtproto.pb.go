@@ -28,6 +28,8 @@ func (m *InitializeRegionRequest) CloneVT() *InitializeRegionRequest {
 	r.ReplicaCount = m.ReplicaCount
 	r.ShardsPerAccount = m.ShardsPerAccount
 	r.GarbageGracePeriodNanoseconds = m.GarbageGracePeriodNanoseconds
+	r.BackupUrl = m.BackupUrl
+	r.BackupRegionId = m.BackupRegionId
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -89,6 +91,12 @@ func (this *InitializeRegionRequest) EqualVT(that *InitializeRegionRequest) bool
 		return false
 	}
 	if this.GarbageGracePeriodNanoseconds != that.GarbageGracePeriodNanoseconds {
+		return false
+	}
+	if this.BackupUrl != that.BackupUrl {
+		return false
+	}
+	if this.BackupRegionId != that.BackupRegionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -158,6 +166,24 @@ func (m *InitializeRegionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BackupRegionId) > 0 {
+		i -= len(m.BackupRegionId)
+		copy(dAtA[i:], m.BackupRegionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BackupRegionId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.BackupUrl) > 0 {
+		i -= len(m.BackupUrl)
+		copy(dAtA[i:], m.BackupUrl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BackupUrl)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.GarbageGracePeriodNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageGracePeriodNanoseconds))
@@ -274,6 +300,14 @@ func (m *InitializeRegionRequest) SizeVT() (n int) {
 	}
 	if m.GarbageGracePeriodNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbageGracePeriodNanoseconds))
+	}
+	l = len(m.BackupUrl)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.BackupRegionId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -439,6 +473,70 @@ func (m *InitializeRegionRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUrl", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupUrl = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupRegionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupRegionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

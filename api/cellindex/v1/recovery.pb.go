@@ -9,6 +9,7 @@ package cellindexv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -275,7 +276,9 @@ type CellRecoveryPlan struct {
 	// The spans that the cell does not simply continue to serve from source.
 	Spans []*SpanRecovery `protobuf:"bytes,7,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The nodes of the first voters of the new incarnation.
-	Voters        []string `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []string `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
+	// Present if the cell is restored. The backup has every write that was acknowledged before it.
+	BackupTime    *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +365,13 @@ func (x *CellRecoveryPlan) GetSpans() []*SpanRecovery {
 func (x *CellRecoveryPlan) GetVoters() []string {
 	if x != nil {
 		return x.Voters
+	}
+	return nil
+}
+
+func (x *CellRecoveryPlan) GetBackupTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BackupTime
 	}
 	return nil
 }
@@ -701,7 +711,7 @@ var File_api_cellindex_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/cellindex/v1/recovery.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"&\n" +
+	"\x1fapi/cellindex/v1/recovery.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"&\n" +
 	"\x10ScrubCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xd5\x01\n" +
 	"\x11ScrubCellResponse\x12\x14\n" +
@@ -719,7 +729,7 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
 	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\x12\x1f\n" +
 	"\vsource_node\x18\x04 \x01(\tR\n" +
-	"sourceNode\"\xfb\x03\n" +
+	"sourceNode\"\xb8\x04\n" +
 	"\x10CellRecoveryPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12>\n" +
@@ -728,7 +738,9 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\x0fdiscarded_nodes\x18\x05 \x03(\tR\x0ediscardedNodes\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\bR\aapplied\x120\n" +
 	"\x05spans\x18\a \x03(\v2\x1a.cellindex.v1.SpanRecoveryR\x05spans\x12\x16\n" +
-	"\x06voters\x18\b \x03(\tR\x06voters\x1a\x9f\x01\n" +
+	"\x06voters\x18\b \x03(\tR\x06voters\x12;\n" +
+	"\vbackup_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"backupTime\x1a\x9f\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +
@@ -786,27 +798,29 @@ var file_api_cellindex_v1_recovery_proto_goTypes = []any{
 	(*SpanRepair)(nil),                // 7: cellindex.v1.SpanRepair
 	(*ScrubCellResponse_Replica)(nil), // 8: cellindex.v1.ScrubCellResponse.Replica
 	(*CellRecoveryPlan_Replica)(nil),  // 9: cellindex.v1.CellRecoveryPlan.Replica
-	(*Span)(nil),                      // 10: cellindex.v1.Span
+	(*timestamppb.Timestamp)(nil),     // 10: google.protobuf.Timestamp
+	(*Span)(nil),                      // 11: cellindex.v1.Span
 }
 var file_api_cellindex_v1_recovery_proto_depIdxs = []int32{
 	8,  // 0: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
 	9,  // 1: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
 	9,  // 2: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
 	5,  // 3: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
-	10, // 4: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
-	0,  // 5: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	7,  // 6: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
-	10, // 7: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
-	0,  // 8: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	1,  // 9: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
-	3,  // 10: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
-	2,  // 11: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
-	4,  // 12: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 4: cellindex.v1.CellRecoveryPlan.backup_time:type_name -> google.protobuf.Timestamp
+	11, // 5: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
+	0,  // 6: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	7,  // 7: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
+	11, // 8: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
+	0,  // 9: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	1,  // 10: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
+	3,  // 11: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
+	2,  // 12: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
+	4,  // 13: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
+	12, // [12:14] is the sub-list for method output_type
+	10, // [10:12] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_recovery_proto_init() }

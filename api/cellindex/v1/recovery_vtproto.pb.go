@@ -7,8 +7,10 @@ package cellindexv1
 import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	timestamppb1 "github.com/planetscale/vtprotobuf/types/known/timestamppb"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	io "io"
 )
 
@@ -135,6 +137,7 @@ func (m *CellRecoveryPlan) CloneVT() *CellRecoveryPlan {
 	r.Incarnation = m.Incarnation
 	r.Source = m.Source.CloneVT()
 	r.Applied = m.Applied
+	r.BackupTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.BackupTime).CloneVT())
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*CellRecoveryPlan_Replica, len(rhs))
 		for k, v := range rhs {
@@ -457,6 +460,9 @@ func (this *CellRecoveryPlan) EqualVT(that *CellRecoveryPlan) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !(*timestamppb1.Timestamp)(this.BackupTime).EqualVT((*timestamppb1.Timestamp)(that.BackupTime)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -880,6 +886,18 @@ func (m *CellRecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupTime != nil {
+		size, err := (*timestamppb1.Timestamp)(m.BackupTime).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Voters) > 0 {
 		for iNdEx := len(m.Voters) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Voters[iNdEx])
@@ -1289,6 +1307,10 @@ func (m *CellRecoveryPlan) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BackupTime != nil {
+		l = (*timestamppb1.Timestamp)(m.BackupTime).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2340,6 +2362,42 @@ func (m *CellRecoveryPlan) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Voters = append(m.Voters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BackupTime == nil {
+				m.BackupTime = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.BackupTime).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

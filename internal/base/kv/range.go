@@ -87,3 +87,17 @@ func Scan(reader Reader, bounds Range, visit func(key, value []byte) error) erro
 	}
 	return err
 }
+
+// ReadKeyspaces returns writes that reproduce keyspaces, which must be small.
+func ReadKeyspaces(reader Reader, keyspaces []byte) (writes Batch, _ error) {
+	for _, keyspace := range keyspaces {
+		err := Scan(reader, PrefixRange([]byte{keyspace}), func(key, value []byte) error {
+			writes.Set(key, value)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return writes, nil
+}

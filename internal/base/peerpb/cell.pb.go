@@ -74,12 +74,13 @@ func (OutgoingMove_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{6, 0}
 }
 
-// CellSettings are fixed when a cell is created.
 type CellSettings struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	GarbageGracePeriod int64                  `protobuf:"varint,1,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent until an operator changes them.
+	Retention     *v1.RetentionSettings `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellSettings) Reset() {
@@ -117,6 +118,13 @@ func (x *CellSettings) GetGarbageGracePeriod() int64 {
 		return x.GarbageGracePeriod
 	}
 	return 0
+}
+
+func (x *CellSettings) GetRetention() *v1.RetentionSettings {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
 }
 
 // Ownership is the stored form of ownership.State, which documents the fields
@@ -846,11 +854,14 @@ type CellReport struct {
 	Contents      *CellContents   `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
 	CanceledMoves []*CanceledMove `protobuf:"bytes,8,rep,name=canceled_moves,json=canceledMoves,proto3" json:"canceled_moves,omitempty"`
 	// If false, only counters is set.
-	IsLeader           bool       `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	GarbageGracePeriod int64      `protobuf:"varint,10,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
-	Disputes           []*Dispute `protobuf:"bytes,11,rep,name=disputes,proto3" json:"disputes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	IsLeader           bool                  `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	GarbageGracePeriod int64                 `protobuf:"varint,10,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
+	Disputes           []*Dispute            `protobuf:"bytes,11,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	Retention          *v1.RetentionSettings `protobuf:"bytes,20,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Present if backup is enabled.
+	Backup        *v1.CellBackupStatus `protobuf:"bytes,21,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -956,6 +967,20 @@ func (x *CellReport) GetGarbageGracePeriod() int64 {
 func (x *CellReport) GetDisputes() []*Dispute {
 	if x != nil {
 		return x.Disputes
+	}
+	return nil
+}
+
+func (x *CellReport) GetRetention() *v1.RetentionSettings {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *CellReport) GetBackup() *v1.CellBackupStatus {
+	if x != nil {
+		return x.Backup
 	}
 	return nil
 }
@@ -1370,9 +1395,10 @@ var File_internal_base_peerpb_cell_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\"@\n" +
+	"\x1finternal/base/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x7f\n" +
 	"\fCellSettings\x120\n" +
-	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\"\xbf\x02\n" +
+	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\x12=\n" +
+	"\tretention\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\"\xbf\x02\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\x12;\n" +
@@ -1435,7 +1461,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xee\x04\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xe5\x05\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1449,7 +1475,9 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\tis_leader\x18\t \x01(\bR\bisLeader\x120\n" +
 	"\x14garbage_grace_period\x18\n" +
 	" \x01(\x03R\x12garbageGracePeriod\x126\n" +
-	"\bdisputes\x18\v \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\xa8\x01\n" +
+	"\bdisputes\x18\v \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\x12=\n" +
+	"\tretention\x18\x14 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x126\n" +
+	"\x06backup\x18\x15 \x01(\v2\x1e.cellindex.v1.CellBackupStatusR\x06backup\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +
@@ -1505,58 +1533,63 @@ func file_internal_base_peerpb_cell_proto_rawDescGZIP() []byte {
 var file_internal_base_peerpb_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_base_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_base_peerpb_cell_proto_goTypes = []any{
-	(OutgoingMove_Phase)(0), // 0: cellindex.peer.v1.OutgoingMove.Phase
-	(*CellSettings)(nil),    // 1: cellindex.peer.v1.CellSettings
-	(*Ownership)(nil),       // 2: cellindex.peer.v1.Ownership
-	(*Dispute)(nil),         // 3: cellindex.peer.v1.Dispute
-	(*CopyVersion)(nil),     // 4: cellindex.peer.v1.CopyVersion
-	(*SpanRecord)(nil),      // 5: cellindex.peer.v1.SpanRecord
-	(*Move)(nil),            // 6: cellindex.peer.v1.Move
-	(*OutgoingMove)(nil),    // 7: cellindex.peer.v1.OutgoingMove
-	(*CanceledMove)(nil),    // 8: cellindex.peer.v1.CanceledMove
-	(*MoveProgress)(nil),    // 9: cellindex.peer.v1.MoveProgress
-	(*MoveReceipt)(nil),     // 10: cellindex.peer.v1.MoveReceipt
-	(*Handoff)(nil),         // 11: cellindex.peer.v1.Handoff
-	(*CellReport)(nil),      // 12: cellindex.peer.v1.CellReport
-	(*CellCounters)(nil),    // 13: cellindex.peer.v1.CellCounters
-	(*CellLoad)(nil),        // 14: cellindex.peer.v1.CellLoad
-	(*BucketLoad)(nil),      // 15: cellindex.peer.v1.BucketLoad
-	(*CellContents)(nil),    // 16: cellindex.peer.v1.CellContents
-	(*BucketSize)(nil),      // 17: cellindex.peer.v1.BucketSize
-	(*v1.Span)(nil),         // 18: cellindex.v1.Span
-	(*v1.Route)(nil),        // 19: cellindex.v1.Route
+	(OutgoingMove_Phase)(0),      // 0: cellindex.peer.v1.OutgoingMove.Phase
+	(*CellSettings)(nil),         // 1: cellindex.peer.v1.CellSettings
+	(*Ownership)(nil),            // 2: cellindex.peer.v1.Ownership
+	(*Dispute)(nil),              // 3: cellindex.peer.v1.Dispute
+	(*CopyVersion)(nil),          // 4: cellindex.peer.v1.CopyVersion
+	(*SpanRecord)(nil),           // 5: cellindex.peer.v1.SpanRecord
+	(*Move)(nil),                 // 6: cellindex.peer.v1.Move
+	(*OutgoingMove)(nil),         // 7: cellindex.peer.v1.OutgoingMove
+	(*CanceledMove)(nil),         // 8: cellindex.peer.v1.CanceledMove
+	(*MoveProgress)(nil),         // 9: cellindex.peer.v1.MoveProgress
+	(*MoveReceipt)(nil),          // 10: cellindex.peer.v1.MoveReceipt
+	(*Handoff)(nil),              // 11: cellindex.peer.v1.Handoff
+	(*CellReport)(nil),           // 12: cellindex.peer.v1.CellReport
+	(*CellCounters)(nil),         // 13: cellindex.peer.v1.CellCounters
+	(*CellLoad)(nil),             // 14: cellindex.peer.v1.CellLoad
+	(*BucketLoad)(nil),           // 15: cellindex.peer.v1.BucketLoad
+	(*CellContents)(nil),         // 16: cellindex.peer.v1.CellContents
+	(*BucketSize)(nil),           // 17: cellindex.peer.v1.BucketSize
+	(*v1.RetentionSettings)(nil), // 18: cellindex.v1.RetentionSettings
+	(*v1.Span)(nil),              // 19: cellindex.v1.Span
+	(*v1.Route)(nil),             // 20: cellindex.v1.Route
+	(*v1.CellBackupStatus)(nil),  // 21: cellindex.v1.CellBackupStatus
 }
 var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
-	5,  // 0: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
-	7,  // 1: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
-	6,  // 2: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
-	8,  // 3: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
-	3,  // 4: cellindex.peer.v1.Ownership.disputes:type_name -> cellindex.peer.v1.Dispute
-	5,  // 5: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
-	4,  // 6: cellindex.peer.v1.Dispute.version:type_name -> cellindex.peer.v1.CopyVersion
-	18, // 7: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
-	18, // 8: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
-	6,  // 9: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
-	0,  // 10: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	9,  // 11: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
-	5,  // 12: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	19, // 13: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	19, // 14: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
-	7,  // 15: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
-	6,  // 16: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	13, // 17: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	14, // 18: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	16, // 19: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	8,  // 20: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
-	3,  // 21: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
-	15, // 22: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	17, // 23: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	17, // 24: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 0: cellindex.peer.v1.CellSettings.retention:type_name -> cellindex.v1.RetentionSettings
+	5,  // 1: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
+	7,  // 2: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
+	6,  // 3: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
+	8,  // 4: cellindex.peer.v1.Ownership.canceled:type_name -> cellindex.peer.v1.CanceledMove
+	3,  // 5: cellindex.peer.v1.Ownership.disputes:type_name -> cellindex.peer.v1.Dispute
+	5,  // 6: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
+	4,  // 7: cellindex.peer.v1.Dispute.version:type_name -> cellindex.peer.v1.CopyVersion
+	19, // 8: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
+	19, // 9: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
+	6,  // 10: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
+	0,  // 11: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	9,  // 12: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
+	5,  // 13: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
+	20, // 14: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	20, // 15: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	7,  // 16: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
+	6,  // 17: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
+	13, // 18: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	14, // 19: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	16, // 20: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	8,  // 21: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
+	3,  // 22: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
+	18, // 23: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
+	21, // 24: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
+	15, // 25: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	17, // 26: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	17, // 27: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }

@@ -28,6 +28,13 @@ func (m *CellSettings) CloneVT() *CellSettings {
 	}
 	r := new(CellSettings)
 	r.GarbageGracePeriod = m.GarbageGracePeriod
+	if rhs := m.Retention; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RetentionSettings }); ok {
+			r.Retention = vtpb.CloneVT()
+		} else {
+			r.Retention = proto.Clone(rhs).(*v1.RetentionSettings)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -362,6 +369,20 @@ func (m *CellReport) CloneVT() *CellReport {
 		}
 		r.Disputes = tmpContainer
 	}
+	if rhs := m.Retention; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RetentionSettings }); ok {
+			r.Retention = vtpb.CloneVT()
+		} else {
+			r.Retention = proto.Clone(rhs).(*v1.RetentionSettings)
+		}
+	}
+	if rhs := m.Backup; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.CellBackupStatus }); ok {
+			r.Backup = vtpb.CloneVT()
+		} else {
+			r.Backup = proto.Clone(rhs).(*v1.CellBackupStatus)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -503,6 +524,15 @@ func (this *CellSettings) EqualVT(that *CellSettings) bool {
 		return false
 	}
 	if this.GarbageGracePeriod != that.GarbageGracePeriod {
+		return false
+	}
+	if equal, ok := interface{}(this.Retention).(interface {
+		EqualVT(*v1.RetentionSettings) bool
+	}); ok {
+		if !equal.EqualVT(that.Retention) {
+			return false
+		}
+	} else if !proto.Equal(this.Retention, that.Retention) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1027,6 +1057,24 @@ func (this *CellReport) EqualVT(that *CellReport) bool {
 			}
 		}
 	}
+	if equal, ok := interface{}(this.Retention).(interface {
+		EqualVT(*v1.RetentionSettings) bool
+	}); ok {
+		if !equal.EqualVT(that.Retention) {
+			return false
+		}
+	} else if !proto.Equal(this.Retention, that.Retention) {
+		return false
+	}
+	if equal, ok := interface{}(this.Backup).(interface {
+		EqualVT(*v1.CellBackupStatus) bool
+	}); ok {
+		if !equal.EqualVT(that.Backup) {
+			return false
+		}
+	} else if !proto.Equal(this.Backup, that.Backup) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1255,6 +1303,28 @@ func (m *CellSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Retention != nil {
+		if vtmsg, ok := interface{}(m.Retention).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Retention)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.GarbageGracePeriod != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageGracePeriod))
@@ -1957,6 +2027,54 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Backup != nil {
+		if vtmsg, ok := interface{}(m.Backup).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Backup)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.Retention != nil {
+		if vtmsg, ok := interface{}(m.Retention).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Retention)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Disputes) > 0 {
 		for iNdEx := len(m.Disputes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Disputes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2444,6 +2562,16 @@ func (m *CellSettings) SizeVT() (n int) {
 	if m.GarbageGracePeriod != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbageGracePeriod))
 	}
+	if m.Retention != nil {
+		if size, ok := interface{}(m.Retention).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Retention)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2791,6 +2919,26 @@ func (m *CellReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Retention != nil {
+		if size, ok := interface{}(m.Retention).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Retention)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Backup != nil {
+		if size, ok := interface{}(m.Backup).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Backup)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2984,6 +3132,50 @@ func (m *CellSettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Retention == nil {
+				m.Retention = &v1.RetentionSettings{}
+			}
+			if unmarshal, ok := interface{}(m.Retention).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Retention); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5025,6 +5217,94 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 			m.Disputes = append(m.Disputes, &Dispute{})
 			if err := m.Disputes[len(m.Disputes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Retention == nil {
+				m.Retention = &v1.RetentionSettings{}
+			}
+			if unmarshal, ok := interface{}(m.Retention).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Retention); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Backup == nil {
+				m.Backup = &v1.CellBackupStatus{}
+			}
+			if unmarshal, ok := interface{}(m.Backup).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Backup); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

@@ -137,7 +137,9 @@ type ControlState struct {
 	// An operator has set automation.max_cell_calls_per_second.
 	HasCallRateLimit bool `protobuf:"varint,13,opt,name=has_call_rate_limit,json=hasCallRateLimit,proto3" json:"has_call_rate_limit,omitempty"`
 	// Nodes read these from the copy in their routing map.
-	RateLimits    []*v1.RateLimit `protobuf:"bytes,30,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
+	RateLimits []*v1.RateLimit `protobuf:"bytes,30,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
+	// The newest that a data cell has reported.
+	Retention     *v1.RetentionSettings `protobuf:"bytes,40,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *ControlState) GetRateLimits() []*v1.RateLimit {
 	return nil
 }
 
+func (x *ControlState) GetRetention() *v1.RetentionSettings {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 type Withdrawal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -334,11 +343,11 @@ var File_internal_base_peerpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/base/peerpb/control.proto\x12\x11cellindex.peer.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1eapi/cellindex/v1/routing.proto\"[\n" +
+	"\"internal/base/peerpb/control.proto\x12\x11cellindex.peer.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1eapi/cellindex/v1/routing.proto\"[\n" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
-	"\x14RegisterNodeResponse\"\xc1\x05\n" +
+	"\x14RegisterNodeResponse\"\x80\x06\n" +
 	"\fControlState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x128\n" +
@@ -360,7 +369,8 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x11expected_exposure\x18\f \x01(\x01R\x10expectedExposure\x12-\n" +
 	"\x13has_call_rate_limit\x18\r \x01(\bR\x10hasCallRateLimit\x128\n" +
 	"\vrate_limits\x18\x1e \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
-	"rateLimitsB\x17\n" +
+	"rateLimits\x12=\n" +
+	"\tretention\x18( \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretentionB\x17\n" +
 	"\x15_garbage_grace_period\"L\n" +
 	"\n" +
 	"Withdrawal\x12\x12\n" +
@@ -394,22 +404,24 @@ var file_internal_base_peerpb_control_proto_goTypes = []any{
 	(*v1.Move)(nil),              // 7: cellindex.v1.Move
 	(*v1.RoutingCell)(nil),       // 8: cellindex.v1.RoutingCell
 	(*v1.RateLimit)(nil),         // 9: cellindex.v1.RateLimit
+	(*v1.RetentionSettings)(nil), // 10: cellindex.v1.RetentionSettings
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
-	4, // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
-	5, // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
-	6, // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
-	7, // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
-	8, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
-	3, // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
-	9, // 6: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
-	0, // 7: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
-	1, // 8: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
+	5,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
+	6,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
+	7,  // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
+	8,  // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
+	3,  // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
+	9,  // 6: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
+	10, // 7: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
+	0,  // 8: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
+	1,  // 9: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	9,  // [9:10] is the sub-list for method output_type
+	8,  // [8:9] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_control_proto_init() }

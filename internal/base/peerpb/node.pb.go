@@ -856,8 +856,10 @@ type BootstrapReplicaRequest struct {
 	Cell     *CellDescriptor `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The encoded key-value batch with the cell's initial state.
 	InitialEffects []byte `protobuf:"bytes,3,opt,name=initial_effects,json=initialEffects,proto3" json:"initial_effects,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If present, initial_effects apply to this result of StageRestore instead of an empty store.
+	StagedStore   *RestorePoint `protobuf:"bytes,20,opt,name=staged_store,json=stagedStore,proto3" json:"staged_store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BootstrapReplicaRequest) Reset() {
@@ -907,6 +909,13 @@ func (x *BootstrapReplicaRequest) GetCell() *CellDescriptor {
 func (x *BootstrapReplicaRequest) GetInitialEffects() []byte {
 	if x != nil {
 		return x.InitialEffects
+	}
+	return nil
+}
+
+func (x *BootstrapReplicaRequest) GetStagedStore() *RestorePoint {
+	if x != nil {
+		return x.StagedStore
 	}
 	return nil
 }
@@ -1468,7 +1477,7 @@ var File_internal_base_peerpb_node_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\";\n" +
+	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\";\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
 	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\"\xcb\x04\n" +
 	"\n" +
@@ -1553,11 +1562,12 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\x96\x01\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xda\x01\n" +
 	"\x17BootstrapReplicaRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x125\n" +
 	"\x04cell\x18\x02 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12'\n" +
-	"\x0finitial_effects\x18\x03 \x01(\fR\x0einitialEffects\"\x1a\n" +
+	"\x0finitial_effects\x18\x03 \x01(\fR\x0einitialEffects\x12B\n" +
+	"\fstaged_store\x18\x14 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\vstagedStore\"\x1a\n" +
 	"\x18BootstrapReplicaResponse\"\xae\a\n" +
 	"\x11ChangeCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
@@ -1640,10 +1650,11 @@ var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),                        // 26: cellindex.peer.v1.ReplicaStatus
 	(*CellReport)(nil),                           // 27: cellindex.peer.v1.CellReport
 	(*CellDescriptor)(nil),                       // 28: cellindex.peer.v1.CellDescriptor
-	(*Permit)(nil),                               // 29: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 30: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 31: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 32: cellindex.peer.v1.DigestReport
+	(*RestorePoint)(nil),                         // 29: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 30: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 31: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 32: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 33: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
 	25, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
@@ -1661,31 +1672,32 @@ var file_internal_base_peerpb_node_proto_depIdxs = []int32{
 	9,  // 12: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
 	25, // 13: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
 	28, // 14: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	20, // 15: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	21, // 16: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	29, // 17: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	22, // 18: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	23, // 19: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	24, // 20: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	4,  // 21: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	30, // 22: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 23: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	31, // 24: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	11, // 25: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	13, // 26: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	14, // 27: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	15, // 28: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 29: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	10, // 30: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	12, // 31: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	28, // 32: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	32, // 33: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	16, // 34: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	29, // [29:35] is the sub-list for method output_type
-	23, // [23:29] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	29, // 15: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	20, // 16: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	21, // 17: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	30, // 18: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	22, // 19: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	23, // 20: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	24, // 21: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	4,  // 22: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	31, // 23: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 24: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	32, // 25: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	11, // 26: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	13, // 27: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	14, // 28: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	15, // 29: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 30: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	10, // 31: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	12, // 32: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	28, // 33: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	33, // 34: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	16, // 35: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	30, // [30:36] is the sub-list for method output_type
+	24, // [24:30] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }
@@ -1693,6 +1705,7 @@ func file_internal_base_peerpb_node_proto_init() {
 	if File_internal_base_peerpb_node_proto != nil {
 		return
 	}
+	file_internal_base_peerpb_backup_proto_init()
 	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
 	file_internal_base_peerpb_node_proto_msgTypes[12].OneofWrappers = []any{

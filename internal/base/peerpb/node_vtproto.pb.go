@@ -277,6 +277,7 @@ func (m *BootstrapReplicaRequest) CloneVT() *BootstrapReplicaRequest {
 	r := new(BootstrapReplicaRequest)
 	r.RegionId = m.RegionId
 	r.Cell = m.Cell.CloneVT()
+	r.StagedStore = m.StagedStore.CloneVT()
 	if rhs := m.InitialEffects; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -906,6 +907,9 @@ func (this *BootstrapReplicaRequest) EqualVT(that *BootstrapReplicaRequest) bool
 		return false
 	}
 	if string(this.InitialEffects) != string(that.InitialEffects) {
+		return false
+	}
+	if !this.StagedStore.EqualVT(that.StagedStore) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2033,6 +2037,18 @@ func (m *BootstrapReplicaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StagedStore != nil {
+		size, err := m.StagedStore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.InitialEffects) > 0 {
 		i -= len(m.InitialEffects)
 		copy(dAtA[i:], m.InitialEffects)
@@ -2890,6 +2906,10 @@ func (m *BootstrapReplicaRequest) SizeVT() (n int) {
 	l = len(m.InitialEffects)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StagedStore != nil {
+		l = m.StagedStore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5198,6 +5218,42 @@ func (m *BootstrapReplicaRequest) UnmarshalVT(dAtA []byte) error {
 			m.InitialEffects = append(m.InitialEffects[:0], dAtA[iNdEx:postIndex]...)
 			if m.InitialEffects == nil {
 				m.InitialEffects = []byte{}
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedStore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StagedStore == nil {
+				m.StagedStore = &RestorePoint{}
+			}
+			if err := m.StagedStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

@@ -42,8 +42,7 @@ func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *c
 	if err := scope.Deliveries.checkOffer(&bucket.bucketReader, offered, scope.Revision); err != nil {
 		return nil, err
 	}
-	bucket.omitsGarbageKeys, bucket.lookahead = scope.OmitsGarbageKeys, scope.Lookahead
-	bucket.spanTime, bucket.wallTimeMs, bucket.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
+	bucket.setScope(scope)
 	previousGarbageSize := len(bucket.pendingGarbage)
 	response, err := bucket.evaluate(request)
 	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
@@ -119,6 +118,11 @@ type bucketWriter struct {
 	pendingGarbageCount int
 	// valueBuffer is empty. Values are encoded into its capacity and passed to set.
 	valueBuffer []byte
+}
+
+func (b *bucketWriter) setScope(scope Scope) {
+	b.omitsGarbageKeys, b.lookahead = scope.OmitsGarbageKeys, scope.Lookahead
+	b.spanTime, b.wallTimeMs, b.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
 }
 
 // set writes a value that was appended to valueBuffer.

@@ -57,7 +57,11 @@ func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb
 // ActivateMove implements peerpb.TransferServiceServer.
 func (s *Service) ActivateMove(ctx context.Context, request *peerpb.ActivateMoveRequest) (*peerpb.ActivateMoveResponse, error) {
 	return handle(ctx, s, request.Move.GetDestination(), request.Move, func(ctx context.Context, t *term, move ownership.Move) (*peerpb.ActivateMoveResponse, error) {
-		return &peerpb.ActivateMoveResponse{}, t.leader.Activate(move, request.Proof).Wait(ctx)
+		if err := t.leader.Activate(move, request.Proof).Wait(ctx); err != nil {
+			return nil, err
+		}
+		// The response lets the source delete its copy.
+		return &peerpb.ActivateMoveResponse{}, t.leader.WaitForOwnershipBackup(ctx)
 	})
 }
 

@@ -102,12 +102,22 @@ func fetchExistingMap(ctx context.Context, nodes []initialNode) (*routing.Map, e
 	return maps.Current(), err
 }
 
-func createCells(ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode) (*routing.Map, error) {
+func listReports(nodes []initialNode) []*peerpb.NodeReport {
 	reports := make([]*peerpb.NodeReport, len(nodes))
 	for i, node := range nodes {
 		reports[i] = node.report
 	}
-	plan, err := planRegion(request, reports)
+	return reports
+}
+
+func createCells(ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode) (*routing.Map, error) {
+	var plan *regionPlan
+	var err error
+	if request.BackupUrl == "" {
+		plan, err = planRegion(request, listReports(nodes))
+	} else {
+		plan, err = planRestoredRegion(ctx, request, nodes)
+	}
 	if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}

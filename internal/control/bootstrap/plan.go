@@ -22,7 +22,7 @@ func ValidateRequest(request *cellindexv1.InitializeRegionRequest) error {
 	switch {
 	case len(request.Addresses) == 0:
 		return errors.New("the list of node addresses is empty")
-	case request.CellCount < 1 || request.CellCount > control.MaxCellCount:
+	case request.BackupUrl == "" && (request.CellCount < 1 || request.CellCount > control.MaxCellCount):
 		return fmt.Errorf("cell count is %d, expected 1 to %d", request.CellCount, control.MaxCellCount)
 	case request.ReplicaCount != 3 && request.ReplicaCount != 5:
 		return fmt.Errorf("replica count is %d, expected 3 or 5", request.ReplicaCount)
@@ -51,6 +51,12 @@ func planRegion(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.No
 	if err != nil {
 		return nil, err
 	}
+	return newRegionPlan(routingMap, effectsByCell, nodes), nil
+}
+
+func newRegionPlan(
+	routingMap *routing.Map, effectsByCell map[routing.CellID]kv.Batch, nodes []*peerpb.NodeReport,
+) *regionPlan {
 	plan := &regionPlan{routingMap, map[string][]*peerpb.BootstrapReplicaRequest{}}
 	versionByNode := map[string]uint32{}
 	for _, node := range nodes {
@@ -67,7 +73,7 @@ func planRegion(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.No
 			plan.replicasByNode[name] = append(plan.replicasByNode[name], order)
 		}
 	}
-	return plan, nil
+	return plan
 }
 
 func newRoutingMap(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport) (_ *routing.Map, err error) {
@@ -96,6 +102,7 @@ func newRoutingMap(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb
 func chooseRegionID(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport) (string, error) {
 	fingerprint := sha256.New()
 	fmt.Fprintln(fingerprint, request.CellCount, request.ReplicaCount, request.ShardsPerAccount, request.GarbageGracePeriodNanoseconds)
+	fmt.Fprint(fingerprint, request.BackupUrl)
 	for _, node := range nodes {
 		fmt.Fprintln(fingerprint, node.Name, node.Rack, node.Address, node.ControlOnly)
 	}

@@ -19,6 +19,24 @@ import (
 // incarnation of one. It does nothing if the node has a replica of that
 // incarnation or a later one.
 func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDescriptor, initialEffects kv.Batch) error {
+	return h.createVoter(ctx, descriptor, "", func(files *replicaFiles) error {
+		return replica.Bootstrap(files.log, files.store, descriptor, initialEffects)
+	})
+}
+
+// RestoreReplica is like BootstrapReplica, but takes over the closed store at storePath. Every
+// member must get a store with the same content and applied entry.
+func (h *Host) RestoreReplica(
+	ctx context.Context, descriptor *peerpb.CellDescriptor, storePath string, effects kv.Batch,
+) error {
+	return h.createVoter(ctx, descriptor, storePath, func(files *replicaFiles) error {
+		return replica.Recover(files.log, files.store, descriptor, effects)
+	})
+}
+
+func (h *Host) createVoter(
+	ctx context.Context, descriptor *peerpb.CellDescriptor, storePath string, initialize func(*replicaFiles) error,
+) error {
 	self := peerpb.FindMemberOn(descriptor.GetMembers(), h.config.Self.Name)
 	if self == nil {
 		return status.Errorf(codes.InvalidArgument, "%s has no member on node %q", routing.CellID(descriptor.GetCellId()), h.config.Self.Name)
@@ -30,9 +48,7 @@ func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDesc
 	if h.getCurrentManifest(routing.CellID(descriptor.CellId)).GetCell().GetIncarnation() >= descriptor.Incarnation {
 		return nil
 	}
-	return h.createReplica(descriptor, self.ReplicaId, func(files *replicaFiles) error {
-		return replica.Bootstrap(files.log, files.store, descriptor, initialEffects)
-	})
+	return h.createReplica(descriptor, self.ReplicaId, storePath, initialize)
 }
 
 // CreateLearner implements peerpb.HostServiceServer.
@@ -54,7 +70,7 @@ func (h *Host) CreateLearner(ctx context.Context, request *peerpb.CreateLearnerR
 	current := h.getCurrentManifest(cell)
 	incarnation := current.GetCell().GetIncarnation()
 	if incarnation < request.Cell.Incarnation || (incarnation == request.Cell.Incarnation && current.GetReplicaId() < request.ReplicaId) {
-		err = h.createReplica(request.Cell, request.ReplicaId, func(*replicaFiles) error { return nil })
+		err = h.createReplica(request.Cell, request.ReplicaId, "", func(*replicaFiles) error { return nil })
 	}
 	return &peerpb.CreateLearnerResponse{}, err
 }
@@ -67,8 +83,11 @@ func (h *Host) getCurrentManifest(cell routing.CellID) *peerpb.ReplicaManifest {
 	return nil
 }
 
-// createReplica creates and starts a replica. The caller holds directorySlot.
-func (h *Host) createReplica(descriptor *peerpb.CellDescriptor, replicaID uint64, initialize func(*replicaFiles) error) error {
+// createReplica creates and starts a replica, with the store at storePath unless that is
+// empty. The caller holds directorySlot.
+func (h *Host) createReplica(
+	descriptor *peerpb.CellDescriptor, replicaID uint64, storePath string, initialize func(*replicaFiles) error,
+) error {
 	directory := h.config.Directory
 	name := datadir.ReplicaName{Cell: routing.CellID(descriptor.CellId), Sequence: 1}
 	if current := h.findCurrentReplica(name.Cell); current != nil {
@@ -76,7 +95,7 @@ func (h *Host) createReplica(descriptor *peerpb.CellDescriptor, replicaID uint64
 	}
 	manifest := &peerpb.ReplicaManifest{Owner: newTarget(directory, h.config.Self.Name, name.Cell), ReplicaId: replicaID, Cell: descriptor}
 	err := directory.CreateReplica(name, func(path string) error {
-		files, err := h.createFiles(path)
+		files, err := h.createFiles(path, storePath)
 		if err != nil {
 			return err
 		}

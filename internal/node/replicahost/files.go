@@ -19,7 +19,12 @@ type replicaFiles struct {
 	store *storage.Store
 }
 
-func (h *Host) createFiles(replicaPath string) (*replicaFiles, error) {
+func (h *Host) createFiles(replicaPath, adoptedStorePath string) (*replicaFiles, error) {
+	if fs := h.config.Directory.FS(); adoptedStorePath != "" {
+		if err := fs.Rename(adoptedStorePath, fs.PathJoin(replicaPath, "store")); err != nil {
+			return nil, err
+		}
+	}
 	return h.openFilesWith(createLog, replicaPath)
 }
 

@@ -20,6 +20,10 @@ var policy = map[string][]Permission{
 
 	"/cellindex.v1.BootstrapService": {Administer},
 
+	"/cellindex.v1.BackupService":                 {Administer},
+	"/cellindex.v1.BackupService/GetBackupStatus": {Observe},
+	"/cellindex.peer.v1.CellBackupService":        {Replicate},
+
 	"/cellindex.v1.AdminService":                 {Administer},
 	"/cellindex.v1.AdminService/ListOperations":  {Observe},
 	"/cellindex.v1.AdminService/PlanMaintenance": {Observe},

@@ -38,6 +38,8 @@ type Config struct {
 	// DataDirectory is created, or holds a region with the same Layout.
 	DataDirectory string
 	TLS           bool
+	// BackupURL, if set, gives a new region the cells and data of a backup.
+	BackupURL string
 	// NodeArguments are appended to every "node start" command, and InitArguments to "init".
 	NodeArguments, InitArguments []string
 	Logger                       *slog.Logger
@@ -230,6 +232,9 @@ func (r *Region) initialize(ctx context.Context) error {
 		}
 	}(r.Nodes)
 	arguments := []string{"init", "--cells", strconv.Itoa(r.config.CellCount), "--garbage-grace-period", r.config.GarbageGracePeriod.String()}
+	if r.config.BackupURL != "" {
+		arguments = []string{"init", "--from-backup", r.config.BackupURL}
+	}
 	if output, err := r.NewCommand(ctx, append(arguments, r.config.InitArguments...)...).CombinedOutput(); err != nil {
 		return cmp.Or(checkRunning(r.Nodes...), fmt.Errorf("cellindex init: %w: %s", err, bytes.TrimSpace(output)))
 	}

@@ -1,0 +1,176 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
+const (
+	// maxShippingDelay is how long a restore to a recent time waits for the backup to pass
+	// that time. An idle cell logs an entry every few seconds.
+	maxShippingDelay     = 15 * time.Second
+	shippingPollInterval = 200 * time.Millisecond
+)
+
+// RestoreBucket implements peerpb.CellBackupServiceServer.
+func (s *Service) RestoreBucket(
+	ctx context.Context, order *peerpb.RestoreBucketInCellRequest,
+) (*cellindexv1.BucketRestorePlan, error) {
+	key, err := routing.ParseKey(order.RoutingKey)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	t, err := s.acquireTerm(order.RegionId, order.CellId)
+	if err != nil {
+		return nil, err
+	}
+	defer t.calls.Done()
+	if err := t.restoreSlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.restoreSlot.Release(1)
+
+	// The restore does not end with the caller, which would leave a mix of two states.
+	plan, err := s.restoreBucket(t, key, order.Time.AsTime(), order.DryRun)
+	switch {
+	case err != nil && t.ctx.Err() != nil:
+		return nil, cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node no longer leads %v", t.cell)
+	case errors.Is(err, ErrNotRestorable):
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	case errors.Is(err, context.DeadlineExceeded):
+		// The caller must not take a timeout of the store for one of this node.
+		return nil, status.Error(codes.Unknown, err.Error())
+	default:
+		return plan, err
+	}
+}
+
+func (s *Service) restoreBucket(
+	t *term, key routing.Key, instant time.Time, isDryRun bool,
+) (_ *cellindexv1.BucketRestorePlan, err error) {
+	defer containPanic(&err)
+	// The hold precedes the check, so that the window cannot pass instant afterwards.
+	defer t.leader.HoldGarbage()()
+	settings := t.leader.Retention()
+	if err := checkRestoreTime(settings, instant, s.config.WallClock()); err != nil {
+		return nil, err
+	}
+	if err := t.leader.LogTime(t.ctx); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	region, err := OpenRegion(settings.BackupUrl, s.config.GetRegionID())
+	if err != nil {
+		return nil, err
+	}
+	defer region.Close()
+	earlier, err := s.readBucket(t.ctx, region, key, instant)
+	if err != nil {
+		return nil, err
+	}
+	defer earlier.Close()
+	restore, found, err := index.NewBucketRestore(earlier, key)
+	switch {
+	case err != nil:
+		return nil, err
+	case !found:
+		return nil, fmt.Errorf("%s is %w: the bucket did not exist then", formatTime(instant), ErrNotRestorable)
+	case isDryRun:
+		return t.leader.PlanBucketRestore(t.ctx, restore)
+	default:
+		return t.leader.RestoreBucket(t.ctx, restore)
+	}
+}
+
+// checkRestoreTime refuses a state whose locations may have been delivered as garbage.
+func checkRestoreTime(settings *cellindexv1.RetentionSettings, instant, now time.Time) error {
+	var reason string
+	switch window := settings.GetRestoreWindow().AsDuration(); {
+	case settings.GetBackupUrl() == "":
+		reason = "backup is disabled"
+	case instant.After(now):
+		reason = "it is after the cell's current time, " + formatTime(now)
+	case instant.Before(now.Add(-window)):
+		reason = fmt.Sprintf("it is before the restore window of %v", window)
+	case instant.Before(settings.EarliestRestoreTime.AsTime()):
+		reason = "the restore window starts at " + formatTime(settings.EarliestRestoreTime.AsTime())
+	default:
+		return nil
+	}
+	return fmt.Errorf("%s is %w: %s", formatTime(instant), ErrNotRestorable, reason)
+}
+
+// readBucket returns the data of key in the cell that owned it at instant. The routing map
+// of that time is only a hint, so it follows the cells' own records like a client.
+func (s *Service) readBucket(
+	ctx context.Context, region *Region, key routing.Key, instant time.Time,
+) (*PastState, error) {
+	routingMap, _, err := region.readMapAt(ctx, newWallTime(instant))
+	if err != nil {
+		return nil, err
+	}
+	var visited []routing.CellID
+	for id := routingMap.Lookup(key).Cell; ; {
+		source, err := s.waitForChain(ctx, region.openCell(id), instant)
+		if err != nil {
+			return nil, err
+		}
+		state, err := s.readState(ctx, source, newWallTime(instant), index.ListRestoredRanges(key)...)
+		if err != nil {
+			return nil, err
+		}
+		next, isHandedOff := findNextOwner(state.Ownership.State, key)
+		// Between a handoff and the activation, the destination refers back to the source.
+		isRevisited := slices.Contains(visited, id)
+		if next == id || (isRevisited && isHandedOff) {
+			return state, nil
+		}
+		if err := state.Close(); err != nil {
+			return nil, err
+		}
+		if next == routing.ControlCell || len(visited) > 2*len(routingMap.Cells()) {
+			return nil, fmt.Errorf("%s is %w: no cell owned the bucket then", formatTime(instant), ErrNotRestorable)
+		}
+		visited, id = append(visited, id), next
+	}
+}
+
+// findNextOwner returns the cell that has the data of key according to state, or the control cell.
+func findNextOwner(state *ownership.State, key routing.Key) (_ routing.CellID, isHandedOff bool) {
+	if incoming, found := state.FindIncoming(key); found {
+		return incoming.Source, false
+	}
+	record := state.FindRecord(key)
+	if record == nil {
+		return routing.ControlCell, false
+	}
+	return record.Cell, slices.ContainsFunc(state.Outgoing, func(outgoing ownership.Outgoing) bool {
+		return outgoing.Phase == ownership.HandedOff && outgoing.Span.Contains(key)
+	})
+}
+
+// waitForChain returns a chain that includes an entry after instant, and so every entry before it.
+func (s *Service) waitForChain(ctx context.Context, a archive, instant time.Time) (chain, error) {
+	for {
+		found, err := a.findChain(ctx, newWallTime(instant))
+		if err != nil || found.lastTime > newWallTime(instant) {
+			return found, err
+		}
+		if s.config.WallClock().Sub(instant) > maxShippingDelay || !concurrent.Sleep(ctx, shippingPollInterval) {
+			return found, fmt.Errorf("%s is %w: the backup of %v lacks the log after %s",
+				formatTime(instant), ErrNotRestorable, a.cell, formatTime(found.lastTime.toTime()))
+		}
+	}
+}

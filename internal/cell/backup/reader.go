@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// Reader rebuilds states of cells from backups, in a local directory.
+type Reader struct {
+	// FS is that of Engine.
+	FS        vfs.FS
+	Engine    *storage.Engine
+	Directory string
+	// IsDiskFull, unless it is nil, stops a download. It must not block.
+	IsDiskFull func() bool
+}
+
+// PastState is a part of the state that a cell once had.
+type PastState struct {
+	*storage.PartialStore
+	Ownership ownership.ReplicaState
+	// Time is that of the last included entry. The state has every write that was acknowledged before it.
+	Time  time.Time
+	Point *peerpb.RestorePoint
+}
+
+// ReadLastState returns the ownership and the bucket records at the end of a cell's backup.
+// It downloads only a few tables and the log since the last snapshot. The caller closes the result.
+func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.CellID) (_ *PastState, err error) {
+	defer containPanic(&err)
+	newest, err := region.openCell(id).findChain(ctx, endOfTime)
+	if err != nil {
+		return nil, err
+	}
+	state, err := r.readState(ctx, newest, endOfTime, index.BucketRecordRange())
+	if err != nil {
+		return nil, err
+	}
+	state.Point = region.describeEnd(newest)
+	return state, nil
+}
+
+// containPanic turns a panic into an error. A caller that retries would otherwise stop one
+// node after another with the same backup.
+func containPanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic while reading the backup: %v\n%s", value, debug.Stack())
+	}
+}
+
+// readState returns the ownership and ranges that precede the first entry of c after instant.
+func (r Reader) readState(ctx context.Context, c chain, instant wallTime, ranges ...kv.Range) (*PastState, error) {
+	var snapshot peerpb.BackupSnapshot
+	if err := c.snapshots.readMessage(ctx, c.snapshot.String(), &snapshot); err != nil {
+		return nil, err
+	}
+	var fileNames []string
+	for _, file := range snapshot.Files {
+		fileNames = append(fileNames, file.Name)
+	}
+	for _, keyspace := range cell.OwnershipKeyspaces {
+		ranges = append(ranges, kv.PrefixRange([]byte{keyspace}))
+	}
+	path := r.newTemporaryPath()
+	store, err := r.Engine.OpenPartialStore(path, ranges, fileNames, func(fileIndex int) error {
+		return r.downloadFile(ctx, c.archive, snapshot.Files[fileIndex], path)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open snapshot %v of %v: %w", c.snapshot, c.cell, err)
+	}
+	state := &PastState{PartialStore: store}
+	if err := state.replayLog(ctx, c, instant); err != nil {
+		return nil, errors.Join(fmt.Errorf("read the backup of %v: %w", c.cell, err), store.Close())
+	}
+	return state, nil
+}
+
+func (s *PastState) replayLog(ctx context.Context, c chain, instant wallTime) error {
+	err := c.scanEntries(ctx, func(entry position, effects kv.Batch) error {
+		logged, err := cell.ParseEntryTime(effects)
+		if err != nil {
+			return err
+		}
+		if newWallTime(logged.Wall) > instant {
+			return kv.ErrStopScan
+		}
+		if err := c.readTables(ctx, entry, effects, s.IngestTable); err != nil {
+			return err
+		}
+		return s.Apply(effects)
+	})
+	if err != nil {
+		return err
+	}
+	logged, timeErr := cell.ReadEntryTime(s)
+	s.Time = logged.Wall
+	s.Ownership, err = readOwnership(s, c.snapshot.incarnation)
+	return errors.Join(timeErr, err)
+}
+
+func readOwnership(reader kv.Reader, incarnation uint64) (ownership.ReplicaState, error) {
+	writes, err := kv.ReadKeyspaces(reader, cell.OwnershipKeyspaces)
+	if err != nil {
+		return ownership.ReplicaState{}, err
+	}
+	return cell.ParseReplicaState(writes, ownership.Incarnation(incarnation))
+}
+
+func (r Reader) newTemporaryPath() string {
+	return r.FS.PathJoin(r.Directory, rand.Text())
+}
+
+func (r Reader) downloadFile(ctx context.Context, a archive, file *peerpb.BackupSnapshot_File, path string) error {
+	expected := storage.CheckpointFile{Name: file.Name, Size: file.Size, Checksum: file.Checksum}
+	return a.files.readBlob(ctx, file.Blob, func(content io.Reader) error {
+		return r.Engine.WriteCheckpointFile(path, expected, content)
+	})
+}

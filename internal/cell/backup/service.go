@@ -1,0 +1,123 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+const (
+	snapshotBytesPerSecond = 64 << 20
+	snapshotBurstSize      = 1 << 20
+)
+
+// Config holds the parts of a node that a Service uses.
+type Config struct {
+	// The Directory of Reader is on the file system of the replicas. NewService empties it.
+	Reader      Reader
+	GetRegionID func() string
+	WallClock   func() time.Time
+	Logger      *slog.Logger
+}
+
+// Service writes the backups of the cells that a node leads, and reads backups for it.
+// It is safe for concurrent use.
+type Service struct {
+	peerpb.UnimplementedCellBackupServiceServer
+	Reader
+
+	config Config
+	// A node uploads one checkpoint at a time.
+	snapshotSlot    *semaphore.Weighted
+	snapshotLimiter *rate.Limiter
+	// It also stages one store at a time, which fills its disk's bandwidth.
+	stagingSlot *semaphore.Weighted
+
+	mutex sync.Mutex
+	terms map[routing.CellID]*term
+}
+
+// term is one leadership of a cell.
+type term struct {
+	ctx    context.Context
+	cell   routing.CellID
+	leader *cell.Leader
+	store  *storage.Store
+	// calls counts the RPCs that use leader.
+	calls sync.WaitGroup
+	// restoreSlot admits one bucket restore at a time.
+	restoreSlot *semaphore.Weighted
+}
+
+// NewService returns a Service that leads no cell.
+func NewService(config Config) (*Service, error) {
+	return &Service{
+		Reader:          config.Reader,
+		config:          config,
+		snapshotSlot:    semaphore.NewWeighted(1),
+		snapshotLimiter: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstSize),
+		stagingSlot:     semaphore.NewWeighted(1),
+		terms:           map[routing.CellID]*term{},
+	}, config.Reader.FS.RemoveAll(config.Reader.Directory)
+}
+
+// Lead writes the backup of a cell whenever its settings enable that, until ctx ends with the term.
+func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.Store) {
+	state, _ := leader.Ownership()
+	t := &term{ctx: ctx, cell: state.Cell, leader: leader, store: store, restoreSlot: semaphore.NewWeighted(1)}
+	s.setTerm(t.cell, t)
+	defer t.calls.Wait()
+	defer s.setTerm(t.cell, nil)
+	s.runShippers(t)
+}
+
+func (s *Service) setTerm(id routing.CellID, t *term) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.terms[id] = t
+}
+
+// acquireTerm returns a term whose calls the caller must mark as done.
+func (s *Service) acquireTerm(regionID string, cellID uint32) (*term, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := s.terms[routing.CellID(cellID)]
+	if t == nil || regionID != s.config.GetRegionID() {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER,
+			"the node does not lead %v of region %s", routing.CellID(cellID), regionID)
+	}
+	t.calls.Add(1)
+	return t, nil
+}
+
+// SetRetention implements peerpb.CellBackupServiceServer.
+func (s *Service) SetRetention(
+	_ context.Context, request *peerpb.SetRetentionRequest,
+) (*peerpb.SetRetentionResponse, error) {
+	t, err := s.acquireTerm(request.RegionId, request.CellId)
+	if err != nil {
+		return nil, err
+	}
+	defer t.calls.Done()
+	err = t.leader.SetRetention(request.Settings, request.BaseRevision)
+	if errors.Is(err, cell.ErrRetentionChanged) {
+		return nil, status.Error(codes.Aborted, err.Error())
+	}
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &peerpb.SetRetentionResponse{}, nil
+}

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// stagedStoreLifetime is how long a store waits for the restore that staged it, or for a repetition.
+const stagedStoreLifetime = time.Hour
+
+// GetStagedPath returns the directory in which StageRestore leaves the closed store of point.
+func (s *Service) GetStagedPath(point *peerpb.RestorePoint) string {
+	name := fmt.Sprintf("%x-%d-%v", point.RegionId, point.CellId, position{point.Incarnation, point.LastIndex})
+	return s.FS.PathJoin(s.Directory, name)
+}
+
+// StageRestore implements peerpb.CellBackupServiceServer.
+func (s *Service) StageRestore(
+	ctx context.Context, point *peerpb.RestorePoint,
+) (_ *peerpb.StageRestoreResponse, err error) {
+	defer containPanic(&err)
+	if err := s.stagingSlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.stagingSlot.Release(1)
+	path := s.GetStagedPath(point)
+	if err := s.stageStore(ctx, point, path); err != nil {
+		return nil, err
+	}
+	store, err := s.Engine.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	view := store.NewView()
+	state, err := kv.ReadKeyspaces(view, cell.OwnershipKeyspaces)
+	view.Close()
+	return &peerpb.StageRestoreResponse{State: state}, errors.Join(err, store.Close())
+}
+
+func (s *Service) stageStore(ctx context.Context, point *peerpb.RestorePoint, path string) error {
+	fs := s.FS
+	if _, err := fs.Stat(path); err == nil {
+		return nil
+	}
+	region, err := OpenRegion(point.BackupUrl, point.RegionId)
+	if err != nil {
+		return err
+	}
+	defer region.Close()
+	snapshot, err := parseSnapshotName(point.Snapshot)
+	if err != nil {
+		return fmt.Errorf("snapshot name %q: %w", point.Snapshot, err)
+	}
+	source, err := region.openCell(routing.CellID(point.CellId)).followLog(ctx, snapshot)
+	if err != nil {
+		return err
+	}
+	source.lastIndex = point.LastIndex
+
+	parent := s.newTemporaryPath()
+	defer s.removeDirectory(parent)
+	storePath := fs.PathJoin(parent, "store")
+	store, err := s.buildStore(ctx, source, storePath)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(store.Flush(), store.Close()); err != nil {
+		return err
+	}
+	time.AfterFunc(stagedStoreLifetime, func() { s.removeDirectory(path) })
+	return fs.Rename(storePath, path)
+}
+
+// removeDirectory renames path first, so that no replica adopts a partly deleted store. The
+// next process removes whatever remains.
+func (r Reader) removeDirectory(path string) {
+	renamed := r.newTemporaryPath()
+	_ = r.FS.Rename(path, renamed)
+	_ = r.FS.RemoveAll(renamed)
+}
+
+// buildStore returns a new store at path with the last state of source. It creates siblings of path too.
+func (r Reader) buildStore(ctx context.Context, source chain, path string) (*storage.Store, error) {
+	var snapshot peerpb.BackupSnapshot
+	if err := source.snapshots.readMessage(ctx, source.snapshot.String(), &snapshot); err != nil {
+		return nil, err
+	}
+	checkpointPath := path + ".checkpoint"
+	err := runConcurrently(ctx, snapshot.Files, func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
+		if r.IsDiskFull != nil && r.IsDiskFull() {
+			return errors.New("the disk is full")
+		}
+		return r.downloadFile(ctx, source.archive, file, checkpointPath)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.Engine.InstallCheckpoint(checkpointPath, path); err != nil {
+		return nil, err
+	}
+	store, err := r.Engine.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	// A new incarnation compares no term with those of earlier ones.
+	_, term := store.Applied()
+	err = source.scanEntries(ctx, func(entry position, effects kv.Batch) error {
+		err := source.readTables(ctx, entry, effects, func(encoded []byte) error {
+			_, err := store.Tables().Write(ctx, encoded)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return store.Apply(entry.index, term, effects)
+	})
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}

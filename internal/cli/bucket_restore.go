@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+)
+
+func newBucketRestoreCommand(env *environment) *cobra.Command {
+	var timeText string
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "restore " + string(bucketAddress),
+		Short: "Return a bucket to an earlier state from the backup",
+		Long: `Give a bucket, also a deleted one, the versions and delete markers that it had at
+--time. Later versions are removed; a restore to a later time brings them back. The
+bucket serves meanwhile, and shows a mix of both states until the command ends.
+
+Without --confirm, the command prints its plan, changes nothing and exits 3. It also
+exits 3 if the time is not restorable. Ctrl-C does not stop a confirmed restore.`,
+		Example: "  cellindex bucket restore acme/photos --time 2027-01-08T14:30:00Z --confirm",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			instant, err := time.Parse(time.RFC3339, timeText)
+			if err != nil {
+				return newUsageError("--time", timeText, "an RFC 3339 time such as 2027-01-08T14:30:00Z")
+			}
+			return newDataRunner(env, bucketAddress, func(ctx context.Context, _ *client.Client, address dataAddress) error {
+				return restoreBucket(ctx, env, &cellindexv1.RestoreBucketRequest{
+					Account: address.account, Bucket: address.bucket, Time: timestamppb.New(instant), DryRun: !isConfirmed,
+				})
+			})(command, arguments)
+		},
+	}
+	command.Flags().StringVar(&timeText, "time", "", "The `RFC3339` time whose state to restore")
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Apply the plan")
+	requireFlags(command, "time")
+	return command
+}
+
+func restoreBucket(ctx context.Context, env *environment, request *cellindexv1.RestoreBucketRequest) error {
+	subject := fmt.Sprintf("%s to %s", escapeText(request.Account+"/"+request.Bucket), formatRestoreTime(request.Time))
+	stopProgress := showElapsedTime(env, "Comparing the bucket with its backup")
+	plan, err := callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
+		return cellindexv1.NewBackupServiceClient(connection).RestoreBucket(ctx, request)
+	})
+	stopProgress()
+	if err != nil {
+		return explainRefusal(env, "restore", err)
+	}
+	format := "Restoring %s would bring back %d versions and remove %d."
+	if plan.Applied {
+		format = "Restored %s: brought back %d versions and removed %d."
+	}
+	summary := fmt.Sprintf(format, subject, plan.RestoredVersionCount, plan.RemovedVersionCount)
+	if err := printResult(env, plan, printLine(summary)); err != nil || plan.Applied {
+		return err
+	}
+	return newConfirmationError("the restore")
+}
+
+const elapsedTimeInterval = 5 * time.Second
+
+// showElapsedTime reports on a long call until stop returns.
+func showElapsedTime(env *environment, activity string) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var printer sync.WaitGroup
+	printer.Go(func() {
+		for startTime := time.Now(); concurrent.Sleep(ctx, elapsedTimeInterval); {
+			fmt.Fprintf(env.stderr, "%s: %v\n", activity, time.Since(startTime).Round(time.Second))
+		}
+	})
+	return func() {
+		cancel()
+		printer.Wait()
+	}
+}

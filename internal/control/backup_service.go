@@ -1,0 +1,206 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+const (
+	// retentionTimeout outlasts an election and a silent node.
+	retentionTimeout = 5 * time.Second
+	// storeCheckTimeout limits a command's wait for the backup store.
+	storeCheckTimeout = 10 * time.Second
+
+	mapBackupInterval = time.Second
+	mapExpiryInterval = time.Minute
+)
+
+// BackupService implements cellindexv1.BackupServiceServer.
+type BackupService struct {
+	cellindexv1.UnimplementedBackupServiceServer
+
+	Controller *Controller
+	Backups    backup.Reader
+	WallClock  func() time.Time
+	// NodeContext ends when the node stops. A restore uses it to outlive its caller.
+	NodeContext context.Context
+}
+
+// observeRegion needs no control cell. The result cannot update its state.
+func (s BackupService) observeRegion(ctx context.Context) (r *region, err error) {
+	r = newRegion(s.Controller.config, nil)
+	if r.routingMap, r.reports, err = status.CollectWithNewestMap(ctx, r.Pool, r.Maps); err != nil {
+		return nil, err
+	}
+	r.cells = slices.DeleteFunc(status.ObserveCells(r.routingMap, r.reports), func(observed *status.Cell) bool {
+		return observed.ID == routing.ControlCell
+	})
+	r.state, err = restoreBackup(r.routingMap)
+	return r, err
+}
+
+// describeRetention is like findRetention, but returns the initial settings instead of nil.
+func (r *region) describeRetention() *cellindexv1.RetentionSettings {
+	if newest := r.findRetention(); newest != nil {
+		return newest
+	}
+	gracePeriod := r.state.GetGarbageGracePeriod()
+	for _, observed := range r.cells {
+		gracePeriod = max(gracePeriod, observed.Leader.GetCell().GetGarbageGracePeriod())
+	}
+	return &cellindexv1.RetentionSettings{GarbageGracePeriod: durationpb.New(time.Duration(gracePeriod))}
+}
+
+// GetBackupStatus implements cellindexv1.BackupServiceServer.
+func (s BackupService) GetBackupStatus(
+	ctx context.Context, _ *cellindexv1.GetBackupStatusRequest,
+) (*cellindexv1.BackupStatus, error) {
+	r, err := s.observeRegion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &cellindexv1.BackupStatus{RegionId: r.routingMap.RegionID(), Settings: r.describeRetention()}
+	if response.Settings.BackupUrl == "" {
+		return response, nil
+	}
+	stored, err := backup.OpenRegion(response.Settings.BackupUrl, response.RegionId)
+	if err != nil {
+		return nil, err
+	}
+	defer stored.Close()
+	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
+	defer cancel()
+	response.Cells = make([]*cellindexv1.CellBackupStatus, len(r.cells))
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentCellCalls)
+	for i, observed := range r.cells {
+		reads.Go(func() error {
+			described := observed.Leader.GetCell().GetBackup()
+			if described == nil {
+				described = stored.DescribeLeaderlessCell(ctx, observed.ID, response.Settings, s.WallClock())
+			}
+			described.Cell, response.Cells[i] = observed.ID.String(), described
+			return nil
+		})
+	}
+	return response, reads.Wait()
+}
+
+// UpdateRetention implements cellindexv1.BackupServiceServer.
+func (s BackupService) UpdateRetention(
+	ctx context.Context, request *cellindexv1.UpdateRetentionRequest,
+) (*cellindexv1.UpdateRetentionResponse, error) {
+	if err := backup.ValidateUpdate(request); err != nil {
+		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
+	}
+	for {
+		response, err := s.attemptUpdate(ctx, request)
+		if grpcstatus.Code(err) != codes.Aborted {
+			return response, err
+		}
+	}
+}
+
+func (s BackupService) attemptUpdate(
+	ctx context.Context, request *cellindexv1.UpdateRetentionRequest,
+) (*cellindexv1.UpdateRetentionResponse, error) {
+	r, err := s.observeRegion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	first, err := r.findFirstServingCell()
+	if err != nil {
+		return nil, err
+	}
+	previous := r.describeRetention()
+	settings, err := backup.UpdateSettings(previous, request, s.WallClock())
+	if err != nil {
+		return nil, newRefusal(err.Error(), nil)
+	}
+	if request.GetBackupUrl() != "" {
+		if err := s.initializeStore(ctx, settings.BackupUrl, r.routingMap); err != nil {
+			return nil, grpcstatus.Errorf(codes.Unknown, "the backup store is not writable: %v", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
+	defer cancel()
+	// One cell orders concurrent updates, of which the later would otherwise undo the earlier.
+	if err := r.setRetention(ctx, first, settings, previous.Revision); err != nil {
+		return nil, err
+	}
+	pending := r.pushRetention(ctx, r.cells, settings)
+	return &cellindexv1.UpdateRetentionResponse{Settings: settings, PendingCells: pending}, nil
+}
+
+// findFirstServingCell refuses a region in which some cell would ignore its settings.
+func (r *region) findFirstServingCell() (routing.CellID, error) {
+	for _, observed := range r.cells {
+		if observed.Descriptor != nil && !observed.Descriptor.SupportsProtocol(peerpb.ProtocolV2) {
+			return 0, newRefusal(fmt.Sprintf("%v has a member on a node that is not upgraded", observed.ID), nil)
+		}
+	}
+	index := slices.IndexFunc(r.cells, func(observed *status.Cell) bool { return observed.Status.Serving })
+	if index < 0 {
+		return 0, newRefusal("no data cell is serving", nil)
+	}
+	return r.cells[index].ID, nil
+}
+
+func (s BackupService) initializeStore(ctx context.Context, url string, routingMap *routing.Map) error {
+	stored, err := backup.OpenRegion(url, routingMap.RegionID())
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
+	defer cancel()
+	return stored.Initialize(ctx, routingMap, s.WallClock())
+}
+
+// BackUpMaps adds each routing map to the backup while the node leads the control cell, until ctx ends.
+func (s BackupService) BackUpMaps(ctx context.Context) {
+	var written *routing.Map
+	var writeTime time.Time
+	for concurrent.Sleep(ctx, mapBackupInterval) {
+		current := s.Controller.config.Maps.Current()
+		if s.Controller.leader.Load() == nil || (current == written && time.Since(writeTime) < mapExpiryInterval) {
+			continue
+		}
+		if err := s.backUpMap(ctx, current); err != nil {
+			s.Controller.config.Logger.Warn("backup of the routing map failed", "error", err)
+			concurrent.Sleep(ctx, storeCheckTimeout)
+			continue
+		}
+		written, writeTime = current, time.Now()
+	}
+}
+
+func (s BackupService) backUpMap(ctx context.Context, routingMap *routing.Map) error {
+	state, err := restoreBackup(routingMap)
+	if err != nil || state.Retention.GetBackupUrl() == "" {
+		return err
+	}
+	stored, err := backup.OpenRegion(state.Retention.BackupUrl, routingMap.RegionID())
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	if err := stored.WriteMap(ctx, routingMap, s.WallClock()); err != nil {
+		return err
+	}
+	return stored.Expire(ctx, routingMap, state.Retention, s.WallClock())
+}

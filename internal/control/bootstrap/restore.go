@@ -1,0 +1,171 @@
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/control"
+)
+
+// restoredCell is a data cell of a backup.
+type restoredCell struct {
+	routing.Cell
+	// point is nil if the cell has no snapshot.
+	point *peerpb.RestorePoint
+	// state reproduces cell.OwnershipKeyspaces as of point.
+	state kv.Batch
+}
+
+// planRestoredRegion has the nodes stage the end of each cell's backup, and returns a region
+// that starts from those stores. It keeps the cells and the hash seed, and has a new ID.
+func planRestoredRegion(
+	ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
+) (*regionPlan, error) {
+	sourceMap, cells, err := findRestorePoints(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	routingMap, err := newRestoredMap(request, listReports(nodes), sourceMap, cells)
+	if err != nil {
+		return nil, err
+	}
+	for i := range cells {
+		cells[i].Cell, _ = routingMap.Cell(cells[i].ID)
+	}
+	stage := func(ctx context.Context, i int) error { return stageStores(ctx, nodes[i], cells) }
+	if err := runConcurrently(ctx, len(nodes), stage); err != nil {
+		return nil, err
+	}
+	effectsByCell, gracePeriod, err := newRestoredEffects(sourceMap, cells)
+	if err != nil {
+		return nil, err
+	}
+	effectsByCell[routing.ControlCell], err = control.InitialEffects(routingMap, int(request.ReplicaCount), gracePeriod)
+	if err != nil {
+		return nil, err
+	}
+	plan := newRegionPlan(routingMap, effectsByCell, listReports(nodes))
+	for _, restored := range cells {
+		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
+			if order.Cell.CellId == uint32(restored.ID) {
+				order.StagedStore = restored.point
+			}
+		}
+	}
+	return plan, nil
+}
+
+func findRestorePoints(
+	ctx context.Context, request *cellindexv1.InitializeRegionRequest,
+) (*routing.Map, []restoredCell, error) {
+	stored, err := backup.FindRegion(ctx, request.BackupUrl, request.BackupRegionId)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer stored.Close()
+	sourceMap, err := stored.ReadNewestMap(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	var cells []restoredCell
+	for _, listed := range sourceMap.DataCells() {
+		cells = append(cells, restoredCell{Cell: listed})
+	}
+	return sourceMap, cells, runConcurrently(ctx, len(cells), func(ctx context.Context, i int) (err error) {
+		cells[i].point, err = stored.FindLastPoint(ctx, cells[i].ID)
+		if errors.Is(err, backup.ErrNotRestorable) {
+			// A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
+			cells[i].state, err = cell.InitialEffects(cells[i].ID, 0)
+		}
+		return err
+	})
+}
+
+func newRestoredMap(
+	request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport, source *routing.Map, cells []restoredCell,
+) (*routing.Map, error) {
+	// The region ID covers the points, so a repeated call cannot give one cell replicas of two states.
+	request = request.CloneVT()
+	request.CellCount = uint32(len(cells))
+	for _, restored := range cells {
+		request.BackupUrl += fmt.Sprintln(restored.point.GetSnapshot(), restored.point.GetLastIndex())
+	}
+	placed, err := newRoutingMap(request, nodes)
+	if err != nil {
+		return nil, err
+	}
+	config := routing.MapConfig{
+		RegionID: placed.RegionID(), Version: placed.Version(), Hasher: source.Hasher(), Nodes: placed.Nodes(),
+	}
+	config.Cells = placed.Cells()
+	for i, listed := range source.Cells() {
+		config.Cells[i].ID = listed.ID
+	}
+	for route := range source.Routes() {
+		config.Routes = append(config.Routes, routing.Route{Span: route.Span, Cell: route.Cell, Epoch: route.Epoch})
+	}
+	return routing.NewMap(config)
+}
+
+// stageStores sets the state of the cells of which node is the first.
+func stageStores(ctx context.Context, node initialNode, cells []restoredCell) error {
+	for i := range cells {
+		restored := &cells[i]
+		if restored.point == nil || !slices.Contains(restored.Nodes, node.report.Name) {
+			continue
+		}
+		staged, err := peerpb.NewCellBackupServiceClient(node.connection).StageRestore(ctx, restored.point)
+		if err != nil {
+			return fmt.Errorf("restore %v on %s: %s", restored.ID, node.report.Name, status.Convert(err).Message())
+		}
+		if restored.Nodes[0] == node.report.Name {
+			restored.state = staged.State
+		}
+	}
+	return nil
+}
+
+// newRestoredEffects ends the moves of cells, disables their backup and pauses their garbage,
+// whose locations the source region may still reference.
+func newRestoredEffects(
+	source *routing.Map, cells []restoredCell,
+) (_ map[routing.CellID]kv.Batch, gracePeriod time.Duration, _ error) {
+	var states []ownership.ReplicaState
+	for _, restored := range cells {
+		state, stateErr := cell.ParseReplicaState(restored.state, ownership.Incarnation(restored.point.GetIncarnation()))
+		period, err := cell.ParseGarbageGracePeriod(restored.state)
+		if err := errors.Join(stateErr, err); err != nil {
+			return nil, 0, err
+		}
+		states, gracePeriod = append(states, state), max(gracePeriod, period)
+	}
+	recoveries, err := ownership.RecoverAll(states, slices.Collect(source.Routes()))
+	if err != nil {
+		return nil, 0, fmt.Errorf("the backup is incomplete: %w", err)
+	}
+	settings := &cellindexv1.RetentionSettings{
+		Revision: 1, GarbageGracePeriod: durationpb.New(gracePeriod), GarbagePaused: true, SourceRegionId: source.RegionID(),
+	}
+	effectsByCell := map[routing.CellID]kv.Batch{}
+	for i, restored := range cells {
+		effects, err := cell.RecoveryEffects(recoveries[i])
+		if err := errors.Join(err, cell.WriteRetention(&effects, settings)); err != nil {
+			return nil, 0, err
+		}
+		effectsByCell[restored.ID] = slices.Concat(restored.state, effects)
+	}
+	return effectsByCell, gracePeriod, nil
+}

@@ -1,0 +1,28 @@
+package recovery
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell/backup"
+)
+
+// PlanRestoration treats the end of a backup like a surviving replica, and is refused like a
+// recreation. It returns the plan, which lacks the incarnation and the voters, and the
+// effects that correct the ownership of source.
+func (r Region) PlanRestoration(
+	ctx context.Context, source *backup.PastState,
+) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
+	summary, err := r.surveyRegion(ctx, source.Ownership.Cell).planRecreation()
+	if err != nil {
+		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, err.Error())
+	}
+	summary.BackupTime = timestamppb.New(source.Time)
+	effects, err := r.correctOwnership(ctx, source.Ownership, summary)
+	return summary, effects, err
+}

@@ -1,0 +1,182 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/control/recovery"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+)
+
+const (
+	// restoreTimeout is many times what the largest cell or bucket takes.
+	restoreTimeout = 2 * time.Hour
+	// maxRestoreAttemptCount outlasts an election, or the fence of a move.
+	maxRestoreAttemptCount = 300
+	restoreRetryDelay      = 100 * time.Millisecond
+)
+
+// RestoreBucket implements cellindexv1.BackupServiceServer.
+func (s BackupService) RestoreBucket(
+	_ context.Context, request *cellindexv1.RestoreBucketRequest,
+) (*cellindexv1.BucketRestorePlan, error) {
+	config := s.Controller.config
+	routingMap := config.Maps.Current()
+	if routingMap == nil {
+		return nil, newRefusal("node is not part of a region", nil)
+	}
+	if err := request.Time.CheckValid(); err != nil {
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "time: %v", err)
+	}
+	key := routingMap.Hasher().Key(request.Account, request.Bucket)
+	order := &peerpb.RestoreBucketInCellRequest{
+		RegionId: routingMap.RegionID(), RoutingKey: key[:], Time: request.Time, DryRun: request.DryRun,
+	}
+	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
+		return peerpb.NewCellBackupServiceClient(connection).RestoreBucket(ctx, order)
+	}
+	ctx, cancel := context.WithTimeout(s.NodeContext, restoreTimeout)
+	defer cancel()
+	order.CellId = uint32(routingMap.Lookup(key).Cell)
+	for attemptCount := 1; ; attemptCount++ {
+		target := peer.TargetIn(config.Maps.Current(), routing.CellID(order.CellId))
+		target.AttemptTimeout, target.MaxAttemptCount = restoreTimeout, maxRestoreAttemptCount
+		plan, err := peer.CallLeader(ctx, peer.NewCaller(config.Pool), target, call)
+		failure := cellindexv1.AsError(err)
+		if failure.GetReason() != cellindexv1.Error_WRONG_CELL || attemptCount == maxRestoreAttemptCount {
+			return plan, err
+		}
+		concurrent.Sleep(ctx, restoreRetryDelay)
+		order.CellId = cmp.Or(failure.Redirect.GetCell(), uint32(config.Maps.Current().Lookup(key).Cell))
+	}
+}
+
+// cellRestoration is the state of one RestoreCell. Its reads of the backup run between
+// commands, so that they delay no repair.
+type cellRestoration struct {
+	request  *cellindexv1.RestoreCellRequest
+	id       routing.CellID
+	settings *cellindexv1.RetentionSettings
+	source   *backup.PastState
+	voters   []string
+}
+
+// RestoreCell implements cellindexv1.BackupServiceServer.
+func (s BackupService) RestoreCell(
+	_ context.Context, request *cellindexv1.RestoreCellRequest,
+) (*cellindexv1.CellRecoveryPlan, error) {
+	ctx, cancel := context.WithTimeout(s.NodeContext, restoreTimeout)
+	defer cancel()
+	restoration := &cellRestoration{request: request}
+	stored, err := runCommand(ctx, s.Controller, restoration.openBackup)
+	if err != nil {
+		return nil, err
+	}
+	defer stored.Close()
+	restoration.source, err = s.Backups.ReadLastState(ctx, stored, restoration.id)
+	if errors.Is(err, backup.ErrNotRestorable) {
+		return nil, newRefusal(err.Error(), nil)
+	}
+	if err != nil {
+		return nil, grpcstatus.Error(codes.Unknown, err.Error())
+	}
+	defer restoration.source.Close()
+	reconnectToCell(ctx, s.Controller.config, restoration.id)
+	plan, err := runCommand(ctx, s.Controller, restoration.plan)
+	if err != nil || request.DryRun {
+		return plan, err
+	}
+	if err := restoration.stageStores(ctx, s.Controller.config); err != nil {
+		return nil, grpcstatus.Error(codes.Unknown, err.Error())
+	}
+	return runCommand(ctx, s.Controller, restoration.start)
+}
+
+// reconnectToCell keeps a node that has just restarted from counting as unreachable
+// while its connection waits for the next attempt.
+func reconnectToCell(ctx context.Context, config Config, id routing.CellID) {
+	peer.CallAll(ctx, config.Pool, config.Maps.Current().CellNodes(id), orderTimeout,
+		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
+			nodes := peerpb.NewNodeServiceClient(connection)
+			return nodes.GetNodeReport(ctx, &peerpb.GetNodeReportRequest{}, grpc.WaitForReady(true))
+		})
+}
+
+func (c *cellRestoration) openBackup(_ context.Context, l *leader) (*backup.Region, error) {
+	lost, err := l.findDataCell(c.request.Cell)
+	if err != nil {
+		return nil, err
+	}
+	c.id, c.settings = lost.ID, l.findRetention()
+	switch {
+	case lost.Status.Serving:
+		return nil, newRefusal(fmt.Sprintf("%v is serving", c.id), nil)
+	case c.settings.GetBackupUrl() == "":
+		return nil, newRefusal("backup is disabled", nil)
+	default:
+		return backup.OpenRegion(c.settings.BackupUrl, l.routingMap.RegionID())
+	}
+}
+
+func (c *cellRestoration) plan(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
+	if earliest := c.settings.EarliestRestoreTime.AsTime(); c.source.Time.Before(earliest) {
+		return nil, newRefusal(fmt.Sprintf("the backup of %v ends before %s, and can reference locations that are freed",
+			c.id, earliest.Format(time.RFC3339)), nil)
+	}
+	plan, _, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRestoration(ctx, c.source)
+	if err != nil {
+		return nil, err
+	}
+	if c.voters, err = l.placeLostCell(c.id); err != nil {
+		return nil, newRefusal(err.Error(), nil)
+	}
+	plan.Voters = c.voters
+	return plan, nil
+}
+
+// stageStores has each voter read the backup, so that the cell starts fully replicated.
+func (c *cellRestoration) stageStores(ctx context.Context, config Config) error {
+	stagings, ctx := errgroup.WithContext(ctx)
+	for _, name := range c.voters {
+		stagings.Go(func() error {
+			node, _ := config.Maps.Current().Node(name)
+			connection, err := config.Pool.Get(node.Address)
+			if err == nil {
+				_, err = peerpb.NewCellBackupServiceClient(connection).StageRestore(ctx, c.source.Point)
+			}
+			if err != nil {
+				return fmt.Errorf("restore %v on %s: %s", c.id, name, grpcstatus.Convert(err).Message())
+			}
+			return nil
+		})
+	}
+	return stagings.Wait()
+}
+
+// start plans again, because replicas can return and moves can end while the stores are staged.
+func (c *cellRestoration) start(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
+	plan, effects, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRestoration(ctx, c.source)
+	if err != nil {
+		return nil, err
+	}
+	if err := cell.WriteRetention(&effects, l.findRetention()); err != nil {
+		return nil, err
+	}
+	plan.Voters, plan.Applied = c.voters, true
+	plan.Incarnation, err = l.startIncarnation(ctx, routing.Cell{ID: c.id, Nodes: c.voters}, c.source.Point, effects)
+	return plan, err
+}

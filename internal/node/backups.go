@@ -1,0 +1,26 @@
+package node
+
+import (
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/control"
+)
+
+func (n *Node) openBackups() (err error) {
+	n.backups, err = backup.NewService(backup.Config{
+		Reader: backup.Reader{
+			FS: n.config.FS, Engine: n.engine, Directory: n.directory.Path("restore"), IsDiskFull: n.host.IsDiskFull,
+		},
+		GetRegionID: n.directory.RegionID,
+		WallClock:   n.config.WallClock,
+		Logger:      n.config.Logger,
+	})
+	commands := control.BackupService{
+		Controller: n.control, Backups: n.backups.Reader, WallClock: n.config.WallClock, NodeContext: n.ctx,
+	}
+	cellindexv1.RegisterBackupServiceServer(n.server.GRPC(), commands)
+	peerpb.RegisterCellBackupServiceServer(n.server.GRPC(), n.backups)
+	n.runInBackground(commands.BackUpMaps)
+	return err
+}

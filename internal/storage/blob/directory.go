@@ -1,0 +1,139 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+)
+
+const (
+	// temporaryMarker follows the name of a blob while Put writes it.
+	temporaryMarker = ".cellindex-partial-"
+	// temporaryFileLifetime is the time without a write after which List removes such a file.
+	temporaryFileLifetime = time.Hour
+)
+
+type directoryStore struct {
+	root string
+}
+
+func openDirectory(location *url.URL) (Store, error) {
+	if location.Host != "" || !filepath.IsAbs(location.Path) || location.RawQuery != "" {
+		return nil, fmt.Errorf("the URL is %q, expected an absolute path and no query, as in file:///mnt/backup", location)
+	}
+	return directoryStore{filepath.Clean(location.Path)}, nil
+}
+
+// runInterruptibly returns when ctx ends, although a call to a network file system can block forever.
+func runInterruptibly[Result any](ctx context.Context, call func() (Result, error)) (Result, error) {
+	var result, none Result
+	if ctx.Err() != nil {
+		return none, ctx.Err()
+	}
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+func (s directoryStore) Prepare(context.Context) error { return os.MkdirAll(s.root, 0o750) }
+
+func (s directoryStore) Close() {}
+
+func (s directoryStore) Put(ctx context.Context, path string, content io.Reader, size int64) error {
+	_, err := runInterruptibly(ctx, func() (struct{}, error) {
+		return struct{}{}, s.writeFile(filepath.Join(s.root, path), content, size)
+	})
+	return err
+}
+
+func (s directoryStore) writeFile(path string, content io.Reader, size int64) error {
+	directory := filepath.Dir(path)
+	if err := s.createDirectory(directory); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(directory, filepath.Base(path)+temporaryMarker)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(file, content, size)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return atomicfile.SyncDirectory(vfs.Default, directory)
+}
+
+// createDirectory durably creates directory and its parents below the root.
+func (s directoryStore) createDirectory(directory string) error {
+	if _, err := os.Stat(directory); err == nil || directory == s.root {
+		return err
+	}
+	parent := filepath.Dir(directory)
+	if err := s.createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return atomicfile.SyncDirectory(vfs.Default, parent)
+}
+
+func (s directoryStore) Get(ctx context.Context, path string) (io.ReadCloser, error) {
+	return runInterruptibly(ctx, func() (io.ReadCloser, error) { return os.Open(filepath.Join(s.root, path)) })
+}
+
+func (s directoryStore) List(ctx context.Context, directory, startAfter string) ([]string, error) {
+	return runInterruptibly(ctx, func() ([]string, error) {
+		return s.listFiles(filepath.Join(s.root, directory), startAfter)
+	})
+}
+
+func (s directoryStore) listFiles(directory, startAfter string) (names []string, err error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(s.root)
+	}
+	for _, entry := range entries {
+		if strings.Contains(entry.Name(), temporaryMarker) {
+			removeIfAbandoned(filepath.Join(directory, entry.Name()))
+		} else if entry.Name() > startAfter {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func removeIfAbandoned(path string) {
+	if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) > temporaryFileLifetime {
+		_ = os.Remove(path) // The next listing tries again.
+	}
+}
+
+func (s directoryStore) Delete(ctx context.Context, path string) error {
+	_, err := runInterruptibly(ctx, func() (struct{}, error) {
+		return struct{}{}, os.RemoveAll(filepath.Join(s.root, path))
+	})
+	return err
+}

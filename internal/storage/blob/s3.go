@@ -1,0 +1,127 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	defaultEndpoint = "https://s3.amazonaws.com"
+	maxAttemptCount = 3
+)
+
+type bucketStore struct {
+	client    *minio.Client
+	transport *http.Transport
+	bucket    string
+	// prefix is empty or ends with a slash.
+	prefix string
+}
+
+func openBucket(location *url.URL) (Store, error) {
+	if err := s3utils.CheckValidBucketNameStrict(location.Host); err != nil {
+		return nil, fmt.Errorf("bucket %q of the URL: %w", location.Host, err)
+	}
+	parameters, err := url.ParseQuery(location.RawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("invalid URL: %w", err)
+	}
+	for name := range parameters {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("the URL has the parameter %q, expected only endpoint and region", name)
+		}
+	}
+	address := cmp.Or(
+		parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint)
+	scheme, host, _ := strings.Cut(strings.TrimSuffix(address, "/"), "://")
+	if scheme != "http" && scheme != "https" {
+		return nil, fmt.Errorf("the endpoint is %q, expected http://HOST:PORT or https://HOST:PORT", address)
+	}
+	transport, err := minio.DefaultTransport(scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(host, &minio.Options{
+		// Neither provider asks an instance metadata service.
+		Creds: credentials.NewChainCredentials([]credentials.Provider{
+			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
+		}),
+		Secure:     scheme == "https",
+		Transport:  transport,
+		Region:     cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
+		MaxRetries: maxAttemptCount,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("endpoint %q: %w", address, err)
+	}
+	return bucketStore{client, transport, location.Host, formatPrefix(location.Path)}, nil
+}
+
+func formatPrefix(directory string) string {
+	return strings.TrimLeft(path.Clean("/"+directory)+"/", "/")
+}
+
+func (s bucketStore) describeError(operation, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("%s s3://%s/%s%s: %w", operation, s.bucket, s.prefix, path, err)
+}
+
+func (s bucketStore) Prepare(ctx context.Context) error {
+	_, err := s.List(ctx, "", "")
+	return err
+}
+
+func (s bucketStore) Close() { s.transport.CloseIdleConnections() }
+
+func (s bucketStore) Put(ctx context.Context, path string, content io.Reader, size int64) error {
+	// Callers checksum their blobs, at a fraction of the cost of SHA-256.
+	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true}
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+path, content, size, options)
+	return s.describeError("write", path, err)
+}
+
+func (s bucketStore) Get(ctx context.Context, path string) (io.ReadCloser, error) {
+	content, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+path, minio.GetObjectOptions{})
+	return content, s.describeError("read", path, err)
+}
+
+func (s bucketStore) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: s.prefix + formatPrefix(directory)}
+	if startAfter != "" {
+		options.StartAfter = options.Prefix + startAfter
+	}
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		if object.Err != nil {
+			return nil, s.describeError("list", directory, object.Err)
+		}
+		if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, options.Prefix), "/"); name > startAfter {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	// The iterator ends without an error when ctx does.
+	return names, s.describeError("list", directory, ctx.Err())
+}
+
+func (s bucketStore) Delete(ctx context.Context, path string) error {
+	err := s.client.RemoveObject(ctx, s.bucket, s.prefix+path, minio.RemoveObjectOptions{})
+	return s.describeError("delete", path, err)
+}

@@ -1,0 +1,96 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+)
+
+func TestRestoredRegionHasANewIdentityAndWithholdsGarbage(t *testing.T) {
+	t.Parallel()
+	store, production := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	moving, still := production.createBucketIn(1, "moving"), production.createBucketIn(2, "still")
+	production.fillBucket(moving, 10_000, 1000)
+	production.RequireCLI("backup", "enable", store.url)
+	production.putObject(still, "key", "shared")
+	production.startMove(moving, 2, "--rate-limit", "128KiB")
+	production.waitForBackup()
+
+	drill := newFixture(t, devtest.Start(t, devcluster.Config{BackupURL: store.url, TLS: true}))
+	drill.requireOneOwnerOfEachSpan()
+	require.Len(t, drill.listKeys(moving), 10_000)
+	require.Equal(t, []string{"key"}, drill.listKeys(still))
+	status := drill.fetchBackupStatus()
+	require.NotEqual(t, production.fetchBackupStatus().RegionId, status.RegionId)
+	require.Empty(t, status.Settings.BackupUrl)
+	require.True(t, status.Settings.GarbagePaused)
+	drill.RequireCLI("object", "delete", account+"/"+still+"/key")
+	drill.requireFailure(3, "is a restored copy", "garbage", "resume")
+	require.Empty(t, drill.fetchGarbage())
+	require.Equal(t, []string{"key"}, production.listKeys(still))
+
+	drill.RequireCLI("backup", "enable", store.url)
+	drill.requireFailure(1, "expected one with a backup", "backup", "verify", store.url)
+	drill.RequireCLI("backup", "verify")
+	production.RequireCLI("backup", "verify")
+	require.NotContains(t, drill.RequireCLI("garbage", "resume", "--confirm"), "paused")
+}
+
+func listBlobs(t *testing.T, store backupStore, kind string) []string {
+	paths, err := filepath.Glob(filepath.Join(store.directory, "*", "cell-001", kind, "*"))
+	require.NoError(t, err)
+	return slices.DeleteFunc(paths, func(path string) bool { return strings.Contains(filepath.Base(path), "partial") })
+}
+
+func TestVerificationFindsEveryDamagedOrMissingBlob(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	bucket := f.createBucketIn(2, "moved")
+	f.fillBucket(bucket, 10_000, 200)
+	f.RequireCLI("backup", "enable", store.url)
+	f.RequireCLI("bucket", "move", account+"/"+bucket, "--to", "cell-001")
+	f.waitForBackup()
+	devcluster.KillAll(f.Nodes...)
+	arguments := []string{"backup", "verify", store.url, "--cells", "cell-001"}
+	require.Contains(t, f.RequireCLI(arguments...), " 10000 ")
+
+	segments, tables := listBlobs(t, store, "log"), listBlobs(t, store, "tables")
+	require.NotEmpty(t, tables)
+	innerSegment := segments[len(segments)-2:][:1]
+	for _, path := range slices.Concat(listBlobs(t, store, "snapshots"), listBlobs(t, store, "files"), tables, innerSegment) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		damaged := append(slices.Clone(content), 0)[:max(len(content), 1)]
+		damaged[len(damaged)/2]++
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		require.Contains(t, f.requireFailure(1, "failed verification", arguments...).Stdout, filepath.Base(path))
+		require.NoError(t, os.Remove(path))
+		f.requireFailure(1, "failed verification", arguments...)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestBackupExpiresWhatTheWindowNoLongerNeeds(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	defer f.startWriter(f.createBucketIn(1, "written"))()
+	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1s")
+	countExisting := func(paths []string) int {
+		return len(slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+			_, err := os.Stat(path)
+			return err != nil
+		}))
+	}
+	files, others := listBlobs(t, store, "files"), append(listBlobs(t, store, "snapshots"), listBlobs(t, store, "log")...)
+	require.NotEmpty(t, others)
+	f.waitUntil(func() bool { return countExisting(others) == 0 && countExisting(files) < len(files) })
+	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1h")
+	f.RequireCLI("backup", "verify")
+}
