@@ -2,6 +2,7 @@ package cell
 
 import (
 	"context"
+	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -15,7 +16,7 @@ const bulkUrgency = 0
 
 // RunAsLeader runs task if the replica leads, and keeps the store open until it returns.
 // The context of task ends when the replica stops, but not with its term.
-func (c *Cell) RunAsLeader(ctx context.Context, task func(context.Context, *Leader) error) (err error) {
+func (c *Cell) RunAsLeader(ctx context.Context, task func(context.Context, *Leader) error) error {
 	leader := c.leader.Load()
 	if !c.TermState().Serving || leader == nil {
 		return ConvertError(&replica.NotLeaderError{Leader: c.TermState().Leader})
@@ -31,15 +32,18 @@ func (c *Cell) RunAsLeader(ctx context.Context, task func(context.Context, *Lead
 		_ = concurrent.WaitForClose(ctx, leader.getReplica().Done())
 		cancel()
 	}()
-	defer leader.getReplica().ContainPanic()
-	err = ConvertError(replica.ErrPanic) // The result if task does not return.
-	return task(ctx, leader)
+	var tasks sync.WaitGroup
+	var err error = ConvertError(replica.ErrPanic) // The result if task does not return.
+	leader.Go(&tasks, func() { err = task(ctx, leader) })
+	tasks.Wait()
+	return err
 }
 
 // ExportBucket calls read with a snapshot that includes every write acknowledged before
 // the call. The snapshot stays valid if the term ends.
 func (l *Leader) ExportBucket(
-	ctx context.Context, key routing.Key, request *cellindexv1.ExportBucketRequest, read func(*index.BucketExport) error,
+	ctx context.Context, key routing.Key, request *cellindexv1.ExportBucketRequest,
+	read func(*index.BucketExport) error,
 ) error {
 	if _, err := l.Confirm(ctx); err != nil {
 		return ConvertError(err)

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -108,12 +107,9 @@ func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, 
 	if err != nil {
 		return nil, ConvertError(err)
 	}
-	return b.results, waitForImportStep(ctx, b.leader.proposeBulk(func(transaction *storage.Transaction, e *entry) error {
-		for _, bucket := range b.imports {
-			err := cmp.Or(b.leader.checkImportable(e.state, bucket.RoutingKey()), e.evaluator.CheckImport(transaction, bucket))
-			if err != nil {
-				return err
-			}
+	proposal := b.leader.proposeBulk(func(transaction *storage.Transaction, e *entry) error {
+		if err := b.checkImports(transaction, e); err != nil {
+			return err
 		}
 		for _, table := range tables {
 			transaction.IngestTable(table)
@@ -123,7 +119,20 @@ func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, 
 			e.evaluator.CommitImport(b.leader.newImportScope(bucket.RoutingKey()), bucket)
 		}
 		return sets.ApplyTo(transaction)
-	}))
+	})
+	return b.results, waitForImportStep(ctx, proposal)
+}
+
+func (b *ImportBatch) checkImports(transaction kv.Transaction, e *entry) error {
+	for _, bucket := range b.imports {
+		if err := b.leader.checkImportable(e.state, bucket.RoutingKey()); err != nil {
+			return err
+		}
+		if err := e.evaluator.CheckImport(transaction, bucket); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close releases the batch.
@@ -140,7 +149,11 @@ func (l *Leader) prepareImport(ctx context.Context, key routing.Key, segment *ce
 }
 
 // CancelImport deletes the incomplete import at key, and reports whether there was one.
-func (l *Leader) CancelImport(ctx context.Context, key routing.Key, request *cellindexv1.CancelImportRequest) (bool, error) {
+func (l *Leader) CancelImport(
+	ctx context.Context,
+	key routing.Key,
+	request *cellindexv1.CancelImportRequest,
+) (bool, error) {
 	var isCanceled bool
 	err := waitForImportStep(ctx, l.propose(func(transaction kv.Transaction, e *entry) (err error) {
 		if err := l.checkImportable(e.state, key); err != nil {

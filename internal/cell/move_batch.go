@@ -26,13 +26,22 @@ type StagedBatch struct {
 // lengthen its way back, and a handoff would leave the span without redundancy.
 func (l *Leader) CheckCanReceiveSpans() error {
 	if !l.SupportsProtocol(peerpb.ProtocolV2) {
-		return fmt.Errorf("%w: %v has a replica on a node of an earlier release", ownership.ErrRefused, l.cell.config.ID)
+		return fmt.Errorf(
+			"%w: %v has a replica on a node of an earlier release",
+			ownership.ErrRefused,
+			l.cell.config.ID,
+		)
 	}
 	status := l.getReplica().Status()
 	for _, progress := range status.Members {
 		member := status.Cell.FindMember(progress.ReplicaId)
 		if member.IsVoter() && !progress.Healthy {
-			return fmt.Errorf("%w: the replica of %v on %s is down or behind", ownership.ErrRefused, l.cell.config.ID, member.Node)
+			return fmt.Errorf(
+				"%w: the replica of %v on %s is down or behind",
+				ownership.ErrRefused,
+				l.cell.config.ID,
+				member.Node,
+			)
 		}
 	}
 	return nil
@@ -89,7 +98,12 @@ func (l *Leader) Checkpoint(move ownership.Move, progress ownership.Progress) *P
 		if err != nil || progress.Sequence < previous.Sequence {
 			return err
 		}
-		transaction.DeleteRange(kv.Range{Start: encodeJournalKey(move, previous.Sequence+1), End: encodeJournalKey(move, progress.Sequence+1)})
+		transaction.DeleteRange(
+			kv.Range{
+				Start: encodeJournalKey(move, previous.Sequence+1),
+				End:   encodeJournalKey(move, progress.Sequence+1),
+			},
+		)
 		return writeReceipt(transaction, move, ownership.Receipt{Progress: progress})
 	})
 }

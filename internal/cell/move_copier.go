@@ -24,7 +24,12 @@ func (e *copier) flushBatch() error {
 	if batch.From == batch.To && len(batch.TableChunk) == 0 {
 		return nil
 	}
-	e.batch = Batch{From: batch.To, To: batch.To, SourceTime: batch.SourceTime, SourceIncarnation: batch.SourceIncarnation}
+	e.batch = Batch{
+		From:              batch.To,
+		To:                batch.To,
+		SourceTime:        batch.SourceTime,
+		SourceIncarnation: batch.SourceIncarnation,
+	}
 	return e.send(batch)
 }
 
@@ -32,7 +37,10 @@ func (e *copier) flushBatch() error {
 // It must precede the batch that advances the cursor.
 func (e *copier) copyJournal() error {
 	latest, copied := e.sequence, kv.Range{End: []byte(e.batch.From.Cursor)}
-	journaled := kv.Range{Start: encodeJournalKey(e.move, e.batch.From.Sequence+1), End: encodeJournalKey(e.move, latest+1)}
+	journaled := kv.Range{
+		Start: encodeJournalKey(e.move, e.batch.From.Sequence+1),
+		End:   encodeJournalKey(e.move, latest+1),
+	}
 	if copied.IsEmpty() || journaled.IsEmpty() {
 		e.batch.To.Sequence = latest
 		return nil
@@ -114,14 +122,18 @@ func (e *copier) copyResults(bounds kv.Range) (err error) {
 	if err := e.copyJournal(); err != nil {
 		return err
 	}
-	e.batch.To.Cursor, err = e.scanKeys(bounds, min(e.limits.BatchSize, e.limits.TableSize), func(key, page []byte) error {
-		e.batch.CopiedSize += len(key) + len(page)
-		share, err := dedup.FilterPage(nil, page, e.move.Span)
-		if len(share) > 0 {
-			e.batch.Changes.Set(key, share)
-		}
-		return err
-	})
+	e.batch.To.Cursor, err = e.scanKeys(
+		bounds,
+		min(e.limits.BatchSize, e.limits.TableSize),
+		func(key, page []byte) error {
+			e.batch.CopiedSize += len(key) + len(page)
+			share, err := dedup.FilterPage(nil, page, e.move.Span)
+			if len(share) > 0 {
+				e.batch.Changes.Set(key, share)
+			}
+			return err
+		},
+	)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,11 @@ type tableScan struct {
 }
 
 func (e *copier) copyTable(bounds kv.Range) error {
-	scan := &tableScan{filled: make(chan kv.Batch, scanBufferCount), free: make(chan kv.Batch, scanBufferCount), err: errScanIncomplete}
+	scan := &tableScan{
+		filled: make(chan kv.Batch, scanBufferCount),
+		free:   make(chan kv.Batch, scanBufferCount),
+		err:    errScanIncomplete,
+	}
 	for range scanBufferCount - 1 {
 		scan.free <- nil
 	}
@@ -59,7 +63,8 @@ func (e *copier) runScan(ctx context.Context, scan *tableScan, bounds kv.Range) 
 	scan.cursor, scan.err = e.scanKeys(bounds, e.limits.TableSize, func(key, value []byte) error {
 		scan.keyCount++
 		e.digest.add(key, value)
-		if buffer.Set(key, value); len(buffer) < e.limits.BatchSize {
+		buffer.Set(key, value)
+		if len(buffer) < e.limits.BatchSize {
 			return nil
 		}
 		scan.filled <- buffer
@@ -83,7 +88,8 @@ func (e *copier) encodeScan(scan *tableScan, table *storage.TableEncoder) error 
 			return err
 		}
 		scan.free <- buffer[:0]
-		if e.batch.CopiedSize += len(buffer); e.batch.CopiedSize < e.limits.BatchSize {
+		e.batch.CopiedSize += len(buffer)
+		if e.batch.CopiedSize < e.limits.BatchSize {
 			continue
 		}
 		e.batch.TableChunk = table.TakeOutput()

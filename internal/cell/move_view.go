@@ -84,7 +84,12 @@ func (v MoveView) CopyRound(from ownership.Progress, limits CopyLimits, digest *
 		return err
 	}
 	e := &copier{MoveView: v, limits: limits, digest: digest, send: send, sequence: latest.sequence}
-	e.batch = Batch{From: from, To: from, SourceTime: latest.time, SourceIncarnation: ownership.Incarnation(v.leader.getReplica().Descriptor().Incarnation)}
+	e.batch = Batch{
+		From:              from,
+		To:                from,
+		SourceTime:        latest.time,
+		SourceIncarnation: ownership.Incarnation(v.leader.getReplica().Descriptor().Incarnation),
+	}
 	return e.copyRound()
 }
 

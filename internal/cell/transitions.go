@@ -26,7 +26,9 @@ func (l *Leader) Unfence(move ownership.Move) *Proposal {
 
 // HandOff proposes ownership.State.HandOff.
 func (l *Leader) HandOff(move ownership.Move, prepared ownership.Progress) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.HandOff(move, prepared, e.time) })
+	return l.proposeTransition(
+		func(e *entry) (*ownership.State, error) { return e.state.HandOff(move, prepared, e.time) },
+	)
 }
 
 // Finish proposes ownership.State.Finish.
@@ -56,7 +58,10 @@ func (l *Leader) Activate(move ownership.Move, proof []byte) *Proposal {
 	})
 }
 
-func (l *Leader) proposeWithReceipt(move ownership.Move, transition func(*entry, ownership.Receipt) (*ownership.State, error)) *Proposal {
+func (l *Leader) proposeWithReceipt(
+	move ownership.Move,
+	transition func(*entry, ownership.Receipt) (*ownership.State, error),
+) *Proposal {
 	return l.propose(func(transaction kv.Transaction, e *entry) error {
 		receipt, err := readReceipt(transaction, move)
 		if err != nil {

@@ -89,7 +89,8 @@ func newBenchPreloadCommand(env *environment) *cobra.Command {
 		return env.preloadByImport(ctx, target, dataset, share, progress)
 	}
 	command := newDatasetCommand(env, "preload", "Import the buckets and objects of a data set", "loaded", preload)
-	command.Flags().BoolVar(&usesPut, "put", false, "Write each object by PUT, as a region of an earlier release requires")
+	command.Flags().BoolVar(&usesPut, "put", false,
+		"Write each object by PUT, as a region of an earlier release requires")
 	return command
 }
 
@@ -114,7 +115,12 @@ func newBenchAuditCommand(env *environment) *cobra.Command {
 		return bench.Audit(ctx, target, dataset, share, progress)
 	}
 	command := newDatasetCommand(env, "audit", "Read every object of a data set and check its record", "checked", audit)
-	command.Flags().BoolVar(&usesListing, "list", false, "Check each key, ETag and size by LIST, and other fields for a sample; faster for large buckets")
+	command.Flags().BoolVar(
+		&usesListing,
+		"list",
+		false,
+		"Check each key, ETag and size by LIST, and other fields for a sample; faster for large buckets",
+	)
 	return command
 }
 
@@ -134,7 +140,11 @@ func newDatasetCommand(env *environment, name, summary, verb string, job dataset
 				return err
 			}
 			seconds := time.Since(startedAt).Seconds()
-			return printResult(env, map[string]float64{"seconds": seconds}, printLine(fmt.Sprintf("Finished in %.1f s", seconds)))
+			return printResult(
+				env,
+				map[string]float64{"seconds": seconds},
+				printLine(fmt.Sprintf("Finished in %.1f s", seconds)),
+			)
 		},
 	}
 	options.addFlags(command.Flags())

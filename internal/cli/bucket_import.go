@@ -90,8 +90,12 @@ func (c *bulkCommand) confirmEarlierImport(ctx context.Context, expectedCount in
 		return err
 	}
 	if count := usage.ObjectCount + usage.NoncurrentVersionCount + usage.DeleteMarkerCount; count != expectedCount {
-		return fmt.Errorf("%s is not empty: it was imported from this input earlier, and now has %d versions instead of %d",
-			c.formatBucket(), count, expectedCount)
+		return fmt.Errorf(
+			"%s is not empty: it was imported from this input earlier, and now has %d versions instead of %d",
+			c.formatBucket(),
+			count,
+			expectedCount,
+		)
 	}
 	return c.printSummary("Changed nothing: an earlier run imported", expectedCount)
 }

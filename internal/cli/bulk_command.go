@@ -28,17 +28,27 @@ type bulkCommand struct {
 }
 
 // newBulkRunner returns a RunE that connects and calls run.
-func newBulkRunner(env *environment, run func(*bulkCommand, context.Context) error) func(*cobra.Command, []string) error {
+func newBulkRunner(
+	env *environment,
+	run func(*bulkCommand, context.Context) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		return newDataRunner(env, bucketAddress, func(ctx context.Context, region *client.Client, address dataAddress) error {
-			if err := index.ValidateBucketName(address.account, address.bucket); err != nil {
-				return err
-			}
-			pool := env.newPool()
-			defer pool.Close()
-			path := arguments[len(arguments)-1]
-			return run(&bulkCommand{address, path, env, region, bulk.NewClient(region, pool), time.Now()}, ctx)
-		})(command, arguments)
+		return newDataRunner(
+			env,
+			bucketAddress,
+			func(ctx context.Context, region *client.Client, address dataAddress) error {
+				if err := index.ValidateBucketName(address.account, address.bucket); err != nil {
+					return err
+				}
+				pool := env.newPool()
+				defer pool.Close()
+				path := arguments[len(arguments)-1]
+				return run(&bulkCommand{address, path, env, region, bulk.NewClient(region, pool), time.Now()}, ctx)
+			},
+		)(
+			command,
+			arguments,
+		)
 	}
 }
 

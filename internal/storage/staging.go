@@ -63,7 +63,12 @@ func (s *Store) writeStagedFile(chunk kv.TableChunk) error {
 			return err
 		}
 		if info.Size() < chunk.Offset {
-			return fmt.Errorf("%w: the file has %d bytes, expected at least %d", kv.ErrCorruption, info.Size(), chunk.Offset)
+			return fmt.Errorf(
+				"%w: the file has %d bytes, expected at least %d",
+				kv.ErrCorruption,
+				info.Size(),
+				chunk.Offset,
+			)
 		}
 		_, err = file.WriteAt(chunk.Data, chunk.Offset)
 		return err

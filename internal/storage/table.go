@@ -101,7 +101,8 @@ func (s *Store) CheckTable(encoded []byte) (_ kv.Range, err error) {
 		return kv.Range{}, err
 	case format > s.db.TableFormat():
 		return kv.Range{}, fmt.Errorf("the table has format %v, expected at most %v", format, s.db.TableFormat())
-	case reader.Attributes.Intersects(sstable.AttributeRangeDels | sstable.AttributeRangeKeySets | sstable.AttributeRangeKeyUnsets | sstable.AttributeRangeKeyDels):
+	case reader.Attributes.Intersects(sstable.AttributeRangeDels | sstable.AttributeRangeKeySets |
+		sstable.AttributeRangeKeyUnsets | sstable.AttributeRangeKeyDels):
 		return kv.Range{}, errors.New("the table has range operations, expected only keys")
 	}
 	if err := reader.ValidateBlockChecksums(); err != nil {

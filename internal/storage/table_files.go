@@ -82,7 +82,11 @@ func (t *TableFiles) Open(table kv.Table) (vfs.File, error) { return t.fs.Open(t
 
 // Write adds the output of a TableEncoder.
 func (t *TableFiles) Write(ctx context.Context, encoded []byte) (kv.Table, error) {
-	table := kv.Table{Hash: xxhash.Sum64(encoded), Size: int64(len(encoded)), Checksum: shipping.ComputeChecksum(encoded)}
+	table := kv.Table{
+		Hash:     xxhash.Sum64(encoded),
+		Size:     int64(len(encoded)),
+		Checksum: shipping.ComputeChecksum(encoded),
+	}
 	return table, t.Add(ctx, table, func(path string) error { return shipping.WriteFile(ctx, t.fs, path, encoded) })
 }
 
@@ -136,7 +140,10 @@ func (t *TableFiles) beginChange(ctx context.Context, name string) (*tableFile, 
 
 // Reserve reports whether table is present, and if so keeps it for tableReservationPeriod.
 func (t *TableFiles) Reserve(table kv.Table) bool {
-	return t.updateIfDurable(table, func(file *tableFile) { file.reservationEnd = time.Now().Add(tableReservationPeriod) })
+	return t.updateIfDurable(
+		table,
+		func(file *tableFile) { file.reservationEnd = time.Now().Add(tableReservationPeriod) },
+	)
 }
 
 // Retain reports whether table is present, and if so keeps it for the log entry at

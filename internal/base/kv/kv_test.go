@@ -43,7 +43,11 @@ func FuzzBatch(f *testing.F) {
 func TestPrefixRangeContainsExactlyTheKeysWithThePrefix(t *testing.T) {
 	suffixes := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xfe, 0xff}), 0, 3)
 	rapid.Check(t, func(t *rapid.T) {
-		prefix, key := append([]byte{0xfe}, suffixes.Draw(t, "prefix")...), append([]byte{0xfe}, suffixes.Draw(t, "key")...)
+		prefix, key := append(
+			[]byte{0xfe},
+			suffixes.Draw(t, "prefix")...), append(
+			[]byte{0xfe},
+			suffixes.Draw(t, "key")...)
 		require.Equal(t, bytes.HasPrefix(key, prefix), kv.PrefixRange(prefix).Contains(key))
 	})
 }

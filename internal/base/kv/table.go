@@ -53,7 +53,10 @@ func (b Batch) Tables() (tables []Table) {
 
 // CompletesTable reports whether the batch ingests a table, or holds the last chunk of one.
 func (b Batch) CompletesTable() bool {
-	for operation := range b.All() {
+	for operation, err := range b.All() {
+		if err != nil {
+			break
+		}
 		switch operation.Kind {
 		case OperationIngestTable:
 			return true

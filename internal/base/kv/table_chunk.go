@@ -26,7 +26,10 @@ func (b *Batch) WriteTableChunk(chunk TableChunk) {
 		packed |= 1
 	}
 	header := binary.AppendUvarint(nil, packed)
-	*b = binary.AppendUvarint(appendString(append(*b, byte(OperationTableChunk)), chunk.Key), uint64(len(header)+len(chunk.Data)))
+	*b = binary.AppendUvarint(
+		appendString(append(*b, byte(OperationTableChunk)), chunk.Key),
+		uint64(len(header)+len(chunk.Data)),
+	)
 	*b = append(append(*b, header...), chunk.Data...)
 }
 

@@ -47,7 +47,10 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 		network := transporttest.NewNetwork()
 		for _, node := range r.Nodes() {
 			server := grpc.NewServer()
-			cellindexv1.RegisterBulkServiceServer(server, NewService(r.Map, func(routing.CellID) *cell.Cell { return r.On(node) }))
+			cellindexv1.RegisterBulkServiceServer(
+				server,
+				NewService(r.Map, func(routing.CellID) *cell.Cell { return r.On(node) }),
+			)
 			listener, err := network.Listen(node.Member().Address)
 			require.NoError(t, err)
 			go func() { _ = server.Serve(listener) }()
@@ -65,7 +68,10 @@ func (r *region) Map() *routing.Map                 { return r.routingMap }
 func (r *region) RefreshMap(context.Context) error  { return nil }
 func (r *region) Locate(_, _ string) routing.CellID { return 1 }
 
-func (r *region) GetBucket(_ context.Context, request *cellindexv1.GetBucketRequest) (*cellindexv1.GetBucketResponse, error) {
+func (r *region) GetBucket(
+	_ context.Context,
+	request *cellindexv1.GetBucketRequest,
+) (*cellindexv1.GetBucketResponse, error) {
 	return r.callCell(request).Response.GetGetBucket(), nil
 }
 
@@ -115,16 +121,19 @@ func interruptImport() error { return errInterrupted }
 func (r *region) requireVersions(name string, expectedCount int, afterPage ...func()) {
 	r.t.Helper()
 	count := 0
-	require.NoError(r.t, r.client.Export(r.t.Context(), account, name, func(page *cellindexv1.ExportBucketResponse) error {
-		for _, version := range page.Versions {
-			require.Equal(r.t, formatKey(count), version.Key)
-			count++
-		}
-		for _, run := range afterPage {
-			run()
-		}
-		return nil
-	}))
+	require.NoError(
+		r.t,
+		r.client.Export(r.t.Context(), account, name, func(page *cellindexv1.ExportBucketResponse) error {
+			for _, version := range page.Versions {
+				require.Equal(r.t, formatKey(count), version.Key)
+				count++
+			}
+			for _, run := range afterPage {
+				run()
+			}
+			return nil
+		}),
+	)
 	require.Equal(r.t, expectedCount, count)
 }
 
@@ -187,10 +196,13 @@ func TestImportWaitsForAMoveAndIsRefusedByAFullDisk(t *testing.T) {
 
 		move := ownership.Move{ID: "move", Span: routing.FullSpan, Source: 1, Destination: 2, Epoch: 2}
 		cancelTime := time.Now().Add(2 * outageTimeout)
-		require.NoError(t, r.FindLeader().RunAsLeader(t.Context(), func(ctx context.Context, leader *cell.Leader) error {
-			time.AfterFunc(time.Until(cancelTime), func() { leader.Cancel(move.ID, "test") })
-			return leader.StartMove(move).Wait(ctx)
-		}))
+		require.NoError(
+			t,
+			r.FindLeader().RunAsLeader(t.Context(), func(ctx context.Context, leader *cell.Leader) error {
+				time.AfterFunc(time.Until(cancelTime), func() { leader.Cancel(move.ID, "test") })
+				return leader.StartMove(move).Wait(ctx)
+			}),
+		)
 		_, err = r.importBucket(1, continueImport)
 		require.NoError(t, err)
 		require.False(t, time.Now().Before(cancelTime))
@@ -205,11 +217,17 @@ func TestSmallBucketsShareLogEntries(t *testing.T) {
 			sources = append(sources, newSource(fmt.Sprint("bucket-", i), sizeOfEach))
 		}
 		hasher := r.routingMap.Hasher()
-		slices.SortFunc(sources, func(a, b Source) int { return hasher.Key(account, a.Bucket).Compare(hasher.Key(account, b.Bucket)) })
+		slices.SortFunc(
+			sources,
+			func(a, b Source) int { return hasher.Key(account, a.Bucket).Compare(hasher.Key(account, b.Bucket)) },
+		)
 		leader := r.WaitForLeader().Replica()
 		earlierCount := leader.Status().Counters.EntriesProposed
 		r.client.batchSize = maxBatchSize / 2
-		require.NoError(t, r.client.Import(t.Context(), slices.Values(sources), func(*cellindexv1.ImportResult) error { return nil }))
+		require.NoError(
+			t,
+			r.client.Import(t.Context(), slices.Values(sources), func(*cellindexv1.ImportResult) error { return nil }),
+		)
 		require.Equal(t, earlierCount+2, leader.Status().Counters.EntriesProposed)
 		r.requireVersions(sources[0].Bucket, sizeOfEach)
 		r.requireVersions(sources[maxBatchBucketCount].Bucket, sizeOfEach)

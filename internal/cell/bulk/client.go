@@ -57,10 +57,15 @@ func (c *Client) callLeader(ctx context.Context, account, bucket string, call se
 	for answerTime := time.Now(); ; {
 		target := peer.TargetIn(c.router.Map(), c.router.Locate(account, bucket))
 		target.AttemptTimeout, target.MaxAttemptCount = attemptTimeout, len(target.Nodes)
-		_, err := peer.CallLeader(ctx, c.caller, target, func(ctx context.Context, node *grpc.ClientConn) (struct{}, error) {
-			return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
-		})
-		if status.Code(err) == codes.Unimplemented && !errors.Is(cellindexv1.AsError(err), cellindexv1.Error_NOT_IMPLEMENTED) {
+		_, err := peer.CallLeader(
+			ctx,
+			c.caller,
+			target,
+			func(ctx context.Context, node *grpc.ClientConn) (struct{}, error) {
+				return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
+			},
+		)
+		if status.Code(err) == codes.Unimplemented {
 			return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
 				"a node of %v cannot import or export; finish the upgrade first", target.Cell)
 		}
@@ -78,7 +83,12 @@ func (c *Client) callLeader(ctx context.Context, account, bucket string, call se
 			return cellindexv1.AsError(err)
 		}
 		if time.Since(answerTime) > outageTimeout {
-			return fmt.Errorf("%v has been unavailable for %v: %w", target.Cell, outageTimeout, cellindexv1.AsError(err))
+			return fmt.Errorf(
+				"%v has been unavailable for %v: %w",
+				target.Cell,
+				outageTimeout,
+				cellindexv1.AsError(err),
+			)
 		}
 		if !concurrent.Sleep(ctx, retryDelay) {
 			return context.Cause(ctx)

@@ -31,7 +31,11 @@ type Source struct {
 // Import creates the buckets of sources, which ascend by routing key. Small buckets share
 // tables and log entries. After each batch, report gets the result of each bucket in
 // it; it must check ImportResult.Error, and its own error ends the import.
-func (c *Client) Import(ctx context.Context, sources iter.Seq[Source], report func(*cellindexv1.ImportResult) error) error {
+func (c *Client) Import(
+	ctx context.Context,
+	sources iter.Seq[Source],
+	report func(*cellindexv1.ImportResult) error,
+) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	batches := make(chan []*cellindexv1.ImportSegment)
 	builder := &batchBuilder{batchSize: c.batchSize, output: batches}
@@ -158,7 +162,11 @@ func (b *batchBuilder) encodeVersion(version *cellindexv1.ObjectVersion) error {
 // addSegment attaches the encoded versions as unknown fields, which marshalling copies verbatim.
 func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 	segment := &cellindexv1.ImportSegment{
-		Account: source.Account, Bucket: source.Bucket, ImportId: source.ID, Versioning: source.Versioning, Offset: b.offset,
+		Account:    source.Account,
+		Bucket:     source.Bucket,
+		ImportId:   source.ID,
+		Versioning: source.Versioning,
+		Offset:     b.offset,
 	}
 	segment.ProtoReflect().SetUnknown(bytes.Clone(b.encoded))
 	b.segments, b.size, b.encoded = append(b.segments, segment), b.size+len(b.encoded), b.encoded[:0]

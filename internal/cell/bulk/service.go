@@ -84,7 +84,12 @@ func (s *Service) authorizeBucket(ctx context.Context, request bucketRequest) (r
 type leaderTask func(ctx context.Context, leader *cell.Leader, key routing.Key) error
 
 // runAsLeader runs task with one of slots.
-func (s *Service) runAsLeader(ctx context.Context, request bucketRequest, slots *semaphore.Weighted, task leaderTask) error {
+func (s *Service) runAsLeader(
+	ctx context.Context,
+	request bucketRequest,
+	slots *semaphore.Weighted,
+	task leaderTask,
+) error {
 	key, err := s.authorizeBucket(ctx, request)
 	if err != nil {
 		return err
@@ -118,7 +123,11 @@ func (s *Service) ExportBucket(
 	return s.runAsLeader(stream.Context(), request, s.exportSlots, task)
 }
 
-func sendVersions(ctx context.Context, export *index.BucketExport, stream cellindexv1.BulkService_ExportBucketServer) error {
+func sendVersions(
+	ctx context.Context,
+	export *index.BucketExport,
+	stream cellindexv1.BulkService_ExportBucketServer,
+) error {
 	var versions []*cellindexv1.ObjectVersion
 	size := 0
 	flush := func() error {
@@ -193,7 +202,10 @@ func (s *Service) addSegments(
 }
 
 // receiveSegment returns nil at the end of stream.
-func receiveSegment(ctx context.Context, stream cellindexv1.BulkService_ImportBatchServer) (*cellindexv1.ImportSegment, error) {
+func receiveSegment(
+	ctx context.Context,
+	stream cellindexv1.BulkService_ImportBatchServer,
+) (*cellindexv1.ImportSegment, error) {
 	segment := &cellindexv1.ImportSegment{}
 	err := waitForCaller(ctx, importIdleTimeout, func() error { return stream.RecvMsg(segment) })
 	switch {

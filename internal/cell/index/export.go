@@ -52,7 +52,10 @@ func (e *BucketExport) ScanVersions(visit func(*cellindexv1.ObjectVersion) error
 
 func (e *BucketExport) describeVersion(key string, source *version) (*cellindexv1.ObjectVersion, error) {
 	exported := &cellindexv1.ObjectVersion{
-		Key: key, VersionId: source.formatID(), LastModifiedMs: source.lastModifiedMs, DeleteMarker: source.isDeleteMarker,
+		Key:            key,
+		VersionId:      source.formatID(),
+		LastModifiedMs: source.lastModifiedMs,
+		DeleteMarker:   source.isDeleteMarker,
 	}
 	if source.isDeleteMarker {
 		return exported, nil

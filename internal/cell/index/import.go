@@ -24,7 +24,12 @@ type BucketImport struct {
 }
 
 // OpenImport begins or continues the import of segment, whose rows go to output.
-func OpenImport(view kv.Reader, scope Scope, segment *cellindexv1.ImportSegment, output RowWriter) (*BucketImport, error) {
+func OpenImport(
+	view kv.Reader,
+	scope Scope,
+	segment *cellindexv1.ImportSegment,
+	output RowWriter,
+) (*BucketImport, error) {
 	var bucket bucketReader
 	if err := bucket.load(view, scope.Key); err != nil {
 		return nil, err
@@ -48,7 +53,10 @@ func OpenImport(view kv.Reader, scope Scope, segment *cellindexv1.ImportSegment,
 
 // selectImport returns the stored record, and the one to which segment adds. They
 // differ if segment begins an import.
-func (b *bucketReader) selectImport(scope Scope, segment *cellindexv1.ImportSegment) (stored, next importRecord, _ error) {
+func (b *bucketReader) selectImport(
+	scope Scope,
+	segment *cellindexv1.ImportSegment,
+) (stored, next importRecord, _ error) {
 	stored, err := b.readImport()
 	if err == nil {
 		err = b.checkNames(segment.Account, segment.Bucket)
@@ -109,7 +117,11 @@ func (i *BucketImport) addVersion(view kv.Reader, imported *cellindexv1.ObjectVe
 		return err
 	}
 	if imported.Key == i.stored.cursorKey {
-		earlier := bucketReader{bucketRecord: bucketRecord{usage: i.stored.usage}, reader: view, routingKey: i.routingKey}
+		earlier := bucketReader{
+			bucketRecord: bucketRecord{usage: i.stored.usage},
+			reader:       view,
+			routingKey:   i.routingKey,
+		}
 		duplicate, err := earlier.findEntry(imported.Key, GetVersionID(imported))
 		if duplicate.found {
 			return newDuplicateVersionError(imported)
@@ -126,7 +138,10 @@ func (i *BucketImport) Close() *cellindexv1.ImportResult {
 	i.encoder.finishKey()
 	count := i.encoder.usage.countVersions()
 	return &cellindexv1.ImportResult{
-		Account: i.account, Bucket: i.name, VersionCount: count, AddedVersionCount: count - i.stored.usage.countVersions(),
+		Account:           i.account,
+		Bucket:            i.name,
+		VersionCount:      count,
+		AddedVersionCount: count - i.stored.usage.countVersions(),
 	}
 }
 
@@ -167,7 +182,11 @@ func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) err
 	}
 	stored, err := bucket.readImport()
 	if err == nil && (stored != i.stored || (stored.id == "" && bucket.generation != 0)) {
-		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "bucket %q changed during a batch of its import", i.name)
+		return cellindexv1.Errorf(
+			cellindexv1.Error_UNAVAILABLE,
+			"bucket %q changed during a batch of its import",
+			i.name,
+		)
 	}
 	return err
 }

@@ -45,10 +45,17 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 	next := entry{isLatest: imported.Key != e.cursorKey}
 	next.isNull, next.isDeleteMarker = id == nullVersionID, imported.DeleteMarker
 	if imported.Key < e.cursorKey {
-		return newInvalidArgument("key is %s, expected at least the preceding %s", quoteValue(imported.Key), quoteValue(e.cursorKey))
+		return newInvalidArgument(
+			"key is %s, expected at least the preceding %s",
+			quoteValue(imported.Key),
+			quoteValue(e.cursorKey),
+		)
 	}
 	if e.versioning == cellindexv1.Bucket_UNVERSIONED && NeedsVersioning(imported) {
-		return newInvalidArgument("key %s has a version ID or delete marker, but versioning is UNVERSIONED", quoteValue(imported.Key))
+		return newInvalidArgument(
+			"key %s has a version ID or delete marker, but versioning is UNVERSIONED",
+			quoteValue(imported.Key),
+		)
 	}
 	if next.isLatest {
 		e.finishKey()

@@ -105,9 +105,15 @@ func drawVersions(t *rapid.T) (versions []*pb.ObjectVersion) {
 				{Key: key, VersionId: id, DeleteMarker: true},
 				newMultipartVersion(key, id),
 				{
-					Key: key, VersionId: id, Size: 6 << 30, Etag: `"` + computeETag(id) + `"`, Location: []byte(key + id),
-					ContentType: "a/b", SystemMetadata: &pb.SystemMetadata{StorageClass: "GLACIER"},
-					UserMetadata: map[string]string{"name": id}, Tags: []*pb.Tag{{Key: "tag", Value: id}},
+					Key:            key,
+					VersionId:      id,
+					Size:           6 << 30,
+					Etag:           `"` + computeETag(id) + `"`,
+					Location:       []byte(key + id),
+					ContentType:    "a/b",
+					SystemMetadata: &pb.SystemMetadata{StorageClass: "GLACIER"},
+					UserMetadata:   map[string]string{"name": id},
+					Tags:           []*pb.Tag{{Key: "tag", Value: id}},
 				},
 			}).Draw(t, "version")
 			next.LastModifiedMs = rapid.Int64Range(1, 5).Draw(t, "time")
@@ -152,7 +158,11 @@ func TestImportedVersionsBehaveLikeWrittenOnes(t *testing.T) {
 
 // requireListedAfter lists one version at a time, and reads each by its ID.
 func (f *fixture) requireListedAfter(marker *pb.ObjectVersion, expected []*pb.ObjectVersion) {
-	request := &pb.ListObjectVersionsRequest{KeyMarker: marker.Key, VersionIdMarker: marker.VersionId, MaxKeys: new(int32(1))}
+	request := &pb.ListObjectVersionsRequest{
+		KeyMarker:       marker.Key,
+		VersionIdMarker: marker.VersionId,
+		MaxKeys:         new(int32(1)),
+	}
 	for _, next := range expected {
 		page := f.execute(request).GetListObjectVersions()
 		require.Equal(f.t, next.Key+"/"+next.VersionId, page.Versions[0].Key+"/"+page.Versions[0].VersionId)

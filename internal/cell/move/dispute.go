@@ -27,7 +27,10 @@ func (t *term) startDisputes(state *ownership.State) {
 func (t *term) resolveDisputes(peer routing.CellID) {
 	for pause := time.Duration(0); concurrent.Sleep(t.ctx, pause); pause = disputeRetryInterval {
 		state, changed := t.leader.Ownership()
-		disputes := slices.DeleteFunc(slices.Clone(state.Disputes), func(dispute ownership.Dispute) bool { return dispute.Peer != peer })
+		disputes := slices.DeleteFunc(
+			slices.Clone(state.Disputes),
+			func(dispute ownership.Dispute) bool { return dispute.Peer != peer },
+		)
 		if len(disputes) == 0 {
 			if concurrent.WaitForClose(t.ctx, changed) != nil {
 				return
@@ -35,7 +38,15 @@ func (t *term) resolveDisputes(peer routing.CellID) {
 		}
 		for _, dispute := range disputes {
 			if err := t.advanceDispute(dispute); err != nil && t.ctx.Err() == nil {
-				t.config.Logger.Warn("cannot resolve a disputed span yet", "cell", state.Cell, "span", dispute.Span, "error", err)
+				t.config.Logger.Warn(
+					"cannot resolve a disputed span yet",
+					"cell",
+					state.Cell,
+					"span",
+					dispute.Span,
+					"error",
+					err,
+				)
 			}
 		}
 	}
@@ -56,21 +67,43 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 	openMoves := peerState.ListOpenMoves(state.Cell, dispute)
 	if len(openMoves) == 0 {
 		if err = t.leader.Resolve(dispute, peerState).Wait(t.ctx); err == nil {
-			t.config.Logger.Info("resolved a disputed span", "cell", state.Cell, "span", dispute.Span, "peer", dispute.Peer)
+			t.config.Logger.Info(
+				"resolved a disputed span",
+				"cell",
+				state.Cell,
+				"span",
+				dispute.Span,
+				"peer",
+				dispute.Peer,
+			)
 		}
 		return err
 	}
-	request := &peerpb.RevokeMoveRequest{Cell: uint32(dispute.Peer), Move: openMoves[0].Proto(), Disputes: ownership.EncodeDisputes(state.Disputes)}
-	_, err = callLeader(t.ctx, t.config, dispute.Peer, func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.RevokeMoveResponse, error) {
-		return peer.RevokeMove(ctx, request)
-	})
+	request := &peerpb.RevokeMoveRequest{
+		Cell:     uint32(dispute.Peer),
+		Move:     openMoves[0].Proto(),
+		Disputes: ownership.EncodeDisputes(state.Disputes),
+	}
+	_, err = callLeader(
+		t.ctx,
+		t.config,
+		dispute.Peer,
+		func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.RevokeMoveResponse, error) {
+			return peer.RevokeMove(ctx, request)
+		},
+	)
 	return err
 }
 
 func (t *term) fetchOwnership(id routing.CellID) (*ownership.State, error) {
-	message, err := callLeader(t.ctx, t.config, id, func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
-		return peer.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(id)})
-	})
+	message, err := callLeader(
+		t.ctx,
+		t.config,
+		id,
+		func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
+			return peer.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(id)})
+		},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -90,22 +123,36 @@ func (s *Service) GetOwnership(ctx context.Context, request *peerpb.GetOwnership
 
 // AssignSpan implements peerpb.TransferServiceServer.
 func (s *Service) AssignSpan(ctx context.Context, request *peerpb.Assignment) (*peerpb.AssignSpanResponse, error) {
-	return handleAsLeader(ctx, s, request.Recipient, func(ctx context.Context, t *term) (*peerpb.AssignSpanResponse, error) {
-		assignment, err := ownership.ParseAssignment(request)
-		if err != nil {
-			return nil, err
-		}
-		return &peerpb.AssignSpanResponse{}, t.leader.Assign(assignment).Wait(ctx)
-	})
+	return handleAsLeader(
+		ctx,
+		s,
+		request.Recipient,
+		func(ctx context.Context, t *term) (*peerpb.AssignSpanResponse, error) {
+			assignment, err := ownership.ParseAssignment(request)
+			if err != nil {
+				return nil, err
+			}
+			return &peerpb.AssignSpanResponse{}, t.leader.Assign(assignment).Wait(ctx)
+		},
+	)
 }
 
 // RevokeMove implements peerpb.TransferServiceServer.
-func (s *Service) RevokeMove(ctx context.Context, request *peerpb.RevokeMoveRequest) (*peerpb.RevokeMoveResponse, error) {
-	return handle(ctx, s, request.Cell, request.Move, func(ctx context.Context, t *term, move ownership.Move) (*peerpb.RevokeMoveResponse, error) {
-		rivals, err := ownership.ParseDisputes(request.Disputes)
-		if err != nil {
-			return nil, err
-		}
-		return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
-	})
+func (s *Service) RevokeMove(
+	ctx context.Context,
+	request *peerpb.RevokeMoveRequest,
+) (*peerpb.RevokeMoveResponse, error) {
+	return handle(
+		ctx,
+		s,
+		request.Cell,
+		request.Move,
+		func(ctx context.Context, t *term, move ownership.Move) (*peerpb.RevokeMoveResponse, error) {
+			rivals, err := ownership.ParseDisputes(request.Disputes)
+			if err != nil {
+				return nil, err
+			}
+			return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
+		},
+	)
 }

@@ -87,15 +87,26 @@ func startRegion(t *testing.T) *region {
 }
 
 func newMove(span routing.Span, source routing.CellID, epoch routing.Epoch) ownership.Move {
-	return ownership.Move{ID: fmt.Sprint(span, "-", epoch), Span: span, Source: source, Destination: 3 - source, Epoch: epoch}
+	return ownership.Move{
+		ID:          fmt.Sprint(span, "-", epoch),
+		Span:        span,
+		Source:      source,
+		Destination: 3 - source,
+		Epoch:       epoch,
+	}
 }
 
 // reconcile does what the control cell does for a move.
 func (r *region) reconcile(move ownership.Move, cancelReason string) *peerpb.TransferStatus {
 	request := &peerpb.ReconcileMoveRequest{Move: move.Proto(), CancelReason: cancelReason}
-	actual, err := callLeader(r.t.Context(), r.config, move.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
-		return source.ReconcileMove(ctx, request)
-	})
+	actual, err := callLeader(
+		r.t.Context(),
+		r.config,
+		move.Source,
+		func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
+			return source.ReconcileMove(ctx, request)
+		},
+	)
 	require.NoError(r.t, err)
 	return actual
 }
@@ -140,7 +151,8 @@ func (h breakpointHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
 }
 
 func (h breakpointHandler) Handle(ctx context.Context, record slog.Record) error {
-	if stop := h.region.breakpoint.Load(); stop != nil && stop.message == record.Message && h.region.breakpoint.CompareAndSwap(stop, nil) {
+	if stop := h.region.breakpoint.Load(); stop != nil && stop.message == record.Message &&
+		h.region.breakpoint.CompareAndSwap(stop, nil) {
 		close(stop.reached)
 		select {
 		case <-stop.resumed:
@@ -152,14 +164,24 @@ func (h breakpointHandler) Handle(ctx context.Context, record slog.Record) error
 
 var errPartitioned = status.Error(codes.Unavailable, "the cells are partitioned")
 
-func (r *region) interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (r *region) interceptCall(
+	ctx context.Context,
+	request any,
+	info *grpc.UnaryServerInfo,
+	handler grpc.UnaryHandler,
+) (any, error) {
 	if r.isPartitioned.Load() && info.FullMethod != peerpb.TransferService_ReconcileMove_FullMethodName {
 		return nil, errPartitioned
 	}
 	return handler(ctx, request)
 }
 
-func (r *region) interceptStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+func (r *region) interceptStream(
+	service any,
+	stream grpc.ServerStream,
+	_ *grpc.StreamServerInfo,
+	handler grpc.StreamHandler,
+) error {
 	return handler(service, interceptedStream{stream, r})
 }
 
@@ -174,7 +196,8 @@ func (s interceptedStream) RecvMsg(message any) error {
 	for err == nil && s.region.isPartitioned.Load() {
 		err = s.ServerStream.RecvMsg(message)
 	}
-	if inspect, batch := s.region.inspectBatch.Load(), message.(*peerpb.TransferRequest).GetBatch(); inspect != nil && batch != nil {
+	if inspect, batch := s.region.inspectBatch.Load(), message.(*peerpb.TransferRequest).GetBatch(); inspect != nil &&
+		batch != nil {
 		(*inspect)(batch)
 	}
 	return err

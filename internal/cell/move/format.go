@@ -33,16 +33,27 @@ func (s *source) checkDestinationFormats(ctx context.Context) error {
 		return errNoRoutingMap
 	}
 	nodes := routingMap.CellNodes(s.move.Destination)
-	reports := peer.CallAll(ctx, s.config.Pool, nodes, callAttemptTimeout, func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
-		return peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
-	})
+	reports := peer.CallAll(
+		ctx,
+		s.config.Pool,
+		nodes,
+		callAttemptTimeout,
+		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
+			return peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
+		},
+	)
 	for _, node := range nodes {
 		if err := CheckFormat(peerpb.CurrentProtocol, reports[node.Name]); err != nil {
 			return err
 		}
 	}
 	if 2*len(reports) < len(nodes) {
-		return fmt.Errorf("%d of the %d nodes of %v have reported their move format, expected at least half", len(reports), len(nodes), s.move.Destination)
+		return fmt.Errorf(
+			"%d of the %d nodes of %v have reported their move format, expected at least half",
+			len(reports),
+			len(nodes),
+			s.move.Destination,
+		)
 	}
 	return nil
 }

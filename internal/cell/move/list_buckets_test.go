@@ -26,9 +26,15 @@ func listBuckets(t *testing.T, owner *celltest.Cell) cell.Result {
 
 func createListedBucket(t *testing.T, owner *celltest.Cell, number int, deadline time.Duration) {
 	request := &cellindexv1.CreateBucketRequest{
-		Account: listedAccount, Bucket: fmt.Sprint("bucket-", number), RequestId: rand.Text(), CommitDeadline: int64(deadline),
+		Account:        listedAccount,
+		Bucket:         fmt.Sprint("bucket-", number),
+		RequestId:      rand.Text(),
+		CommitDeadline: int64(deadline),
 	}
-	require.Nil(t, owner.Do(cell.Call{Request: request.Envelope(), Key: routing.Key{byte(number), byte(number >> 8)}}).Error)
+	require.Nil(
+		t,
+		owner.Do(cell.Call{Request: request.Envelope(), Key: routing.Key{byte(number), byte(number >> 8)}}).Error,
+	)
 }
 
 func TestListBucketsIncludesBucketCreatedWhileTheSpanWasInAnotherCell(t *testing.T) {

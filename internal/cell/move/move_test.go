@@ -116,7 +116,10 @@ func TestConcurrentMovesThenOneWideMoveBack(t *testing.T) {
 		for _, span := range spans {
 			r.requireOutcome(newMove(span, 1, 2), peerpb.TransferStatus_FINISHED)
 		}
-		r.requireOutcome(newMove(routing.Span{First: spans[1].First, Last: spans[2].Last}, 2, 3), peerpb.TransferStatus_FINISHED)
+		r.requireOutcome(
+			newMove(routing.Span{First: spans[1].First, Last: spans[2].Last}, 2, 3),
+			peerpb.TransferStatus_FINISHED,
+		)
 		for i, expectedOwner := range []routing.CellID{2, 1, 1} {
 			writers[i].finish(expectedOwner)
 		}
@@ -191,7 +194,11 @@ func TestCorruptJournaledWriteCancelsTheCopy(t *testing.T) {
 			batch.Changes = bytes.ReplaceAll(batch.Changes, []byte("etag"), []byte("ETAG"))
 		}))
 		w := r.startWriter(bucketKey)
-		require.Contains(t, r.requireOutcome(withSlowCopy(bucketMove), peerpb.TransferStatus_CANCELED), "the digest of keys written at")
+		require.Contains(
+			t,
+			r.requireOutcome(withSlowCopy(bucketMove), peerpb.TransferStatus_CANCELED),
+			"the digest of keys written at",
+		)
 		r.waitUntilNoMoveRemains()
 		w.finish(1)
 	})
@@ -226,7 +233,11 @@ func TestDamagedJournaledWriteCancelsTheCutover(t *testing.T) {
 				r.rewriteJournaledObjects(rewrite)
 				time.Sleep(200 * time.Millisecond)
 				resume()
-				require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), "the digest of keys written at")
+				require.Contains(
+					t,
+					r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED),
+					"the digest of keys written at",
+				)
 				w.finish(1)
 			})
 		})
@@ -247,7 +258,11 @@ func TestDamagedJournaledWriteCancelsTheCutover(t *testing.T) {
 				r.breakpoint.Store(secondFence)
 				r.inspectBatch.Store(nil)
 				require.True(t, r.isPartitioned.Swap(false))
-				require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), "the digest of keys written at")
+				require.Contains(
+					t,
+					r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED),
+					"the digest of keys written at",
+				)
 				require.Same(t, secondFence, r.breakpoint.Load(), "the source fenced again")
 				w.stop()
 				require.NoError(t, <-w.result)

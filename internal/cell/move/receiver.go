@@ -117,7 +117,9 @@ func (r *receiver) acknowledgeBatch(result error) error {
 			return err
 		}
 	}
-	return r.stream.Send(&peerpb.TransferResponse{Body: &peerpb.TransferResponse_Committed{Committed: applied.progress}})
+	return r.stream.Send(
+		&peerpb.TransferResponse{Body: &peerpb.TransferResponse_Committed{Committed: applied.progress}},
+	)
 }
 
 type digestResult struct {
@@ -141,7 +143,11 @@ func (r *receiver) startDigest(request *peerpb.TransferDigestRequest) error {
 	r.leader.Go(&r.tasks, func() {
 		defer view.Close()
 		digest, err := view.ComputeDigest(cell.DigestScope{
-			StartCursor: string(request.GetStartCursor()), EndCursor: expected.Cursor, JournaledKeys: request.GetJournaledKeys(),
+			StartCursor: string(
+				request.GetStartCursor(),
+			),
+			EndCursor:     expected.Cursor,
+			JournaledKeys: request.GetJournaledKeys(),
 		})
 		result <- digestResult{digest, err}
 	})

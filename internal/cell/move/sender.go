@@ -63,9 +63,23 @@ func (s *source) transfer(ctx context.Context) error {
 		return fmt.Errorf("open a stream to %v: %w", s.move.Destination, err)
 	}
 	defer stream.close(nil)
-	s.logger.InfoContext(ctx, "move is copying", "span", s.move.Span, "destination", s.move.Destination, "copied_key_count", stream.committed.CopiedKeyCount)
+	s.logger.InfoContext(
+		ctx,
+		"move is copying",
+		"span",
+		s.move.Span,
+		"destination",
+		s.move.Destination,
+		"copied_key_count",
+		stream.committed.CopiedKeyCount,
+	)
 
-	attempt := &sender{source: s, stream: stream, limiter: newLimiter(s.move.BytesPerSecond), checkpointTime: time.Now()}
+	attempt := &sender{
+		source:         s,
+		stream:         stream,
+		limiter:        newLimiter(s.move.BytesPerSecond),
+		checkpointTime: time.Now(),
+	}
 	attempt.verifier = verifier{stream: stream, verified: checkpoint, requested: checkpoint}
 	if err := attempt.copyAndVerify(); err != nil {
 		return err
@@ -113,7 +127,13 @@ func (s *sender) catchUp() error {
 			return nil
 		}
 		if roundCount >= 8*maxCatchUpRoundCount {
-			return fmt.Errorf("%w: the lag is %v after %d rounds, expected at most %v", errNotConverging, lag, roundCount, maxLag)
+			return fmt.Errorf(
+				"%w: the lag is %v after %d rounds, expected at most %v",
+				errNotConverging,
+				lag,
+				roundCount,
+				maxLag,
+			)
 		}
 	}
 }

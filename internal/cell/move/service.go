@@ -51,7 +51,13 @@ func NewService(config Config) *Service {
 // Lead runs the moves of leader's cell until ctx ends. It is a cell.Config.Lead.
 func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	state, _ := leader.Ownership()
-	t := &term{ctx: ctx, config: s.config, leader: leader, workers: map[ownership.Move]*worker{}, disputePeers: map[routing.CellID]bool{}}
+	t := &term{
+		ctx:          ctx,
+		config:       s.config,
+		leader:       leader,
+		workers:      map[ownership.Move]*worker{},
+		disputePeers: map[routing.CellID]bool{},
+	}
 	s.mutex.Lock()
 	s.terms[state.Cell] = t
 	s.mutex.Unlock()
@@ -73,15 +79,29 @@ func handle[Response any](
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return handleAsLeader(ctx, s, cellID, func(ctx context.Context, t *term) (*Response, error) { return handler(ctx, t, move) })
+	return handleAsLeader(
+		ctx,
+		s,
+		cellID,
+		func(ctx context.Context, t *term) (*Response, error) { return handler(ctx, t, move) },
+	)
 }
 
 // handleAsLeader runs an RPC on the leader of cellID. The context of handler also
 // ends with the term.
-func handleAsLeader[Response any](ctx context.Context, s *Service, cellID uint32, handler func(context.Context, *term) (*Response, error)) (*Response, error) {
+func handleAsLeader[Response any](
+	ctx context.Context,
+	s *Service,
+	cellID uint32,
+	handler func(context.Context, *term) (*Response, error),
+) (*Response, error) {
 	t := s.acquireTerm(routing.CellID(cellID))
 	if t == nil {
-		return nil, cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node does not lead %v", routing.CellID(cellID))
+		return nil, cellindexv1.Errorf(
+			cellindexv1.Error_NOT_LEADER,
+			"the node does not lead %v",
+			routing.CellID(cellID),
+		)
 	}
 	defer t.tasks.Done()
 	ctx, cancel := context.WithCancel(ctx)
@@ -128,7 +148,12 @@ func callLeader[Response any](
 	target.AttemptTimeout = callAttemptTimeout
 	ctx, cancel := context.WithTimeout(ctx, 5*callAttemptTimeout)
 	defer cancel()
-	return peer.CallLeader(ctx, config.Caller, target, func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
-		return call(ctx, peerpb.NewTransferServiceClient(connection))
-	})
+	return peer.CallLeader(
+		ctx,
+		config.Caller,
+		target,
+		func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
+			return call(ctx, peerpb.NewTransferServiceClient(connection))
+		},
+	)
 }

@@ -79,9 +79,14 @@ func (s *source) runAttempt(ctx context.Context) error {
 		}
 	}
 	request := &peerpb.ActivateMoveRequest{Move: s.move.Proto(), Proof: s.getOutgoing().Proof}
-	_, err := callLeader(ctx, s.config, s.move.Destination, func(ctx context.Context, destination peerpb.TransferServiceClient) (*peerpb.ActivateMoveResponse, error) {
-		return destination.ActivateMove(ctx, request)
-	})
+	_, err := callLeader(
+		ctx,
+		s.config,
+		s.move.Destination,
+		func(ctx context.Context, destination peerpb.TransferServiceClient) (*peerpb.ActivateMoveResponse, error) {
+			return destination.ActivateMove(ctx, request)
+		},
+	)
 	if err != nil {
 		return fmt.Errorf("activate the span in %v: %w", s.move.Destination, err)
 	}
@@ -92,7 +97,10 @@ func (s *source) runAttempt(ctx context.Context) error {
 // cancelIfPermanent cancels the move if another attempt would not overcome failure.
 func (s *source) cancelIfPermanent(ctx context.Context, failure error) error {
 	switch {
-	case errors.Is(failure, errDigestMismatch), errors.Is(failure, errFormatMismatch), errors.Is(failure, errNotConverging), errors.Is(failure, cell.ErrCopyRegressed):
+	case errors.Is(failure, errDigestMismatch),
+		errors.Is(failure, errFormatMismatch),
+		errors.Is(failure, errNotConverging),
+		errors.Is(failure, cell.ErrCopyRegressed):
 	case cellindexv1.AsError(failure).Reason == cellindexv1.Error_DISK_FULL:
 		failure = cellindexv1.AsError(failure)
 	case time.Since(s.progressTime) > stallTimeout:

@@ -52,7 +52,8 @@ func (s *stager) run(ctx context.Context, request *peerpb.TransferRequest, later
 	for ctx.Err() == nil {
 		isComplete := s.joinChunks(request.GetBatch())
 		if isComplete && slots.Acquire(ctx, 1) == nil {
-			current, predecessorDone, done := &stagedRequest{TransferRequest: request}, previousDone, make(chan struct{})
+			current := &stagedRequest{TransferRequest: request}
+			predecessorDone, done := previousDone, make(chan struct{})
 			previousDone = done
 			s.leader.Go(&s.tasks, func() {
 				defer slots.Release(1)
@@ -88,7 +89,11 @@ func (s *stager) joinChunks(batch *peerpb.TransferBatch) (isComplete bool) {
 	return true
 }
 
-func (s *stager) stageRequest(ctx context.Context, request *stagedRequest, predecessorDone <-chan struct{}) (err error) {
+func (s *stager) stageRequest(
+	ctx context.Context,
+	request *stagedRequest,
+	predecessorDone <-chan struct{},
+) (err error) {
 	if batch := request.GetBatch(); batch != nil {
 		request.staged, err = s.stageBatch(ctx, batch)
 	}

@@ -36,10 +36,15 @@ type stream struct {
 func openStream(ctx context.Context, config Config, move ownership.Move) (*stream, error) {
 	s := &stream{move: move.Proto()}
 	var leader peerpb.TransferServiceClient
-	progress, err := callLeader(ctx, config, move.Destination, func(ctx context.Context, node peerpb.TransferServiceClient) (*peerpb.MoveProgress, error) {
-		leader = node
-		return node.AcceptMove(ctx, s.move)
-	})
+	progress, err := callLeader(
+		ctx,
+		config,
+		move.Destination,
+		func(ctx context.Context, node peerpb.TransferServiceClient) (*peerpb.MoveProgress, error) {
+			leader = node
+			return node.AcceptMove(ctx, s.move)
+		},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +73,11 @@ func (s *stream) sendBatch(batch cell.Batch) error {
 		s.inFlightCount++
 	}
 	return s.send(&peerpb.TransferRequest{Body: &peerpb.TransferRequest_Batch{Batch: &peerpb.TransferBatch{
-		From: batch.From.Proto(), To: batch.To.Proto(), SourceTime: int64(batch.SourceTime), Changes: batch.Changes, TableChunk: batch.TableChunk,
+		From:              batch.From.Proto(),
+		To:                batch.To.Proto(),
+		SourceTime:        int64(batch.SourceTime),
+		Changes:           batch.Changes,
+		TableChunk:        batch.TableChunk,
 		SourceIncarnation: uint64(batch.SourceIncarnation),
 	}}})
 }
@@ -138,7 +147,11 @@ func (s *stream) receiveResponse() (*peerpb.TransferResponse, error) {
 
 // receiveAll turns the Recv method of a gRPC stream into a channel. It passes the
 // error that ends the stream to cancel, which must end ctx.
-func receiveAll[Message any](ctx context.Context, cancel context.CancelCauseFunc, receive func() (*Message, error)) <-chan *Message {
+func receiveAll[Message any](
+	ctx context.Context,
+	cancel context.CancelCauseFunc,
+	receive func() (*Message, error),
+) <-chan *Message {
 	messages := make(chan *Message, maxBatchesInFlight)
 	go func() {
 		for {

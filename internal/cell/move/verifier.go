@@ -56,7 +56,11 @@ func (v *verifier) requestDigests(view cell.MoveView, copied *cell.Digest) error
 		if err != nil {
 			return err
 		}
-		return v.requestDigest(scope, digest, fmt.Sprintf("keys written at sequences %d to %d", v.requested.Sequence+1, sent.Sequence))
+		return v.requestDigest(
+			scope,
+			digest,
+			fmt.Sprintf("keys written at sequences %d to %d", v.requested.Sequence+1, sent.Sequence),
+		)
 	})
 	scope := cell.DigestScope{StartCursor: v.requested.Cursor, EndCursor: sent.Cursor}
 	completesCopy := sent.Cursor == ownership.EndCursor && v.requested.Cursor != ownership.EndCursor
@@ -82,13 +86,21 @@ func (v *verifier) requestDigest(scope cell.DigestScope, expected *cell.Digest, 
 // compareDigests waits until at most maxPendingCount are unanswered, and compares the others.
 func (v *verifier) compareDigests(maxPendingCount int) error {
 	stream := v.stream
-	if err := stream.receiveUntil(func() bool { return len(v.pending)-len(stream.digests) <= maxPendingCount }); err != nil {
+	if err := stream.receiveUntil(
+		func() bool { return len(v.pending)-len(stream.digests) <= maxPendingCount },
+	); err != nil {
 		return err
 	}
 	for ; len(v.pending) > 0 && len(stream.digests) > 0; v.pending, stream.digests = v.pending[1:], stream.digests[1:] {
 		oldest, actual := v.pending[0], stream.digests[0]
 		if actual != oldest.expected {
-			return fmt.Errorf("%w: the digest of %s is %016x, expected %016x", errDigestMismatch, oldest.description, actual, oldest.expected)
+			return fmt.Errorf(
+				"%w: the digest of %s is %016x, expected %016x",
+				errDigestMismatch,
+				oldest.description,
+				actual,
+				oldest.expected,
+			)
 		}
 		v.verified = oldest.progress
 	}

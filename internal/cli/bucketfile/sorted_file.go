@@ -70,7 +70,11 @@ func (f *SortedFile) checkHistories(ctx context.Context) error {
 			return newConflictError(current.number, other, fmt.Sprintf("version %q of key %q", id, current.Key))
 		}
 		if current.IsLatest {
-			return newConflictError(current.number, newest.number, fmt.Sprintf("the latest version of key %q", current.Key))
+			return newConflictError(
+				current.number,
+				newest.number,
+				fmt.Sprintf("the latest version of key %q", current.Key),
+			)
 		}
 		lineNumbers[id] = current.number
 	}
@@ -81,7 +85,12 @@ func (f *SortedFile) checkHistories(ctx context.Context) error {
 }
 
 func newConflictError(lineNumber, otherNumber int64, subject string) error {
-	return fmt.Errorf("line %d: %s is already in line %d", max(lineNumber, otherNumber), subject, min(lineNumber, otherNumber))
+	return fmt.Errorf(
+		"line %d: %s is already in line %d",
+		max(lineNumber, otherNumber),
+		subject,
+		min(lineNumber, otherNumber),
+	)
 }
 
 // Versions is an iterator over the versions, by key and then newest first.

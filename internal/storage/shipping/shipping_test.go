@@ -40,7 +40,11 @@ func newFixture(t *testing.T, size int) *fixture {
 	t.Cleanup(f.Close)
 	rand.Read(f.content)
 	f.file = File{Name: "table", Size: int64(size), Checksum: ComputeChecksum(f.content)}
-	share := Share{Directory: t.TempDir(), BypassPageCache: true, ReportDamage: func(err error) { f.damageReports <- err }}
+	share := Share{
+		Directory:       t.TempDir(),
+		BypassPageCache: true,
+		ReportDamage:    func(err error) { f.damageReports <- err },
+	}
 	require.NoError(t, WriteFile(t.Context(), vfs.Default, filepath.Join(share.Directory, f.file.Name), f.content))
 	t.Cleanup(f.Share(shareName, share))
 

@@ -35,7 +35,13 @@ func Preload(ctx context.Context, target Target, dataset *workload.Dataset, shar
 	return putChunks(ctx, target, dataset, listChunks(dataset, share, chunkSize), progress)
 }
 
-func putChunks(ctx context.Context, target Target, dataset *workload.Dataset, chunks []chunk, progress ProgressFunc) error {
+func putChunks(
+	ctx context.Context,
+	target Target,
+	dataset *workload.Dataset,
+	chunks []chunk,
+	progress ProgressFunc,
+) error {
 	for _, newRequest := range []func(*workload.Bucket) *cellindexv1.Request{newCreateBucketRequest, newVersioningRequest} {
 		if err := runCalls(ctx, target, iterateBucketCalls(dataset, chunks, newRequest)); err != nil {
 			return err
@@ -79,7 +85,11 @@ func checkSetupCall(_ *cellindexv1.Response, err error) error {
 }
 
 // iterateBucketCalls yields the non-nil request of each bucket in the sorted chunks.
-func iterateBucketCalls(dataset *workload.Dataset, chunks []chunk, newRequest func(*workload.Bucket) *cellindexv1.Request) iter.Seq[workload.Call] {
+func iterateBucketCalls(
+	dataset *workload.Dataset,
+	chunks []chunk,
+	newRequest func(*workload.Bucket) *cellindexv1.Request,
+) iter.Seq[workload.Call] {
 	return func(yield func(workload.Call) bool) {
 		for i, current := range chunks {
 			if i > 0 && chunks[i-1].bucketIndex == current.bucketIndex {
@@ -125,7 +135,13 @@ func iterateChunks(chunks []chunk, progress ProgressFunc) iter.Seq[chunk] {
 }
 
 // runObjectCalls makes one call per object.
-func runObjectCalls(ctx context.Context, target Target, chunks []chunk, progress ProgressFunc, newCall func(int, uint64) workload.Call) error {
+func runObjectCalls(
+	ctx context.Context,
+	target Target,
+	chunks []chunk,
+	progress ProgressFunc,
+	newCall func(int, uint64) workload.Call,
+) error {
 	err := runCalls(ctx, target, func(yield func(workload.Call) bool) {
 		for current := range iterateChunks(chunks, progress) {
 			for objectIndex := current.first; objectIndex < current.end; objectIndex++ {
