@@ -64,7 +64,7 @@ func listExpectedRoles(method protoreflect.MethodDescriptor) []security.Role {
 		return []security.Role{security.RoleNode}
 	case service.Name() == "RoutingService":
 		return security.Roles
-	case service.Name() == "IndexService":
+	case service.Name() == "IndexService" || service.Name() == "BulkService":
 		return []security.Role{security.RoleNode, security.RoleFrontend, security.RoleOperator}
 	case slices.Contains([]protoreflect.Name{"GetStatus", "ListOperations", "PlanMaintenance", "GetMove", "ListMoves"}, method.Name()):
 		return []security.Role{security.RoleNode, security.RoleOperator, security.RoleViewer}
