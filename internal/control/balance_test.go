@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -80,7 +81,7 @@ func TestLeadersLeaveAMachineThatAnotherProcessSaturatesUnlessPaused(t *testing.
 		require.Greater(t, r.getMaxDemand(), 1.0)
 
 		r.updateAutomation(&cellindexv1.Automation{Paused: new(false)})
-		r.countActions(3 * time.Second)
+		r.countActions(10 * time.Second)
 		require.Less(t, r.getMaxDemand(), 0.95)
 		r.requireNoOscillation()
 	})
@@ -100,6 +101,42 @@ func TestReplicasOfAHotCellMoveToTheStrongestNodes(t *testing.T) {
 		r.StopNodes(r.ListNodeNames(r.DescribeNode(r.ListCells()[1].Leader).Rack)...)
 		r.countActions(time.Second)
 		require.Less(t, r.getMaxDemand(), 1.0)
+	})
+}
+
+func TestIntermittentLoadOnMachinesWithFlatUtilizationCausesFewActions(t *testing.T) {
+	runInRegion(t, quarterTopology, func(t *testing.T, r *testRegion) {
+		r.startLoad(0)
+		random, before := rand.New(rand.NewPCG(1, 1)), r.Statistics()
+		for range 14 {
+			for _, name := range r.ListNodeNames() {
+				stolenFraction := 0.3 * random.Float64()
+				r.SetMachine(controltest.Machine{CoreCount: 4, CoreSpeed: 1 - stolenFraction, Concavity: 0.6}, name)
+			}
+			for index := range r.cellCount {
+				r.SetCallRate(routing.CellID(index+1), 500+5000/float64(index+1))
+			}
+			r.countActions(11 * time.Second)
+			for index := range r.cellCount {
+				r.SetCallRate(routing.CellID(index+1), 0)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		require.LessOrEqual(t, r.Statistics().TransferCount-before.TransferCount, r.cellCount/4)
+		require.Equal(t, before.CopyCount, r.Statistics().CopyCount)
+	})
+}
+
+func TestNodeThatDeclinesLeadershipReceivesNone(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 3, rackCount: 3, cellCount: 6}, func(t *testing.T, r *testRegion) {
+		isLedByNode := func(cell controltest.CellState) bool { return cell.Leader == "node-03" }
+		r.SetMachine(controltest.Machine{DeclinesLeadership: true}, "node-03")
+		r.requireAccepted(maintenance, "node-03")
+		r.releaseNodes(maintenance, "node-03")
+		time.Sleep(time.Minute)
+		require.Empty(t, r.listCells(isLedByNode))
+		r.SetMachine(controltest.Machine{}, "node-03")
+		r.waitUntil("the node leads", func() bool { return len(r.listCells(isLedByNode)) > 0 })
 	})
 }
 

@@ -19,10 +19,14 @@ const (
 	// maxCellUtilization is the share of its strongest node that one cell may use. The
 	// rest is for the node's other replicas, and for the leaders that it may inherit.
 	maxCellUtilization = 0.6
+	// A cell may always have minLoadSkew times the work of the median cell, since moving buckets
+	// cannot help a region that is overloaded everywhere.
+	minLoadSkew = 3
 	// overloadPeriod keeps a burst from causing a move. It restarts after each move of a cell.
-	overloadPeriod = 10 * time.Second
+	overloadPeriod = 5 * time.Second
 	// A cell that stays overloaded waits up to maxSourceDelay between moves, which also
 	// lets its periodic count of records reflect the last one.
+	minSourceDelay = 15 * time.Second
 	maxSourceDelay = 2 * time.Minute
 	// bucketCooldown keeps a bucket whose load varies from moving back and forth.
 	bucketCooldown = time.Hour
@@ -42,13 +46,17 @@ type bucketBalancer struct {
 }
 
 func newBucketBalancer(region *region, mover *mover, resizer *resizer) *bucketBalancer {
-	sourceCells := newBackoff[routing.CellID](overloadPeriod, maxSourceDelay)
+	sourceCells := newBackoff[routing.CellID](minSourceDelay, maxSourceDelay)
 	return &bucketBalancer{region: region, mover: mover, resizer: resizer, sourceCells: sourceCells}
 }
 
 func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
 	var overloaded []routing.CellID
 	for _, cell := range b.describeIdleCells() {
+		// A move costs too much to rest on a prediction alone.
+		if !b.costs.IsSaturated(b.findCell(cell.ID).Status.Leader) {
+			cell.Usage[balancer.Cores] = 0
+		}
 		if cell.IsOverloaded() {
 			overloaded = append(overloaded, cell.ID)
 		}
@@ -111,6 +119,7 @@ func describeUsage(r *region, cell *status.Cell) balancer.Cell {
 			balancer.Records:        float64(report.GetContents().GetRecordCount()),
 		},
 		Limits: balancer.Usage{
+			balancer.Cores:          minLoadSkew * r.costs.GetMedianCellWork(),
 			balancer.CallsPerSecond: math.Inf(1),
 			balancer.Records:        float64(r.state.Automation.MaxCellRecordCount),
 		},

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/placement"
@@ -18,7 +19,7 @@ const (
 	// cells are spread by number and do not follow small changes in their load.
 	idleLeaderWork = 0.03
 	// These bound the backoff of a transferred cell, and of a node that a cell has refused.
-	minTransferDelay = 5 * time.Second
+	minTransferDelay = 20 * time.Second
 	maxTransferDelay = 5 * time.Minute
 	// minLeaderUptime keeps leaders off a node that restarts repeatedly, or to which
 	// clients may not have reconnected after a partition.
@@ -32,8 +33,7 @@ const (
 type leaderBalancer struct {
 	*region
 	transferredCells backoff[routing.CellID]
-	// refusedNodes are the destinations of failed transfers. A cell measures what the
-	// reports do not show, such as a slow network or disk.
+	// refusedNodes are the destinations of failed transfers.
 	refusedNodes backoff[string]
 }
 
@@ -41,7 +41,7 @@ func newLeaderBalancer(region *region) *leaderBalancer {
 	return &leaderBalancer{
 		region:           region,
 		transferredCells: newBackoff[routing.CellID](minTransferDelay, maxTransferDelay),
-		refusedNodes:     newBackoff[string](2*minTransferDelay, maxTransferDelay),
+		refusedNodes:     newBackoff[string](minTransferDelay, maxTransferDelay),
 	}
 }
 
@@ -150,9 +150,17 @@ func (b *leaderBalancer) listCandidates(cell *status.Cell, reserved reservations
 		uptime := time.Duration(b.reports[member.Node].GetProcess().GetUptimeSeconds()) * time.Second
 		uptime = min(uptime, time.Since(b.failures.lastUnreachableAt[member.Node]))
 		isAvailable := member.Voter && reserved.explainUnavailable(member) == ""
-		if isAvailable && uptime >= minUptime && !b.refusedNodes.isDelayed(member.Node) {
+		isSlow := cell.FindProgress(member.Id).GetSlow() || declinesLeadership(b.reports[member.Node])
+		if isAvailable && !isSlow && uptime >= minUptime && !b.refusedNodes.isDelayed(member.Node) {
 			nodes = append(nodes, member.Node)
 		}
 	}
 	return subtract(nodes, b.state.ExcludedNodes)
+}
+
+// declinesLeadership reports whether any cell has recently left the node for being slow.
+func declinesLeadership(node *peerpb.NodeReport) bool {
+	return slices.ContainsFunc(node.GetReplicas(), func(replica *peerpb.ReplicaReport) bool {
+		return replica.Status.GetDeclinesLeadership()
+	})
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,9 @@ const (
 	// lostLearnerTimeout is how long a replacement waits for an unreachable destination.
 	lostLearnerTimeout = 10 * time.Second
 	// nodeOverloadPeriod gives leadership transfers and bucket moves, which are cheaper, the time to end an overload.
-	nodeOverloadPeriod = 15 * time.Second
+	nodeOverloadPeriod = 10 * time.Second
+	// weakFollowerFactor is above the difference between machines with equal numbers of cores.
+	weakFollowerFactor = 3
 	// Copies for load add to it, so they start only below one running copy per nodesPerLoadCopy nodes.
 	nodesPerLoadCopy = 16
 	// These bound the backoff of a cell whose replica has moved for load.
@@ -56,7 +59,7 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 			r.pendingRepairCount++
 		}
 	}
-	overloaded := r.overloadedNodes.filterSustained(round.planner.dataLayout.ListOverloadedNodes(), nodeOverloadPeriod)
+	overloaded := r.overloadedNodes.filterSustained(round.listOverloadedNodes(), nodeOverloadPeriod)
 	if r.isPaused() {
 		return nil
 	}
@@ -139,6 +142,23 @@ func (r *replacementRound) moveControlCellOffDataNodes() {
 			return
 		}
 	}
+}
+
+// listOverloadedNodes requires evidence besides the prediction, because a copy disturbs
+// calls: the node is saturated, or far too weak to take over a busy cell from its leader.
+func (r *replacementRound) listOverloadedNodes() []string {
+	isTooWeak := map[string]bool{}
+	for _, cell := range r.listDataCells() {
+		work, leaderCost := r.costs.GetCellWork(cell.ID).Total(), r.costs.GetNodeCost(cell.Status.Leader)
+		for _, voter := range cell.Status.Voters {
+			if cost := r.costs.GetNodeCost(voter); cost*work > 1 && cost > weakFollowerFactor*leaderCost {
+				isTooWeak[voter] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(r.planner.dataLayout.ListOverloadedNodes(), func(node string) bool {
+		return !r.costs.IsSaturated(node) && !isTooWeak[node]
+	})
 }
 
 // reduceLoad moves at most one replica off each of the overloaded nodes.

@@ -13,15 +13,15 @@ import (
 
 const (
 	// Averages rise quickly to end an overload, and fall slowly so that its cause does not return.
-	riseTime = 3 * time.Second
-	fallTime = 15 * time.Second
+	riseTime = 5 * time.Second
+	fallTime = 30 * time.Second
 	// costTolerance is the factor by which a machine's cost must change before decisions see it.
 	costTolerance = 1.2
 	// A machine's utilization corrects its cost by at most these factors. The lower one is
 	// close to 1, since a saturated machine looks efficient only because its utilization cannot rise.
-	minCorrection, maxCorrection = 2.0 / 3, 5.0
-	// The bounds of Model.overhead keep an import or an idle region from distorting it.
-	minOverhead, maxOverhead = 0.5, 4.0
+	minCorrection, maxCorrection = 0.8, 5.0
+	// The bounds of Model.overhead exclude the utilization that does not grow with the calls.
+	minOverhead, maxOverhead = 0.5, 2.0
 	// maxCoresPerCell is the most that one leader can use.
 	maxCoresPerCell = 4
 )
@@ -34,10 +34,12 @@ const (
 // the prediction match the machine's utilization, the more so the busier it is: an idle
 // machine's utilization says nothing about what it can do.
 type Model struct {
-	cells     map[routing.CellID]placement.Work
-	nodes     map[string]nodeCost
-	overhead  float64
-	updatedAt time.Time
+	saturationDetector
+	medianWork float64
+	cells      map[routing.CellID]placement.Work
+	nodes      map[string]nodeCost
+	overhead   float64
+	updatedAt  time.Time
 	// defaultCost applies to the nodes that are absent from nodes.
 	defaultCost float64
 }
@@ -57,6 +59,9 @@ func (m measuredMachine) getReferenceCores() float64 { return m.CoreCount * m.Co
 // GetCellWork returns the moving average of a cell's work.
 func (m *Model) GetCellWork(id routing.CellID) placement.Work { return m.cells[id] }
 
+// GetMedianCellWork returns the total work of a typical cell.
+func (m *Model) GetMedianCellWork() float64 { return m.medianWork }
+
 // GetNodeCost returns the utilization that one reference core of work adds to a node.
 func (m *Model) GetNodeCost(name string) float64 {
 	return cmp.Or(m.overhead*m.nodes[name].effective, m.defaultCost, 1)
@@ -70,6 +75,7 @@ func (m *Model) Update(cells []*status.Cell, reports status.Reports, now time.Ti
 	// The first interval is long enough to replace every average.
 	elapsed := now.Sub(m.updatedAt)
 	m.updatedAt = now
+	m.addObservation(cells, reports, elapsed)
 	m.updateCells(cells, elapsed)
 	machines := m.measureMachines(cells, reports)
 	switch len(machines) {
@@ -83,6 +89,7 @@ func (m *Model) Update(cells []*status.Cell, reports status.Reports, now time.Ti
 }
 
 func (m *Model) updateCells(cells []*status.Cell, elapsed time.Duration) {
+	var totals []float64
 	previous := m.cells
 	m.cells = make(map[routing.CellID]placement.Work, len(cells))
 	for _, cell := range cells {
@@ -93,8 +100,9 @@ func (m *Model) updateCells(cells []*status.Cell, elapsed time.Duration) {
 			work.Leader = addSample(work.Leader, sample.Leader, elapsed)
 			work.Voter = addSample(work.Voter, sample.Voter, elapsed)
 		}
-		m.cells[cell.ID] = work
+		m.cells[cell.ID], totals = work, append(totals, work.Total())
 	}
+	m.medianWork = findMedian(totals)
 }
 
 func (m *Model) measureMachines(cells []*status.Cell, reports status.Reports) (machines []measuredMachine) {
@@ -132,7 +140,8 @@ func (m *Model) updateNodes(machines []measuredMachine, elapsed time.Duration) {
 	m.nodes = make(map[string]nodeCost, len(previous))
 	for _, machine := range machines {
 		actual, predicted := machine.Utilization, overhead*machine.work/machine.getReferenceCores()
-		lowest, highest := max(1-actual, minCorrection), 1/max(1-actual*actual, 1/maxCorrection)
+		saturation := max(0, actual-saturatedUtilization) / (1 - saturatedUtilization)
+		lowest, highest := max(1-actual, minCorrection), math.Pow(maxCorrection, saturation)
 		coresPerNode := machine.getReferenceCores() / float64(len(machine.nodes))
 		sample := clampRatio(actual, predicted, lowest, highest) / coresPerNode
 		for _, node := range machine.nodes {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/control/status"
 )
@@ -41,4 +42,24 @@ func TestListingsCostMoreThanTheSameNumberOfGets(t *testing.T) {
 	gets := &peerpb.CellLoad{ReadsPerSecond: 3600, ReadCores: 3600 * 10e-6}
 	listings := &peerpb.CellLoad{ReadsPerSecond: 3600, ReadCores: 3600 * 900e-6}
 	require.Greater(t, EstimateCellWork(listings, 3).Leader, 10*EstimateCellWork(gets, 3).Leader)
+}
+
+func TestSaturationNeedsSustainedUtilizationOrCallDelay(t *testing.T) {
+	reports := newReports("host-%d:1", 3)
+	reports["node-0"].Machine.Utilization, reports["node-1"].Machine.Utilization = 0.8, 0.95
+	cell := &status.Cell{Status: &cellindexv1.CellStatus{}, Leader: &peerpb.ReplicaReport{Status: &peerpb.ReplicaStatus{}}}
+	for index, delay := range []time.Duration{10 * time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond} {
+		member := &cellindexv1.CellReplicaStatus{Id: uint64(index), Node: fmt.Sprint("node-", index)}
+		progress := &peerpb.MemberProgress{ReplicaId: member.Id, CallDelayNanoseconds: int64(delay)}
+		cell.Status.Replicas = append(cell.Status.Replicas, member)
+		cell.Leader.Status.Members = append(cell.Leader.Status.Members, progress)
+	}
+	var model Model
+	for second := range int64(10) {
+		model.Update([]*status.Cell{cell}, reports, time.Unix(second, 0))
+		require.False(t, model.IsSaturated("node-0"))
+		require.False(t, second == 0 && model.IsSaturated("node-1"))
+	}
+	require.True(t, model.IsSaturated("node-1"))
+	require.True(t, model.IsSaturated("node-2"))
 }

@@ -1,6 +1,7 @@
 package controltest
 
 import (
+	"math"
 	"math/rand/v2"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -12,7 +13,7 @@ const (
 	leaderCallSeconds   = 250e-6
 	followerCallSeconds = 40e-6
 	writeFraction       = 0.25
-	// measurementNoise is the largest relative error of a reported rate or utilization.
+	// measurementNoise is the largest relative error of a reported rate, speed or utilization.
 	measurementNoise = 0.1
 )
 
@@ -21,9 +22,13 @@ type Machine struct {
 	CoreCount, CoreSpeed float64
 	// ExternalUtilization is caused by other processes.
 	ExternalUtilization float64
-	IsDiskFull          bool
+	// Concavity is between 0 and 1, and lowers the exponent of the demand: calls get cheaper
+	// with their rate where packets share interrupts.
+	Concavity  float64
+	IsDiskFull bool
 	// IsRefusedAsLeader makes every cell refuse a transfer to the node.
-	IsRefusedAsLeader bool
+	IsRefusedAsLeader  bool
+	DeclinesLeadership bool
 }
 
 // SetMachine changes the hardware of the named nodes.
@@ -58,7 +63,7 @@ func (n *node) getDemandLocked() float64 {
 		}
 		cores += hosted.callsPerSecond * callSeconds
 	}
-	return n.machine.ExternalUtilization + cores/(n.machine.CoreCount*n.machine.CoreSpeed)
+	return n.machine.ExternalUtilization + math.Pow(cores/(n.machine.CoreCount*n.machine.CoreSpeed), 1-n.machine.Concavity)
 }
 
 func (n *node) reportMachineLocked() *peerpb.MachineReport {
@@ -67,7 +72,7 @@ func (n *node) reportMachineLocked() *peerpb.MachineReport {
 	}
 	return &peerpb.MachineReport{
 		CoreCount:   n.machine.CoreCount,
-		CoreSpeed:   n.machine.CoreSpeed,
+		CoreSpeed:   n.addNoiseLocked(n.machine.CoreSpeed),
 		Utilization: min(1, n.addNoiseLocked(n.getDemandLocked())),
 		MemoryBytes: uint64(n.machine.CoreCount * (4 << 30)),
 	}

@@ -1,13 +1,15 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// leaderLoadTolerance is the share by which a transfer must reduce the higher
-// load of its two nodes, so that noise in the weights causes no transfers.
+// A transfer leaves a cell on cold caches, so it must gain much. Its destination must
+// stay leaderLoadTolerance below the load of its source, which must be twice that share
+// above the mean.
 const leaderLoadTolerance = 0.15
 
 // maxLeaderPasses bounds the search, which rounding errors in tiny weights could prolong.
@@ -51,6 +53,9 @@ func planTransfers(
 			planner.workByNode[voter] += cells[i].Work.Voter
 		}
 	}
+	for _, node := range slices.Sorted(maps.Keys(planner.workByNode)) {
+		planner.minSourceLoad += (1 + 2*tolerance) * planner.predictLoad(node, 0) / float64(len(planner.workByNode))
+	}
 	for pass, improved := 0, true; improved && pass < maxLeaderPasses; pass++ {
 		improved = false
 		for i := range planner.cells {
@@ -66,11 +71,12 @@ func planTransfers(
 }
 
 type leaderPlanner struct {
-	cells      []CellLeadership
-	ledCells   map[string][]*CellLeadership
-	workByNode map[string]float64
-	getCost    func(node string) float64
-	tolerance  float64
+	minSourceLoad float64
+	cells         []CellLeadership
+	ledCells      map[string][]*CellLeadership
+	workByNode    map[string]float64
+	getCost       func(node string) float64
+	tolerance     float64
 }
 
 func (p *leaderPlanner) predictLoad(node string, addedWork float64) float64 {
@@ -81,7 +87,7 @@ func (p *leaderPlanner) predictLoad(node string, addedWork float64) float64 {
 // load of its leader, if need be by also transferring a cell of the new leader.
 func (p *leaderPlanner) reduceLeaderLoad(cell *CellLeadership) bool {
 	loadLimit := p.predictLoad(cell.Leader, 0) * (1 - p.tolerance)
-	if cell.Leader == "" || cell.Work.Leader <= 0 {
+	if cell.Leader == "" || cell.Work.Leader <= 0 || p.predictLoad(cell.Leader, 0) < p.minSourceLoad {
 		return false
 	}
 	if target := p.findTarget(cell, loadLimit); target != "" {

@@ -11,7 +11,7 @@ import (
 func getEqualCost(string) float64 { return 1 }
 
 func newLeadership(id routing.CellID, leader string, candidates []string, work float64) CellLeadership {
-	return CellLeadership{ID: id, Leader: leader, Candidates: candidates, Work: Work{Leader: work}}
+	return CellLeadership{ID: id, Leader: leader, Candidates: candidates, Voters: candidates, Work: Work{Leader: work}}
 }
 
 func TestPlanLeaderTransfers(t *testing.T) {
@@ -58,7 +58,7 @@ func TestPlanLeaderTransfers(t *testing.T) {
 func TestPlanLeaderTransfers_RelievesFollowersOfBusyCell(t *testing.T) {
 	actual := PlanLeaderTransfers([]CellLeadership{
 		{ID: 1, Leader: "a", Work: Work{Leader: 1, Voter: 5}, Voters: []string{"a", "b", "c"}},
-		{ID: 2, Leader: "b", Work: Work{Leader: 1}, Candidates: []string{"b", "c", "d"}},
+		{ID: 2, Leader: "b", Work: Work{Leader: 1}, Candidates: []string{"c", "d"}, Voters: []string{"b", "c", "d"}},
 	}, getEqualCost)
 	require.Equal(t, []LeaderTransfer{{Cell: 2, From: "b", To: "d"}}, actual)
 }

@@ -38,7 +38,7 @@ func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]Cell, error) {
 func spreadLeaders(cells []Cell) {
 	leaderships := make([]CellLeadership, len(cells))
 	for i, cell := range cells {
-		leaderships[i] = CellLeadership{ID: cell.ID, Leader: cell.Nodes[0], Candidates: cell.Nodes}
+		leaderships[i] = CellLeadership{ID: cell.ID, Leader: cell.Nodes[0], Candidates: cell.Nodes, Voters: cell.Nodes}
 		leaderships[i].Work.Leader = 1
 	}
 	for _, transfer := range planTransfers(leaderships, func(string) float64 { return 1 }, 0) {
