@@ -52,6 +52,7 @@ func TestSecureRegion(t *testing.T) {
 	}
 	t.Run("every RPC with every role", region.testRPCRoles)
 	t.Run("every HTTP path with every role", region.testHTTPRoles)
+	t.Run("export and import of another account", region.testBulkAccountLimit)
 	t.Run("audit log", region.testAuditLog)
 	t.Run("metrics", region.testMetrics)
 	t.Run("account locate", region.testAccountLocate)
@@ -100,6 +101,17 @@ func (r *secureRegion) testRPCRoles(t *testing.T) {
 			isDenied := result.Code() == codes.PermissionDenied && strings.Contains(result.Message(), "role")
 			require.Equal(t, !slices.Contains(listExpectedRoles(method), role), isDenied, "%s as %s: %v", method.FullName(), role, result)
 		}
+	}
+}
+
+func (r *secureRegion) testBulkAccountLimit(t *testing.T) {
+	identity := security.Identity{Name: "limited", Role: security.RoleFrontend, Accounts: []string{"own"}}
+	directory, err := r.IssueCertificate(identity)
+	require.NoError(t, err)
+	for _, command := range []string{"import", "export"} {
+		r.RequireCLI("bucket", command, "own/photos", "-", "--certs-dir", directory)
+		denied := r.RunCLI("bucket", command, "other/photos", "-", "--certs-dir", directory)
+		require.Contains(t, denied.Stderr, "is limited to accounts")
 	}
 }
 
