@@ -10,6 +10,8 @@ import (
 const (
 	// busyReportLifetime is how long a leader counts as busy after it has said so.
 	busyReportLifetime = time.Second
+	// It also counts as busy while this client alone has busyCallCount calls in flight.
+	busyCallCount = 64
 	// Reads stay on one replica until it has switchMargin more calls in flight than
 	// another, so that they share frames.
 	switchMargin = 16
@@ -76,7 +78,7 @@ func (b *readBalancer) takeUnreportedCount(request *cellindexv1.Request) (count 
 // accepts only a first attempt, so the leader resolves any failure.
 func (s *session) sendToFollowerLocked(c *call) bool {
 	b := &s.reads
-	isBusy := s.now < b.busyReportExpiryTime || s.client.config.FollowerReads
+	isBusy := s.now < b.busyReportExpiryTime || len(s.inFlight) > busyCallCount || s.client.config.FollowerReads
 	if !isBusy || c.attemptCount > 1 || b.unreportedCount >= callpb.MaxFollowerReadCount || !c.request.IsObjectRead() {
 		return false
 	}

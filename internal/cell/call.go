@@ -40,8 +40,6 @@ type Call struct {
 	obsoleteRecordIDs [][]byte
 	// currentFollower is the replica whose store was current after the call began.
 	currentFollower *Cell
-	// requestsFollowerReads becomes Result.RequestsFollowerReads.
-	requestsFollowerReads bool
 	// next links the reads that share a confirmation.
 	next *Call
 }
@@ -61,8 +59,6 @@ type Result struct {
 	// SpanTime is 0 unless the replica leads the cell that owns the key.
 	Span     routing.Span
 	SpanTime time.Duration
-	// RequestsFollowerReads asks the caller to spread its next reads over the replicas.
-	RequestsFollowerReads bool
 }
 
 // Submit starts calls. It performs reads on the calling goroutine, so it can
@@ -77,9 +73,8 @@ func (c *Cell) Submit(calls ...*Call) {
 
 	// The capacities keep the lists of a typical frame on the stack.
 	reads, mutations := make([]*Call, 0, 64), make([]replica.Command, 0, 32)
-	requestsFollowerReads := leader.requestsFollowerReads()
 	for _, call := range calls {
-		call.cell, call.requestsFollowerReads = c, requestsFollowerReads
+		call.cell = c
 		switch {
 		case call.HandoffProof != nil && leader.activateFor(call):
 		case call.Request.IsMutation():
@@ -101,7 +96,6 @@ func (c *Cell) Submit(calls ...*Call) {
 }
 
 func (call *Call) complete() {
-	call.result.RequestsFollowerReads = call.requestsFollowerReads
 	call.Completer.CompleteCall(&call.result)
 }
 

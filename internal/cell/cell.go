@@ -78,6 +78,14 @@ func (c *Cell) TermState() *replica.TermState {
 	return &replica.TermState{}
 }
 
+// ReadDelay returns that of the replica. It does not block.
+func (c *Cell) ReadDelay() time.Duration {
+	if running := c.replica.Load(); running != nil {
+		return running.ReadDelay()
+	}
+	return 0
+}
+
 // ReportLeaderUnreachable passes the report to the replica. It does not block.
 func (c *Cell) ReportLeaderUnreachable() {
 	if running := c.replica.Load(); running != nil {

@@ -46,8 +46,6 @@ type Leader struct {
 	deliveries index.Deliveries
 	load       loadTracker
 	contents   atomic.Pointer[peerpb.CellContents]
-	// followerReadRequestEnd is the cell time at which RequestFollowerReads expires.
-	followerReadRequestEnd atomic.Int64
 
 	// mutex guards the fields below, and orders them with stores to applied.
 	mutex sync.Mutex

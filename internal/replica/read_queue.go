@@ -6,7 +6,7 @@ const (
 	// minRoundsInFlight rounds may start at any time. Further ones are spread evenly,
 	// roundsPerRoundTrip over one round trip, so a read waits for only that part of it.
 	minRoundsInFlight  = 2
-	roundsPerRoundTrip = 4
+	roundsPerRoundTrip = 2
 )
 
 // readQueue holds the reads that wait for an exchange with other members.

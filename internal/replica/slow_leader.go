@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"math"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,12 +37,15 @@ type speedMonitor struct {
 
 	slowTickCount  int
 	declineEndTick uint64
+	// readDelay is the call delay without the log sync, as of the leader's last tick.
+	readDelay atomic.Int64
 }
 
 func (m *speedMonitor) getLocalDelay() time.Duration { return m.process.Delay() + m.logSync.Median() }
 
-// getProbedRoundTrip returns the shortest round trip that a follower has measured, or 0.
-func (m *speedMonitor) getProbedRoundTrip(now time.Time) (shortest time.Duration) {
+// getShortestRoundTrip returns the shortest round trip that a follower or its node has measured, or 0.
+func (m *speedMonitor) getShortestRoundTrip(now time.Time) (shortest time.Duration) {
+	shortest = m.process.ShortestRoundTrip(now)
 	for _, probed := range m.probed {
 		roundTrip := probed.estimateRoundTrip(now)
 		if probed.roundTrip.Median() > 0 && (shortest == 0 || roundTrip < shortest) {
@@ -65,7 +68,7 @@ func (m *speedMonitor) recordTick(isSlow bool) bool {
 // annotateResponse adds a follower's figures to its heartbeat response.
 func (m *speedMonitor) annotateResponse(response *peerpb.RaftMessage, tick uint64) {
 	response.LocalDelayNanoseconds = int64(m.getLocalDelay())
-	response.RoundTripNanoseconds = int64(m.getProbedRoundTrip(time.Now()))
+	response.RoundTripNanoseconds = int64(m.getShortestRoundTrip(time.Now()))
 	response.DeclinesLeadership = tick < m.declineEndTick
 }
 
@@ -99,16 +102,23 @@ func (r *Replica) probeVotersLocked() {
 
 // getLeaderDelayLocked returns the call delay of this replica, which leads.
 func (r *Replica) getLeaderDelayLocked(now time.Time) time.Duration {
-	roundTrip := time.Duration(math.MaxInt32)
-	for _, voter := range r.leading.peers.otherVoters {
-		roundTrip = min(roundTrip, voter.estimateRoundTrip(now))
+	var roundTrip time.Duration
+	for i, voter := range r.leading.peers.otherVoters {
+		if estimate := voter.estimateRoundTrip(now); i == 0 || estimate < roundTrip {
+			roundTrip = estimate
+		}
 	}
 	return r.speed.getLocalDelay() + roundTrip
 }
 
+// ReadDelay returns how long a leader currently takes to confirm a read. It does not block.
+func (r *Replica) ReadDelay() time.Duration { return time.Duration(r.speed.readDelay.Load()) }
+
 func (r *Replica) handOverIfSlowLocked() {
 	lead, now := r.leading, time.Now()
 	delay := r.getLeaderDelayLocked(now)
+	r.speed.process.ReportRoundTrip(delay-r.speed.getLocalDelay(), now)
+	r.speed.readDelay.Store(int64(delay - r.speed.logSync.Median()))
 	lead.mayBeSlow = delay > slowMargin
 	successor := raft.None
 	if lead.mayBeSlow && !lead.transferring {

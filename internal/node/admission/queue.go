@@ -69,10 +69,11 @@ type Executor[C any] interface {
 	Refuse(call C, reason *cellindexv1.Error)
 }
 
-// Stats describes one Queue. The last four fields count events since its creation.
+// Stats describes one Queue.
 type Stats struct {
-	QueuedCalls, Workers                           int
-	InlineCalls, WorkerCalls, RefusedCalls, Stalls uint64
+	QueuedCalls, Workers int
+	// These count since the creation of the queue.
+	ExecutedCalls, RefusedCalls uint64
 }
 
 // Queue admits the calls to one cell.
@@ -80,11 +81,11 @@ type Queue[C any] struct {
 	controller *Controller
 	executor   Executor[C]
 
-	// mutex guards the fields below. Release it with unlock.
+	// mutex guards the fields below. Release it with dispatchAndUnlock.
 	mutex                            sync.Mutex
 	waiting                          *fairqueue.Queue[*Ticket[C]]
 	heldSize, activeSize, activeCost int
-	// refusals are delivered by unlock.
+	// refusals are delivered by dispatchAndUnlock.
 	refusals   []refusal[C]
 	closed     bool
 	stats      Stats
@@ -96,7 +97,6 @@ type Queue[C any] struct {
 	batchStartTime time.Time
 	// lastQueueDelay is how long the most recently started call was queued.
 	lastQueueDelay time.Duration
-	inline         inlineState[C]
 	processors     scheduling.ProcessorGauge
 }
 
@@ -107,24 +107,17 @@ type refusal[C any] struct {
 
 // NewQueue returns an empty queue that lasts as long as controller.
 func NewQueue[C any](controller *Controller, executor Executor[C]) *Queue[C] {
-	q := &Queue[C]{
+	return &Queue[C]{
 		controller: controller,
 		executor:   executor,
 		waiting:    fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
-		inline:     inlineState[C]{limiter: scheduling.NewDutyCycleLimiter(inlineShare, maxInlineBurst)},
 	}
-	controller.watch(q)
-	return q
 }
 
 // Enqueue passes calls to the cell's workers, or refuses them. It does not block.
 func (q *Queue[C]) Enqueue(tickets []*Ticket[C]) {
 	q.mutex.Lock()
-	defer q.unlock()
-	q.enqueueLocked(tickets)
-}
-
-func (q *Queue[C]) enqueueLocked(tickets []*Ticket[C]) {
+	defer q.dispatchAndUnlock()
 	q.admitLocked(tickets)
 	q.addWorkerIfBlockedLocked(tickets[0].ArrivalTime)
 }
@@ -132,7 +125,7 @@ func (q *Queue[C]) enqueueLocked(tickets []*Ticket[C]) {
 // Release ends an executed call. It does not block.
 func (q *Queue[C]) Release(ticket *Ticket[C]) {
 	q.mutex.Lock()
-	defer q.unlock()
+	defer q.dispatchAndUnlock()
 	q.activeCost -= ticket.Cost
 	q.activeSize -= ticket.Size
 	q.removeLocked(ticket)
@@ -141,7 +134,7 @@ func (q *Queue[C]) Release(ticket *Ticket[C]) {
 // Stats returns the current state and counts.
 func (q *Queue[C]) Stats() Stats {
 	q.mutex.Lock()
-	defer q.unlock()
+	defer q.dispatchAndUnlock()
 	q.stats.QueuedCalls = q.waiting.Len()
 	return q.stats
 }
@@ -149,7 +142,7 @@ func (q *Queue[C]) Stats() Stats {
 // Close refuses all queued and future calls.
 func (q *Queue[C]) Close() {
 	q.mutex.Lock()
-	defer q.unlock()
+	defer q.dispatchAndUnlock()
 	q.closed = true
 	q.waiting.RemoveFunc(func(ticket *Ticket[C]) bool {
 		q.refuseLocked(ticket, errClosed)
@@ -157,8 +150,9 @@ func (q *Queue[C]) Close() {
 	})
 }
 
-// unlock ensures that calls which can run have a worker, releases the mutex and delivers refusals.
-func (q *Queue[C]) unlock() {
+// dispatchAndUnlock ensures that calls which can run have a worker, releases the
+// mutex and delivers refusals.
+func (q *Queue[C]) dispatchAndUnlock() {
 	if q.stats.Workers == 0 && q.canRunLocked() {
 		q.addWorkerLocked()
 	}
@@ -230,7 +224,7 @@ func (q *Queue[C]) executeLocked(batch []C, cost int, startTime time.Time) time.
 	if len(batch) == 0 {
 		return startTime
 	}
-	q.unlock()
+	q.dispatchAndUnlock()
 	q.executor.Execute(batch)
 	clear(batch)
 	endTime := time.Now()

@@ -17,16 +17,15 @@ type testCall struct {
 	isMutation bool
 }
 
-// testCell is an Executor and a StallHandler. Its recorded fields are stable after synctest.Wait.
+// testCell is an Executor. Its recorded fields are stable after synctest.Wait.
 type testCell struct {
 	*Queue[*testCall]
 	// callDuration is the simulated disk time of one call.
 	callDuration time.Duration
 
-	mutex      sync.Mutex
-	executed   []*testCall
-	refusals   map[string][]*cellindexv1.Error
-	stallCount int
+	mutex    sync.Mutex
+	executed []*testCall
+	refusals map[string][]*cellindexv1.Error
 }
 
 func newTestCell(t *testing.T) *testCell {
@@ -56,12 +55,6 @@ func (c *testCell) Refuse(call *testCall, reason *cellindexv1.Error) {
 	c.refusals[call.ticket.Account] = append(c.refusals[call.ticket.Account], reason)
 }
 
-func (c *testCell) HandleStall() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.stallCount++
-}
-
 func newReads(account string, count int) (tickets []*Ticket[*testCall]) {
 	for range count {
 		call := &testCall{}
@@ -79,30 +72,6 @@ func newMutations(account string, count, size int) []*Ticket[*testCall] {
 	return tickets
 }
 
-func TestQueue_RunsLightLoadInline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cell := newTestCell(t)
-		cell.callDuration = 20 * time.Microsecond
-		for range 1000 {
-			cell.Run(newReads("a", 2), cell)
-			time.Sleep(100 * time.Microsecond)
-		}
-		require.Equal(t, Stats{InlineCalls: 2000}, cell.Stats())
-	})
-}
-
-func TestQueue_ReportsStallAndThenUsesWorkers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cell := newTestCell(t)
-		cell.callDuration = time.Second
-		cell.Run(newReads("a", 1), cell)
-		cell.Run(newReads("a", 1), cell)
-		synctest.Wait()
-		require.Equal(t, 1, cell.stallCount)
-		require.Equal(t, Stats{InlineCalls: 1, WorkerCalls: 1, Workers: 1, Stalls: 1}, cell.Stats())
-	})
-}
-
 func TestQueue_AddsBoundedWorkersForBlockedCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cell := newTestCell(t)
@@ -111,7 +80,7 @@ func TestQueue_AddsBoundedWorkersForBlockedCalls(t *testing.T) {
 			cell.Enqueue(newReads("a", 1))
 			time.Sleep(2 * blockedTimeout)
 		}
-		require.Equal(t, Stats{QueuedCalls: 3, Workers: maxWorkers, WorkerCalls: maxWorkers}, cell.Stats())
+		require.Equal(t, Stats{QueuedCalls: 3, Workers: maxWorkers, ExecutedCalls: maxWorkers}, cell.Stats())
 	})
 }
 
@@ -139,7 +108,7 @@ func TestQueue_HeldMutationsDoNotBlockOtherAccounts(t *testing.T) {
 		cell.Enqueue(newMutations("moving", maxActiveCallsPerAccount+10, 100))
 		cell.Enqueue(newMutations("other", 1, 100))
 		synctest.Wait()
-		require.Equal(t, Stats{QueuedCalls: 10, WorkerCalls: maxActiveCallsPerAccount + 1}, cell.Stats())
+		require.Equal(t, Stats{QueuedCalls: 10, ExecutedCalls: maxActiveCallsPerAccount + 1}, cell.Stats())
 	})
 }
 

@@ -44,7 +44,7 @@ func (q *Queue[C]) addWorkerLocked() {
 		q.controller.workerCount.Add(1)
 		q.stats.Workers++
 		q.batchStartTime = time.Now()
-		q.controller.workers.Go(q.runWorker)
+		q.controller.startTask(q.runWorker)
 	}
 }
 
@@ -57,7 +57,7 @@ func (q *Queue[C]) addWorkerIfBlockedLocked(now time.Time) {
 
 func (q *Queue[C]) runWorker() {
 	q.mutex.Lock()
-	defer q.unlock()
+	defer q.dispatchAndUnlock()
 	defer func() { q.stats.Workers-- }()
 	defer q.controller.workerCount.Add(-1)
 
@@ -75,7 +75,7 @@ func (q *Queue[C]) runWorker() {
 		}
 		var cost int
 		batch, cost = q.takeBatchLocked(batch[:0], q.getBatchCostLocked(), now)
-		q.stats.WorkerCalls += uint64(len(batch))
+		q.stats.ExecutedCalls += uint64(len(batch))
 		q.batchStartTime = now
 		now = q.executeLocked(batch, cost, now)
 	}
@@ -105,7 +105,7 @@ func (q *Queue[C]) endSliceLocked() time.Duration {
 
 // yieldLocked releases the mutex until a processor is idle, and returns how long that took.
 func (q *Queue[C]) yieldLocked() time.Duration {
-	q.unlock()
+	q.dispatchAndUnlock()
 	defer q.mutex.Lock()
 	startTime := time.Now()
 	q.controller.idle.Wait()

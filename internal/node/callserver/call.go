@@ -82,7 +82,6 @@ func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.queue.Release(&c.ticket)
 	c.executor.statistics.RecordCall(c.message.Request, c.ticket.ArrivalTime, c.startTime)
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
-	c.reply.Busy = result.RequestsFollowerReads || c.executor.demand.busy.Load()
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()
 	}

@@ -2,7 +2,7 @@ package callserver
 
 import (
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -19,16 +19,11 @@ type connection struct {
 	stream *transport.Stream
 	caller caller
 	clock  clientClock
-	// frame is reused by each Receive, and replaced when one stalls.
-	frame *frame
-	// followerReads holds the calls of the current Receive that bypass frame.
-	followerReads []*call
+	// admitted collects the valid calls of one Receive, and batch those of one cell.
+	admitted, batch []*ticket
 }
 
 func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
-	if c.frame == nil {
-		c.frame = &frame{connection: c}
-	}
 	now := time.Now()
 	for _, message := range messages {
 		received := newCall(c.stream)
@@ -42,7 +37,7 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		}
 		switch kind := received.message.Kind; kind {
 		case callpb.Call_EXECUTE:
-			if failure := c.addToFrame(received, len(message), now); failure != nil {
+			if failure := c.admitCall(received, len(message), now); failure != nil {
 				received.fail(failure)
 			}
 		case callpb.Call_PROBE:
@@ -54,16 +49,14 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 			received.fail(cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED, "call has unknown kind %d", kind))
 		}
 	}
-	startFollowerReads(c.followerReads)
-	c.followerReads = c.followerReads[:0]
-	c.frame.run()
+	c.startCalls()
 	return nil
 }
 
 // Closed has nothing to release: queued calls run or expire, and their replies are dropped.
 func (c *connection) Closed(*transport.Stream, error) {}
 
-func (c *connection) addToFrame(received *call, size int, now time.Time) *cellindexv1.Error {
+func (c *connection) admitCall(received *call, size int, now time.Time) *cellindexv1.Error {
 	request, cellID := received.completeRequest(), routing.CellID(received.message.Cell)
 	if denial := c.caller.authorize(request.Account()); denial != nil {
 		return denial
@@ -87,12 +80,7 @@ func (c *connection) addToFrame(received *call, size int, now time.Time) *cellin
 	if c.server.config.UseLeases {
 		received.cellCall.EarliestLeaseStart = c.clock.recordCall(time.Duration(received.message.SendTime), now)
 	}
-	executor.demand.arrivedCost.Add(int64(received.ticket.Cost))
-	if received.message.AllowFollower {
-		c.followerReads = append(c.followerReads, received)
-	} else {
-		c.frame.add(received)
-	}
+	c.admitted = append(c.admitted, &received.ticket)
 	return nil
 }
 
@@ -123,66 +111,23 @@ func newNotHostedError(id routing.CellID) *cellindexv1.Error {
 	return cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node has no active replica of %v", id)
 }
 
-// frame holds the calls that arrived together, grouped by cell.
-type frame struct {
-	connection *connection
-
-	// mutex guards the fields below while run is in progress.
-	mutex sync.Mutex
-	// groups[nextIndex:groupCount] have not been passed to admission. Entries
-	// beyond groupCount are kept for their capacity.
-	groups                []callGroup
-	nextIndex, groupCount int
-	// ownsReader is true while run is in progress on the stream's reader.
-	ownsReader bool
-}
-
-type callGroup struct {
-	executor *executor
-	tickets  []*ticket
-}
-
-func (f *frame) add(c *call) {
-	index := 0
-	for index < f.groupCount && f.groups[index].executor != c.executor {
-		index++
+// startCalls passes the calls that arrived together to their cells, in one batch per cell.
+func (c *connection) startCalls() {
+	for remaining := c.admitted; len(remaining) > 0; {
+		first := remaining[0].Call
+		c.batch = c.batch[:0]
+		remaining = slices.DeleteFunc(remaining, func(t *ticket) bool {
+			matches := t.Call.executor == first.executor && t.Call.message.AllowFollower == first.message.AllowFollower
+			if matches {
+				c.batch = append(c.batch, t)
+			}
+			return matches
+		})
+		if first.message.AllowFollower {
+			first.executor.startFollowerReads(slices.Clone(c.batch))
+		} else {
+			first.executor.queue.Enqueue(c.batch)
+		}
 	}
-	if index == len(f.groups) {
-		f.groups = append(f.groups, callGroup{})
-	}
-	group := &f.groups[index]
-	if index == f.groupCount {
-		group.executor, group.tickets = c.executor, group.tickets[:0]
-		f.groupCount++
-	}
-	group.tickets = append(group.tickets, &c.ticket)
-}
-
-func (f *frame) run() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for f.ownsReader = true; f.nextIndex < f.groupCount; {
-		group := f.groups[f.nextIndex]
-		f.nextIndex++
-		f.mutex.Unlock()
-		group.executor.queue.Run(group.tickets, f)
-		f.mutex.Lock()
-	}
-	f.ownsReader, f.nextIndex, f.groupCount = false, 0, 0
-}
-
-// HandleStall frees the connection from a cell that blocks its reader. The
-// mutex keeps Receive from returning meanwhile, as ReplaceReader requires.
-func (f *frame) HandleStall() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if !f.ownsReader {
-		return
-	}
-	for ; f.nextIndex < f.groupCount; f.nextIndex++ {
-		group := f.groups[f.nextIndex]
-		group.executor.queue.Enqueue(group.tickets)
-	}
-	f.ownsReader, f.connection.frame = false, nil
-	f.connection.stream.ReplaceReader()
+	c.admitted = c.admitted[:0]
 }

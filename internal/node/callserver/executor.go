@@ -14,6 +14,10 @@ import (
 // listings are refused: a cell can produce pages faster than a network sends them.
 const maxUnsentReplySize = 4 << 20
 
+// busyDelay is the wait of a read, in the queue and for its confirmation, beyond which
+// the leader asks the client to use followers. Below it they only lengthen the tail.
+const busyDelay = 40 * time.Millisecond
+
 var errSlowClient = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 	"over %d MiB of earlier replies wait to be sent to this client", maxUnsentReplySize>>20)
 
@@ -22,7 +26,6 @@ type executor struct {
 	id         routing.CellID
 	findCell   func(routing.CellID) Cell
 	queue      *admission.Queue[*call]
-	demand     demandMeter
 	statistics *callstats.Cell
 }
 
@@ -35,25 +38,39 @@ func newExecutor(server *Server, id routing.CellID) *executor {
 func (e *executor) Execute(calls []*call) {
 	hosted := e.findCell(e.id)
 	cellCalls := make([]*cell.Call, 0, len(calls))
-	batch := demandSample{startTime: time.Now(), callCount: len(calls)}
+	startTime := time.Now()
 	for _, c := range calls {
-		c.startTime = batch.startTime
-		c.reply.QueueDelayMilliseconds = uint32(batch.startTime.Sub(c.ticket.ArrivalTime).Milliseconds())
-		batch.followerReadCount += c.cellCall.FollowerReadCount
+		c.startTime = startTime
+		c.reply.QueueDelayMilliseconds = uint32(startTime.Sub(c.ticket.ArrivalTime).Milliseconds())
 		switch {
 		case hosted == nil:
 			c.CompleteCall(&cell.Result{Error: newNotHostedError(e.id)})
 		case c.ticket.Cost > 1 && c.stream.QueuedSize() > maxUnsentReplySize:
 			c.CompleteCall(&cell.Result{Error: errSlowClient})
 		default:
+			c.reply.Busy = startTime.Sub(c.ticket.ArrivalTime)+hosted.ReadDelay() > busyDelay
 			cellCalls = append(cellCalls, &c.cellCall)
 		}
 	}
 	if len(cellCalls) > 0 {
 		hosted.Submit(cellCalls...)
 	}
-	batch.executionDuration = time.Since(batch.startTime)
-	e.demand.record(batch)
 }
 
 func (e *executor) Refuse(c *call, reason *cellindexv1.Error) { c.fail(reason) }
+
+// startFollowerReads passes calls to admission once the cell is ready to answer them as a
+// follower. The reading itself stays on the cell's workers, under the same limits as any call.
+func (e *executor) startFollowerReads(tickets []*ticket) {
+	enqueue := func() { e.queue.Enqueue(tickets) }
+	hosted := e.findCell(e.id)
+	if hosted == nil {
+		enqueue()
+		return
+	}
+	cellCalls := make([]*cell.Call, len(tickets))
+	for i, t := range tickets {
+		cellCalls[i] = &t.Call.cellCall
+	}
+	hosted.PrepareFollowerReads(cellCalls, enqueue)
+}

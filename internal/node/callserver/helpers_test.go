@@ -39,6 +39,8 @@ func (f *fakeCell) PrepareFollowerReads(_ []*cell.Call, submit func()) { submit(
 
 func (f *fakeCell) ReportLeaderUnreachable() {}
 
+func (f *fakeCell) ReadDelay() time.Duration { return 0 }
+
 func (f *fakeCell) TermState() *replica.TermState {
 	return &replica.TermState{Incarnation: 1, Term: 1, ReplicaID: 1, Serving: true, Voters: []uint64{1}}
 }

@@ -2,7 +2,6 @@ package callserver
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -14,7 +13,9 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
 
@@ -118,20 +119,40 @@ func TestCellWithColdCachesFailsNoCall(t *testing.T) {
 	})
 }
 
-func TestLeaderThatCannotKeepUpAsksForFollowerReads(t *testing.T) {
-	// The threshold grows with the processors, and would exceed the window of one client.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
-		listing := &cellindexv1.ListObjectsRequest{Bucket: testBucket, MaxKeys: new(int32(100))}
-		callInterval := time.Second * time.Duration(estimateCost(listing.Envelope())) / (2 * busyCostRate)
-		node := startSlowNode(t, 4*callInterval)
-		listing.Account = node.findAccount(1)
-		connected := node.connect(node.newClientConfig(security.RoleFrontend))
-		for range 2 * demandInterval / callInterval {
-			connected.Start(listing.Envelope(), client.DefaultCallTimeout, func(*cellindexv1.Response, error) {})
-			time.Sleep(callInterval)
-		}
+// busyReplyCounter counts the replies that ask for follower reads.
+type busyReplyCounter struct{ count atomic.Int64 }
 
-		require.True(t, node.server.getExecutor(1).demand.busy.Load())
-	})
+func (r *busyReplyCounter) Closed(*transport.Stream, error) {}
+
+func (r *busyReplyCounter) Receive(_ *transport.Stream, messages [][]byte) error {
+	for _, message := range messages {
+		var reply callpb.Reply
+		if err := reply.UnmarshalVT(message); err != nil {
+			return err
+		}
+		if reply.Busy {
+			r.count.Add(1)
+		}
+	}
+	return nil
+}
+
+func TestOnlyALeaderThatCannotKeepUpAsksForFollowerReads(t *testing.T) {
+	const callDuration = 2 * time.Millisecond
+	for _, callInterval := range []time.Duration{2 * callDuration, callDuration / 4} {
+		synctest.Test(t, func(t *testing.T) {
+			node, busyReplies := startSlowNode(t, callDuration), &busyReplyCounter{}
+			dialer := transport.Dialer{Network: node.network, TLS: node.newClientConfig(security.RoleFrontend).GetTLS}
+			stream := dialer.OpenStream(node.address, callpb.Protocol, busyReplies)
+			defer stream.Close()
+			for range 500 {
+				message := &callpb.Call{Cell: 1, Request: newGet("acme").Envelope(), TimeoutMilliseconds: 5000}
+				require.NoError(t, stream.Send(message))
+				time.Sleep(callInterval)
+			}
+			time.Sleep(2 * time.Second)
+
+			require.Equal(t, callInterval < callDuration, busyReplies.count.Load() > 0)
+		})
+	}
 }

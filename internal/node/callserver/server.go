@@ -1,14 +1,14 @@
 // Package callserver serves the data calls that arrive at a node.
 //
 // It decodes calls from client streams, authorizes and validates them, passes
-// them through admission to their cells, and sends the replies. A cached read
-// of a lightly loaded cell completes on the goroutine that read it from the
-// socket. A Server is safe for concurrent use.
+// them through admission to their cells, and sends the replies.
+// A Server is safe for concurrent use.
 package callserver
 
 import (
 	"context"
 	"sync"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
@@ -31,7 +31,8 @@ type Cell interface {
 	PrepareFollowerReads(calls []*cell.Call, submit func())
 	// TermState must not block.
 	TermState() *replica.TermState
-	// ReportLeaderUnreachable must not block; see replica.Replica.
+	// These two must not block; see replica.Replica.
+	ReadDelay() time.Duration
 	ReportLeaderUnreachable()
 }
 

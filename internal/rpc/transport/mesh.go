@@ -18,7 +18,8 @@ type MeshConfig struct {
 	LocalAddress string
 	// Receiver is called concurrently for all streams, dialed and accepted.
 	Receiver Receiver
-	// FrameWindow applies Stream.EnableFrameWindow to dialed streams.
+	// FrameWindow limits each busy stream that the mesh dials to one frame in flight. That saves
+	// system calls and packets at both ends, and delays a message by up to a round trip.
 	FrameWindow bool
 }
 

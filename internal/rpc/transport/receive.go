@@ -13,30 +13,8 @@ type Receiver interface {
 	Closed(stream *Stream, err error)
 }
 
-// ReplaceReader continues to read on a new goroutine, as if the Receive call in
-// progress had returned. The caller must ensure that there is such a call, and
-// that it no longer uses its messages. Closed does not wait for that call.
-func (s *Stream) ReplaceReader() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.receiving = false
-	s.wakeWriterLocked()
-	s.startReaderLocked()
-}
-
-func (s *Stream) startReaderLocked() {
-	s.readerID++
-	readerID := s.readerID
-	go func() {
-		if err := s.readMessages(readerID); err != nil {
-			s.fail(err)
-			close(s.readerDone)
-		}
-	}()
-}
-
-// readMessages is the body of a reader goroutine. It returns nil if the reader was replaced.
-func (s *Stream) readMessages(readerID uint64) error {
+// readMessages is the body of the reader goroutine.
+func (s *Stream) readMessages() error {
 	var messages [][]byte
 	for {
 		err := s.records.fill()
@@ -48,9 +26,7 @@ func (s *Stream) readMessages(readerID uint64) error {
 			err = s.receiver.Receive(s, messages)
 			clear(messages)
 		}
-		if !s.endReceive(readerID) {
-			return nil
-		}
+		s.endReceive()
 		if err != nil {
 			return err
 		}
@@ -65,16 +41,11 @@ func (s *Stream) beginReceive() {
 	s.liveness.recordAnswer()
 }
 
-// endReceive reports whether readerID is still the stream's reader.
-func (s *Stream) endReceive(readerID uint64) bool {
+func (s *Stream) endReceive() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if readerID != s.readerID {
-		return false
-	}
 	s.receiving = false
 	s.flushLocked()
-	return true
 }
 
 // parseRecords appends the buffered messages to messages and handles all other records.

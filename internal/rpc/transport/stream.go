@@ -59,10 +59,9 @@ type Stream struct {
 	writeSignal chan struct{}
 	done        chan struct{}
 
-	// Only the current reader goroutine uses these.
-	receiver   Receiver
-	records    recordReader
-	readerDone chan struct{}
+	// Only the reader goroutine uses these.
+	receiver Receiver
+	records  recordReader
 
 	mutex sync.Mutex
 	err   error
@@ -76,7 +75,6 @@ type Stream struct {
 	writing bool
 	// receiving is true during Receive. The reader flushes afterwards.
 	receiving bool
-	readerID  uint64
 	liveness  liveness
 	window    frameWindow
 }
@@ -92,7 +90,6 @@ func newStream(peerAddress string, directWrites *scheduling.DutyCycleLimiter) *S
 		cancel:       cancel,
 		writeSignal:  make(chan struct{}, 1),
 		done:         make(chan struct{}),
-		readerDone:   make(chan struct{}),
 		writing:      true,
 	}
 }
@@ -258,11 +255,12 @@ func (s *Stream) run(established link, receiver Receiver) {
 	s.mutex.Lock()
 	s.link, s.receiver, s.records.source = established, receiver, established
 	s.signalWriterLocked()
-	s.startReaderLocked()
 	s.mutex.Unlock()
 
+	var reader sync.WaitGroup
+	reader.Go(func() { s.fail(s.readMessages()) })
 	s.writeFrames()
-	<-s.readerDone
+	reader.Wait()
 	s.finish(receiver)
 }
 

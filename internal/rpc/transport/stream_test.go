@@ -79,27 +79,6 @@ func TestStream_BoundsQueueWhilePeerDoesNotRead(t *testing.T) {
 	}
 }
 
-func TestStream_ReplaceReaderBypassesBlockedReceive(t *testing.T) {
-	blocked, resume := make(chan *Stream), make(chan struct{})
-	serverReceiver := newTestReceiver()
-	serverReceiver.handle = func(stream *Stream, message string) error {
-		if message == "slow" {
-			blocked <- stream
-			<-resume
-		}
-		return stream.Send(textMessage(message))
-	}
-	server := startServer(t, nil, serverReceiver.accept)
-	stream, receiver := openTestStream(t, Dialer{}, server.Address())
-
-	require.NoError(t, stream.Send(textMessage("slow")))
-	receiveValue(t, blocked).ReplaceReader()
-	require.NoError(t, stream.Send(textMessage("fast")))
-	require.Equal(t, "fast", receiveValue(t, receiver.messages))
-	close(resume)
-	require.Equal(t, "slow", receiveValue(t, receiver.messages))
-}
-
 func TestStream_ReportsStoppedServer(t *testing.T) {
 	server := startServer(t, nil, newEchoReceiver().accept)
 	stream, receiver := openTestStream(t, Dialer{}, server.Address())
@@ -155,7 +134,7 @@ func TestStream_FrameWindowHoldsMessagesUntilPeerReads(t *testing.T) {
 		batchSizes := make(slowReceiver)
 		stream := openInMemoryStream(t, func(*Stream) (Receiver, error) { return batchSizes, nil })
 		synctest.Wait()
-		stream.EnableFrameWindow()
+		stream.window.enabled = true
 		for range messageCount {
 			require.NoError(t, stream.Send(textMessage("x")))
 			synctest.Wait()
@@ -164,7 +143,7 @@ func TestStream_FrameWindowHoldsMessagesUntilPeerReads(t *testing.T) {
 		for receivedCount := 0; receivedCount < messageCount; {
 			receivedCount += receiveValue(t, batchSizes)
 		}
-		require.Equal(t, (messageCount-2)*(recordHeaderSize+1), heldSize)
+		require.Equal(t, (messageCount-maxUnansweredFrames)*(recordHeaderSize+1), heldSize)
 	})
 }
 
