@@ -18,9 +18,9 @@ const (
 	// After probeTimeout an unanswered probe is repeated. A stream to a machine that has
 	// lost power can stay open until something more is sent on it. It also separates
 	// the probe rounds of a session that has a leader and lacks another member.
-	probeTimeout = time.Second
+	probeTimeout = callpb.MaxProbeHoldDuration + maxProbeInterval
 	// After relayTimeout without a result, the session also probes the leader through its followers.
-	relayTimeout = 400 * time.Millisecond
+	relayTimeout = 600 * time.Millisecond
 
 	// maxMembers bounds the nodes that a session remembers beyond those in the map.
 	maxMembers = 8
@@ -62,8 +62,8 @@ type leaderSearch struct {
 	// leader is nil while none is known.
 	leader *leaderRoute
 	// failure is the latest reason for having no leader.
-	failure       error
-	nextProbeTime time.Duration
+	failure                           error
+	nextProbeTime, nextRelayProbeTime time.Duration
 }
 
 // hasContact reports whether the leader has recently answered a probe.
@@ -91,7 +91,26 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 		l.addMember(node.Address)
 	}
 	for _, m := range l.members {
-		l.probeMember(m, now)
+		// A leader answers at once, and would otherwise be probed in every round.
+		if l.leader == nil || m.stream != l.leader.stream || now-l.leader.contactTime >= silenceTimeout {
+			l.probeMember(m, now)
+		}
+	}
+	if l.isUnreachable(now, outageDuration) && now >= l.nextRelayProbeTime {
+		l.nextRelayProbeTime = now + maxProbeInterval
+		l.probeThroughFollowers()
+	}
+}
+
+func (l *leaderSearch) isUnreachable(now, outageDuration time.Duration) bool {
+	return outageDuration >= relayTimeout && !l.hasContact(now)
+}
+
+func (l *leaderSearch) probeThroughFollowers() {
+	for _, m := range l.members {
+		if m.state.GetCanRelay() && m.state.LeaderAddress != "" {
+			l.sendProbe(m, &callpb.Call{Relay: true})
+		}
 	}
 }
 
@@ -129,7 +148,7 @@ func (l *leaderSearch) probeMember(m *member, now time.Duration) {
 		return
 	}
 	m.probeExpiryTime = now + probeTimeout
-	l.sendProbe(m, &callpb.Call{})
+	l.sendProbe(m, &callpb.Call{KnownState: m.state})
 }
 
 func (l *leaderSearch) sendProbe(m *member, probe *callpb.Call) {
@@ -167,7 +186,7 @@ func (l *leaderSearch) handleProbeReply(
 			cmp.Compare(state.Incarnation, l.leader.state.Incarnation),
 			cmp.Compare(state.Term, l.leader.state.Term))
 	}
-	isUnreachable := outageDuration >= relayTimeout && !l.hasContact(now)
+	isUnreachable := l.isUnreachable(now, outageDuration)
 	switch {
 	case order <= 0 && stream == l.leader.stream && state.Relayed == l.leader.state.Relayed:
 		l.leader.contactTime = now
@@ -177,9 +196,6 @@ func (l *leaderSearch) handleProbeReply(
 	case state.LeaderAddress != "" && !state.Relayed:
 		if added := l.addMember(state.LeaderAddress); added != nil {
 			l.probeMember(added, now)
-		}
-		if isUnreachable && state.CanRelay {
-			l.sendProbe(m, &callpb.Call{Relay: true})
 		}
 	}
 	return nil

@@ -22,8 +22,9 @@ const (
 	mapPollInterval    = 5 * time.Second
 	minMapPollInterval = 250 * time.Millisecond
 	mapPollTimeout     = 2 * time.Second
-	// pollsPerSource amortizes a connection, yet leaves a node whose own map is stale.
-	pollsPerSource = 8
+	// sourceLifetime amortizes the connections, also in an outage with frequent polls, yet
+	// leaves a node whose own map is stale.
+	sourceLifetime = 40 * time.Second
 	// maxPollSourceCount exceeds the nodes of a three-replica cell, which may all be silent.
 	maxPollSourceCount = 4
 )
@@ -44,6 +45,8 @@ type mapPoller struct {
 	pollSignal chan struct{}
 	// source is the address that is polled first, or nil for a random one.
 	source atomic.Pointer[string]
+	// fallbacks are polled after source. They are nil until the next poll chooses them.
+	fallbacks atomic.Pointer[[]string]
 }
 
 func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
@@ -118,20 +121,29 @@ func (p *mapPoller) fetch(ctx context.Context, address string) error {
 func (p *mapPoller) refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, mapPollTimeout)
 	defer cancel()
-	return p.fetchFromAny(ctx, p.chooseSources(), pollSchedule)
+	err := p.fetchFromAny(ctx, p.chooseSources(), pollSchedule)
+	if err != nil {
+		p.fallbacks.Store(nil)
+	}
+	return err
 }
 
 // chooseSources includes the endpoints, since a wrong map can list no reachable node.
 func (p *mapPoller) chooseSources() (addresses []string) {
-	candidates := slices.Clone(p.endpoints)
-	for _, node := range p.store.Current().Nodes() {
-		candidates = append(candidates, node.Address)
+	fallbacks := p.fallbacks.Load()
+	if fallbacks == nil {
+		candidates := slices.Clone(p.endpoints)
+		for _, node := range p.store.Current().Nodes() {
+			candidates = append(candidates, node.Address)
+		}
+		shuffleAddresses(candidates)
+		fallbacks = &candidates
+		p.fallbacks.Store(fallbacks)
 	}
-	shuffleAddresses(candidates)
 	if source := p.source.Load(); source != nil {
 		addresses = append(addresses, *source)
 	}
-	for _, candidate := range candidates {
+	for _, candidate := range *fallbacks {
 		if len(addresses) < maxPollSourceCount && !slices.Contains(addresses, candidate) {
 			addresses = append(addresses, candidate)
 		}
@@ -147,7 +159,7 @@ func shuffleAddresses(addresses []string) {
 func (p *mapPoller) requestPoll() { sendSignal(p.pollSignal) }
 
 func (p *mapPoller) run(ctx context.Context) {
-	for pollCount := 1; ; pollCount++ {
+	for sourceTime := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -155,8 +167,11 @@ func (p *mapPoller) run(ctx context.Context) {
 		case <-time.After(addJitter(mapPollInterval)):
 		}
 		// After a failure the current map stays in use, and other nodes are polled next.
-		if err := p.refresh(ctx); err == nil && pollCount%pollsPerSource == 0 {
+		_ = p.refresh(ctx)
+		if time.Since(sourceTime) >= sourceLifetime {
+			sourceTime = time.Now()
 			p.source.Store(nil)
+			p.fallbacks.Store(nil)
 		}
 		concurrent.Sleep(ctx, minMapPollInterval)
 	}

@@ -68,7 +68,9 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 	if executor == nil || routingMap == nil {
 		return newNotHostedError(cellID)
 	}
-	if received.message.Relay && c.server.relay.forwardCall(received, c.server.config.FindCell(cellID)) {
+	hosted := c.server.config.FindCell(cellID)
+	if address := findRelayAddress(received, hosted); address != "" {
+		c.server.relay.forwardCall(received, hosted, address)
 		return nil
 	}
 	executor.statistics.Clients.AddReport(&received.message, now)
@@ -82,29 +84,6 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 	}
 	c.admitted = append(c.admitted, &received.ticket)
 	return nil
-}
-
-func (c *connection) answerProbe(probe *call) {
-	cellID, regionID := routing.CellID(probe.message.Cell), probe.message.RegionId
-	hosted, routingMap := c.server.config.FindCell(cellID), c.server.config.Maps.Current()
-	answer := &callpb.ReplicaState{CanRelay: true}
-	probe.reply.Replica = answer
-	switch {
-	case routingMap != nil && regionID != "" && regionID != routingMap.RegionID():
-		probe.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
-			"the node at %s belongs to region %q, expected %q", c.server.config.Address, routingMap.RegionID(), regionID))
-	case hosted == nil || routingMap == nil:
-		probe.fail(newNotHostedError(cellID))
-	case probe.message.Relay && c.server.relay.forwardCall(probe, hosted):
-	default:
-		state := hosted.TermState()
-		answer.Incarnation, answer.Term, answer.ReplicaId, answer.IsLeader = state.Incarnation, state.Term, state.ReplicaID, state.Serving
-		if regionID != "" && !state.Serving {
-			answer.LeaderAddress = state.Leader.GetAddress()
-		}
-		answer.Relayed = probe.message.Relay && !state.Serving
-		probe.sendReply(&probe.reply)
-	}
 }
 
 func newNotHostedError(id routing.CellID) *cellindexv1.Error {

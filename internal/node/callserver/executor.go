@@ -27,10 +27,12 @@ type executor struct {
 	findCell   func(routing.CellID) Cell
 	queue      *admission.Queue[*call]
 	statistics *callstats.Cell
+	probes     heldProbes
 }
 
 func newExecutor(server *Server, id routing.CellID) *executor {
 	e := &executor{id: id, findCell: server.config.FindCell, statistics: server.config.Statistics.GetCell(id)}
+	e.probes.findCell = func() Cell { return e.findCell(id) }
 	e.queue = admission.NewQueue(server.controller, e)
 	return e
 }

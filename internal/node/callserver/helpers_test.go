@@ -149,3 +149,28 @@ func (n *testNode) findAccount(id routing.CellID) string {
 func newGet(account string) *cellindexv1.GetObjectRequest {
 	return &cellindexv1.GetObjectRequest{Account: account, Bucket: testBucket, Key: "2026/a.jpg"}
 }
+
+// replyChannel is a transport.Receiver.
+type replyChannel chan *callpb.Reply
+
+func (replyChannel) Closed(*transport.Stream, error) {}
+
+func (r replyChannel) Receive(_ *transport.Stream, messages [][]byte) error {
+	for _, message := range messages {
+		reply := &callpb.Reply{}
+		if err := reply.UnmarshalVT(message); err != nil {
+			return err
+		}
+		r <- reply
+	}
+	return nil
+}
+
+// openStream connects without a client. The channel buffers 1,000 replies.
+func (n *testNode) openStream() (*transport.Stream, replyChannel) {
+	replies := make(replyChannel, 1000)
+	dialer := transport.Dialer{Network: n.network, TLS: n.newClientConfig(security.RoleFrontend).GetTLS}
+	stream := dialer.OpenStream(n.address, callpb.Protocol, replies)
+	n.t.Cleanup(stream.Close)
+	return stream, replies
+}

@@ -15,7 +15,6 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/security"
-	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
 
@@ -119,40 +118,21 @@ func TestCellWithColdCachesFailsNoCall(t *testing.T) {
 	})
 }
 
-// busyReplyCounter counts the replies that ask for follower reads.
-type busyReplyCounter struct{ count atomic.Int64 }
-
-func (r *busyReplyCounter) Closed(*transport.Stream, error) {}
-
-func (r *busyReplyCounter) Receive(_ *transport.Stream, messages [][]byte) error {
-	for _, message := range messages {
-		var reply callpb.Reply
-		if err := reply.UnmarshalVT(message); err != nil {
-			return err
-		}
-		if reply.Busy {
-			r.count.Add(1)
-		}
-	}
-	return nil
-}
-
 func TestOnlyALeaderThatCannotKeepUpAsksForFollowerReads(t *testing.T) {
 	const callDuration = 2 * time.Millisecond
 	for _, callInterval := range []time.Duration{2 * callDuration, callDuration / 4} {
 		synctest.Test(t, func(t *testing.T) {
-			node, busyReplies := startSlowNode(t, callDuration), &busyReplyCounter{}
-			dialer := transport.Dialer{Network: node.network, TLS: node.newClientConfig(security.RoleFrontend).GetTLS}
-			stream := dialer.OpenStream(node.address, callpb.Protocol, busyReplies)
-			defer stream.Close()
+			stream, replies := startSlowNode(t, callDuration).openStream()
 			for range 500 {
 				message := &callpb.Call{Cell: 1, Request: newGet("acme").Envelope(), TimeoutMilliseconds: 5000}
 				require.NoError(t, stream.Send(message))
 				time.Sleep(callInterval)
 			}
-			time.Sleep(2 * time.Second)
-
-			require.Equal(t, callInterval < callDuration, busyReplies.count.Load() > 0)
+			isBusy := false
+			for range 500 {
+				isBusy = (<-replies).Busy || isBusy
+			}
+			require.Equal(t, callInterval < callDuration, isBusy)
 		})
 	}
 }

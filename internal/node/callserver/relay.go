@@ -46,16 +46,20 @@ func newRelay(dialer transport.Dialer) *relay {
 	return r
 }
 
-// forwardCall takes over c if hosted knows another leader, and reports whether it did.
-func (r *relay) forwardCall(c *call, hosted Cell) bool {
-	if hosted == nil {
-		return false
+// findRelayAddress returns the leader's address if c asks for a relay and hosted knows another leader.
+func findRelayAddress(c *call, hosted Cell) string {
+	if !c.message.Relay || hosted == nil {
+		return ""
 	}
 	state := hosted.TermState()
-	if state.Leader == nil || state.Leader.ReplicaId == state.ReplicaID {
-		return false
+	if state.Leader.GetReplicaId() == state.ReplicaID {
+		return ""
 	}
-	stream := r.leaders.Stream(state.Leader.Address)
+	return state.Leader.GetAddress()
+}
+
+func (r *relay) forwardCall(c *call, hosted Cell, leaderAddress string) {
+	stream := r.leaders.Stream(leaderAddress)
 	if errors.Is(stream.Err(), transport.ErrNotConnected) || stream.ConnectingDuration() > connectTimeout {
 		hosted.ReportLeaderUnreachable()
 	}
@@ -65,10 +69,12 @@ func (r *relay) forwardCall(c *call, hosted Cell) bool {
 	forwarded.Id = r.addCall(relayedCall{c, stream, forwarded.SizeVT() + relayedCallOverhead})
 	if forwarded.Id == 0 {
 		c.failRelayed(errRelayFull)
-	} else if err := stream.Send(forwarded); err != nil && r.takeCall(forwarded.Id) != nil {
+		return
+	}
+	err := stream.Send(forwarded)
+	if err != nil && r.takeCall(forwarded.Id) != nil {
 		c.failRelayed(cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "relay call: %v", err))
 	}
-	return true
 }
 
 // addCall returns the call's ID on the stream to the leader, or 0 if the relay is full.

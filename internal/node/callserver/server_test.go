@@ -3,17 +3,23 @@ package callserver
 import (
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
 
 func TestServer_AuthorizesRoleAndAccount(t *testing.T) {
@@ -94,4 +100,33 @@ func TestServer_RefusesClientWithMapOfOtherRegion(t *testing.T) {
 		_, err := connected.GetObject(t.Context(), newGet(node.findAccount(1)))
 		require.ErrorContains(collector, err, `belongs to region "region-1", expected "region-2"`)
 	}, testTimeout, time.Millisecond)
+}
+
+// followerCell is a fakeCell that follows another replica in the given term.
+type followerCell struct {
+	fakeCell
+	term atomic.Uint64
+}
+
+func (f *followerCell) TermState() *replica.TermState { return &replica.TermState{Term: f.term.Load()} }
+
+func TestServer_HoldsProbeUntilTheStateChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, follower := startTestNodeOn(t, transporttest.NewNetwork(), nil), &followerCell{}
+		node.server.config.FindCell = func(routing.CellID) Cell { return follower }
+		stream, replies := node.openStream()
+		probe := &callpb.Call{Kind: callpb.Call_PROBE, Cell: 1}
+		measureProbe := func() time.Duration {
+			startTime := time.Now()
+			require.NoError(t, stream.Send(probe))
+			probe.KnownState = (<-replies).Replica
+			return time.Since(startTime)
+		}
+
+		require.Zero(t, measureProbe())
+		require.Equal(t, callpb.MaxProbeHoldDuration, measureProbe())
+		time.AfterFunc(99*time.Millisecond, func() { follower.term.Add(1) })
+		require.Equal(t, 100*time.Millisecond, measureProbe())
+		require.EqualValues(t, 1, probe.KnownState.Term)
+	})
 }

@@ -107,6 +107,9 @@ type Call struct {
 	RegionId string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	// Asks a follower to forward the call or probe to its leader.
 	Relay bool `protobuf:"varint,15,opt,name=relay,proto3" json:"relay,omitempty"`
+	// With PROBE: the node's previous answer. A follower holds the probe for as long as
+	// its answer would be the same, at most for MaxProbeHoldDuration.
+	KnownState *ReplicaState `protobuf:"bytes,30,opt,name=known_state,json=knownState,proto3" json:"known_state,omitempty"`
 	// How the client's earlier calls to the cell ended; see Results.
 	Results []uint64 `protobuf:"varint,16,rep,packed,name=results,proto3" json:"results,omitempty"`
 	// An account whose calls are among the OVERLOADED ones of results.
@@ -243,6 +246,13 @@ func (x *Call) GetRelay() bool {
 		return x.Relay
 	}
 	return false
+}
+
+func (x *Call) GetKnownState() *ReplicaState {
+	if x != nil {
+		return x.KnownState
+	}
+	return nil
 }
 
 func (x *Call) GetResults() []uint64 {
@@ -478,7 +488,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x9b\x05\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xdd\x05\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -495,7 +505,9 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12.\n" +
 	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12\x1b\n" +
 	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x14\n" +
-	"\x05relay\x18\x0f \x01(\bR\x05relay\x12\x18\n" +
+	"\x05relay\x18\x0f \x01(\bR\x05relay\x12@\n" +
+	"\vknown_state\x18\x1e \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\n" +
+	"knownState\x12\x18\n" +
 	"\aresults\x18\x10 \x03(\x04R\aresults\x12-\n" +
 	"\x12overloaded_account\x18\x11 \x01(\tR\x11overloadedAccount\x12+\n" +
 	"\x11unreachable_nodes\x18\x12 \x03(\tR\x10unreachableNodes\"(\n" +
@@ -552,15 +564,16 @@ var file_internal_rpc_callpb_call_proto_goTypes = []any{
 var file_internal_rpc_callpb_call_proto_depIdxs = []int32{
 	0, // 0: cellindex.call.v1.Call.kind:type_name -> cellindex.call.v1.Call.Kind
 	4, // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
-	5, // 2: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
-	6, // 3: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
-	7, // 4: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
-	3, // 5: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 2: cellindex.call.v1.Call.known_state:type_name -> cellindex.call.v1.ReplicaState
+	5, // 3: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
+	6, // 4: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
+	7, // 5: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
+	3, // 6: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_callpb_call_proto_init() }

@@ -1,6 +1,8 @@
 // Package callpb defines the messages between the Go client and a node.
 package callpb
 
+import "time"
+
 // Protocol identifies the transport streams that carry Call and Reply.
 const Protocol = "calls"
 
@@ -10,3 +12,6 @@ const MaxCallSize = 8 << 20
 
 // MaxFollowerReadCount is the limit of Call.follower_read_count.
 const MaxFollowerReadCount = 32
+
+// MaxProbeHoldDuration limits the delay of a probe with Call.known_state.
+const MaxProbeHoldDuration = 750 * time.Millisecond

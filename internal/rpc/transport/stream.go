@@ -192,7 +192,10 @@ func (s *Stream) queueLocked(message Message, size int) (err error) {
 	}
 	s.queue, err = appendMessage(s.queue, message, size)
 	s.window.recordMessage()
-	s.expectAnswerLocked()
+	// A client need not answer a reply, so its server checks on it only behind a write in progress.
+	if s.peerAddress != "" || s.writing {
+		s.expectAnswerLocked()
+	}
 	return err
 }
 
