@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -43,7 +42,7 @@ func TestStalledSnapshotsAreLimitedAndTimeOut(t *testing.T) {
 
 const slowRebuildSize = 1_000_000
 
-// startSlowRebuild gives b an empty disk, to which slowRebuildSize bytes take about 45 s.
+// startSlowRebuild gives b an empty disk, to which slowRebuildSize bytes take about 20 s.
 func startSlowRebuild(t *testing.T, r *testRegion) {
 	const keySize = 1000
 	for range slowRebuildSize / keySize {
@@ -53,25 +52,21 @@ func startSlowRebuild(t *testing.T, r *testRegion) {
 	}
 	r.b.powerOff()
 	r.b.wipeDisk()
-	r.b.config.SnapshotBytesPerSecond = 16 << 10
+	r.b.config.SnapshotBytesPerSecond = 40 << 10
 	r.b.start()
 }
 
 func TestSnapshotResumesAfterEachInterruption(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		startSlowRebuild(t, r)
-		// Each attempt fails before it has stored all tables.
-		var operationCount, failureCount atomic.Int64
-		r.b.disk.fault.Store(&writeFault{".sst.unverified", func() error {
-			if operationCount.Add(1)%4 == 0 {
-				failureCount.Add(1)
-				return syscall.ENOSPC
-			}
-			return nil
-		}})
-		time.Sleep(2 * time.Minute)
+		interruptionCount := 0
+		for ; r.b.findReplica(testCell).GetStatus().GetAppliedIndex() == 0; interruptionCount++ {
+			require.Less(t, interruptionCount, 20)
+			time.Sleep(8 * time.Second)
+			r.network.ResetConnections("b", []string{"a"})
+		}
+		require.Greater(t, interruptionCount, 2)
 		r.waitForRebuild(r.b, testCell)
-		require.Greater(t, failureCount.Load(), int64(1))
 	})
 }
 
