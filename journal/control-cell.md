@@ -53,3 +53,34 @@ nodes still meet the targets for 48 nodes in simulation, so they were not raised
 The target of at most 1.5 times the normal p99 during a drain was not shown. On 8 nodes, one run had 14.8 ms before, 22.3 ms
 during and 7.6 ms after; another had 32 ms before and 134 ms during, and ended at a load average of 280.
 These runs cannot separate the drain from the machine's other work.
+
+## Measurements at 556257d
+
+All runs use default limits on one 32-core AMD EPYC machine that other work oversubscribes, so they give no usable latencies.
+
+| Real processes, standard workload, no failed call | Repair of a rack | Drain of 30%, rounded up |
+|---|---|---|
+| 48 nodes, 128 cells, 1 million objects in all, 2,000 calls/s | 5 s | 13 s |
+| 8 nodes in 8 racks, 8 cells of 1.6 million objects, 4,000 calls/s | 12 s | 42 s |
+
+```sh
+go test -tags long -timeout 1h -v ./test/maintenance
+go test -tags long -timeout 1h ./test/maintenance -run '^$' -bench . -node-count 8 -cell-count 8 -object-count 12800000 -rate 4000
+```
+
+With 48 simulated nodes, 128 cells and 22 s for every copy, the limits allow the repair of a rack in 44 to 66 s and
+a drain of 15 nodes in 133 to 177 s of simulated time (`go test -tags long -v ./internal/control -run CopyLimits`).
+
+`go test -tags long -v ./test/controlscale` runs three real control processes with `GOMAXPROCS=1` and TLS against
+**1,000 simulated nodes with 8,192 cells**, in which a copy takes 5 s. The busiest process peaks at 632 MiB.
+
+| Phase | Time | Cores |
+|---|---|---|
+| `init` | 24 s | 0.55 |
+| Idle: reports, and a heartbeat from each node per second | | 0.31 |
+| Restart of everything, until a rack may be stopped | 11 s | 0.55 |
+| `maintenance plan` | 2.1 s | 0.80 |
+| Refusal to stop 300 nodes | 1.0 s | 0.88 |
+| Drain of 300 nodes, 7,372 copies | 140 s | 0.40 |
+| Their removal, until every node has the new map | 5.9 s | 0.58 |
+| 300 nodes join at once and receive the map | 11 s | 0.78 |

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/balancer"
 	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/controltest"
 	"github.com/vokara/cellindex/internal/control/placement"
@@ -164,4 +166,24 @@ func TestLeaderBalancerCountsTheWorkOfRunningMovesAtTheirDestination(t *testing.
 	}
 	expected := map[string]placement.Work{"cell-002": capacity.EstimateBucketWork(bucket)}
 	require.Equal(t, expected, l.leaders.sumIncomingWork())
+}
+
+func TestOperatorsCellChangeReplacesThatOfTheBalancer(t *testing.T) {
+	runInRegion(t, threeRackTopology, func(t *testing.T, r *testRegion) {
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		startDedicatedCell := func(ctx context.Context, l *leader) (*peerpb.ControlState, error) {
+			err := l.resizer.startDedicatedCell(ctx, l.findCell(1), balancer.Bucket{Account: "acme", Name: "hot"})
+			return l.state, err
+		}
+		state, err := runCommand(t.Context(), r.controller, startDedicatedCell)
+		require.NoError(t, err)
+
+		request := r.newRequest(cellindexv1.Operation_ADD_CELLS)
+		request.CellCount = 1
+		_, err = r.controller.StartOperation(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, cellindexv1.Operation_CANCELED, r.findOperation(state.Operations[0].Id).State)
+		_, err = runCommand(t.Context(), r.controller, startDedicatedCell)
+		require.ErrorContains(t, err, request.Id+" must finish first")
+	})
 }

@@ -104,7 +104,9 @@ func (r *resizer) startCellRemoval(
 func (r *resizer) commitCellOperation(
 	ctx context.Context, operation *cellindexv1.Operation, edit func(*peerpb.ControlState),
 ) error {
-	if index := slices.IndexFunc(r.state.Operations, changesCells); index >= 0 {
+	// An operator's request replaces the balancer's.
+	index := slices.IndexFunc(r.state.Operations, changesCells)
+	if index >= 0 && (r.state.Operations[index].Bucket == "" || operation.Bucket != "") {
 		return newRefusal(r.state.Operations[index].Id+" must finish first", nil)
 	}
 	operation.TotalCount = uint32(len(operation.Cells))
@@ -112,6 +114,9 @@ func (r *resizer) commitCellOperation(
 		return nil
 	}
 	return r.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		if index >= 0 {
+			cancelOperation(state, state.Operations[index])
+		}
 		addOperation(state, operation)
 		edit(state)
 	})

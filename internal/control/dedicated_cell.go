@@ -63,7 +63,7 @@ func countDedicatedCells(routingMap *routing.Map) int {
 }
 
 // fillDedicatedCell makes one attempt to move the bucket of operation to cell id. A
-// failure cancels the operation, so that it cannot block those of operators.
+// failure cancels the operation.
 func (r *resizer) fillDedicatedCell(ctx context.Context, operation *cellindexv1.Operation, id routing.CellID) error {
 	key := r.routingMap.Hasher().Key(operation.Account, operation.Bucket)
 	index := slices.IndexFunc(r.state.Moves, func(move *cellindexv1.Move) bool { return move.Reason == operation.Id })

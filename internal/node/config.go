@@ -77,10 +77,19 @@ func (c Config) Validate() error {
 	if c.DataDirectory == "" {
 		errs = append(errs, errors.New("data directory is empty, expected a path"))
 	}
-	if c.ScrubInterval < 0 {
-		errs = append(errs, fmt.Errorf("scrub interval is %s, expected a positive duration", c.ScrubInterval))
+	if c.ScrubInterval != 0 && c.ScrubInterval < time.Second {
+		errs = append(errs, fmt.Errorf("scrub interval is %s, expected at least 1s", c.ScrubInterval))
 	}
+	errs = append(errs, validateRate("snapshot", c.SnapshotBytesPerSecond), validateRate("scrub", c.ScrubBytesPerSecond))
 	return errors.Join(errs...)
+}
+
+// validateRate rejects a rate without its unit, at which no copy would end.
+func validateRate(setting string, bytesPerSecond int64) error {
+	if bytesPerSecond != 0 && bytesPerSecond < 1<<10 {
+		return fmt.Errorf("%s rate is %d bytes per second, expected at least 1KiB", setting, bytesPerSecond)
+	}
+	return nil
 }
 
 func validateName(setting, name string) error {

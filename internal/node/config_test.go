@@ -14,3 +14,9 @@ advertised address is "0.0.0.0:7001", expected a HOST:PORT that other nodes can 
 join address is "node-2", expected a HOST:PORT that other nodes can dial
 data directory is empty, expected a path`)
 }
+
+func TestValidateRejectsValuesWithoutTheirUnit(t *testing.T) {
+	err := Config{SnapshotBytesPerSecond: 128, ScrubInterval: 24}.Validate()
+	require.ErrorContains(t, err, "snapshot rate is 128 bytes per second, expected at least 1KiB")
+	require.ErrorContains(t, err, "scrub interval is 24ns, expected at least 1s")
+}
