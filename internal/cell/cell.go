@@ -18,6 +18,8 @@ import (
 type Config struct {
 	ID    routing.CellID
 	Store *storage.Store
+	// ArchiveStore, if set, keeps the current content of a store until an operator deletes it.
+	ArchiveStore func(context.Context, *storage.Store) error
 	// IsDiskFull makes the cell refuse new data. It must not block.
 	IsDiskFull func() bool
 	// IsAnyDiskFull makes it refuse tables, which would use up the reserve of a disk within seconds.

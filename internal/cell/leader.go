@@ -170,7 +170,7 @@ func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e.results.Flush(journaled)
 	l.load.resultCount.Store(int64(e.results.Count()))
 	logged := e.head
-	if !l.retention.isBackupEnabled() {
+	if !l.SupportsProtocol(peerpb.ProtocolV2) {
 		logged.wallTime = time.Time{} // A member with protocol version 1 cannot decode it.
 	}
 	transaction.Set(headKey, logged.encode(e.headBuffer[:0]))

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"context"
 	"maps"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -44,6 +45,15 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 	deleteSpans(&effects, recovery.PartialCopies...)
 	err := writeMessage(&effects, ownershipKey, recovery.State.Proto())
 	return effects, err
+}
+
+// ArchiveStore precedes each step of a dispute that deletes a copy of a span. After
+// overlapping recoveries, no cell can prove that another one has a newer copy.
+func (l *Leader) ArchiveStore(ctx context.Context) error {
+	if config := l.cell.config; config.ArchiveStore != nil {
+		return config.ArchiveStore(ctx, config.Store)
+	}
+	return nil
 }
 
 // Revoke proposes ownership.State.Revoke.

@@ -33,9 +33,16 @@ standard output.`,
 }
 
 func (c *bulkCommand) exportBucket(ctx context.Context) error {
+	return c.writeFile(func(output io.Writer) (int64, error) { return c.writeVersions(ctx, output) })
+}
+
+func (c *bulkCommand) writeFile(writeVersions func(io.Writer) (versionCount int64, err error)) error {
 	var versionCount int64
 	write := func(output io.Writer) (err error) {
-		versionCount, err = c.writeVersions(ctx, output)
+		versionCount, err = writeVersions(output)
+		if err != nil && versionCount > 0 {
+			fmt.Fprintln(output, incompleteExportLine)
+		}
 		return err
 	}
 	if c.path == standardStreamPath {
@@ -82,8 +89,5 @@ func (c *bulkCommand) writeVersions(ctx context.Context, output io.Writer) (vers
 		_, err = output.Write(lines)
 		return err
 	})
-	if err != nil && versionCount > 0 {
-		fmt.Fprintln(output, incompleteExportLine)
-	}
 	return versionCount, simplifyRPCError(err)
 }

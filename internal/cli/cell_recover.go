@@ -6,6 +6,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/recovery"
 )
 
 func newCellRecoverCommand(env *environment) *cobra.Command {
@@ -16,28 +17,34 @@ func newCellRecoverCommand(env *environment) *cobra.Command {
 		Short: "Restart a cell whose majority is destroyed, accepting data loss",
 		Long: `Start a new incarnation of a cell from its most complete replica. Writes that only
 the other voters stored are lost, even if they were acknowledged. The plan also lists
-the spans whose moves the replica may have missed. For a cell without any replica,
-see 'cellindex cell recreate'.
+the affected buckets, and the spans whose moves the replica may have missed. For a
+cell without any replica, see 'cellindex cell recreate'.
 
 Without --discard, the command prints its plan, changes nothing and exits 3. It
-is refused while a majority of intact voters is reachable. Before you discard an
-unreachable node, make sure that it is stopped and not merely cut off.`,
+is refused while a majority of intact voters is reachable, while most of the region
+is not, and while a missing node is paused or reachable from anywhere.
+
+With --from-archive, a replica that returned after an earlier recovery replaces the
+cell's replicas, even if they serve. They are archived in turn.`,
 		Example: `  cellindex cell recover cell-017 --dry-run
   cellindex cell recover cell-017 --discard node-212,node-540`,
 		Args: requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			request.Cell, request.DryRun, request.DiscardedNodes = arguments[0], options.isPlanOnly(command), options.discardedNodes
-			plan, err := callAnyEndpoint(command.Context(), env, func(connection *grpc.ClientConn) (*cellindexv1.CellRecoveryPlan, error) {
+			request.Cell, request.DiscardedNodes = arguments[0], options.discardedNodes
+			call := func(connection *grpc.ClientConn) (*cellindexv1.CellRecoveryPlan, error) {
 				return cellindexv1.NewRecoveryServiceClient(connection).RecoverCell(command.Context(), request)
-			})
-			if err != nil {
-				return explainRefusal(env, "recovery", err)
 			}
-			return options.printPlan(env, plan)
+			requestPlan := func(isDryRun bool) (*cellindexv1.CellRecoveryPlan, error) {
+				request.DryRun = isDryRun
+				return callAnyEndpoint(command.Context(), env, call)
+			}
+			return options.runRecovery(command, env, "recovery", requestPlan)
 		},
 	}
 	options.addFlags(command)
 	command.Flags().StringVar(&request.SourceNode, "from", "", "Use the replica on `NODE` (default: the most complete one)")
+	command.Flags().StringVar(&request.Archive, "from-archive", "", "Use the archived replica `NAME`")
+	command.Flags().Lookup("from-archive").NoOptDefVal = recovery.NewestArchive
 	return command
 }
 

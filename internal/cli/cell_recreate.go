@@ -13,22 +13,22 @@ func newCellRecreateCommand(env *environment) *cobra.Command {
 		Short: "Restart a cell that has lost every replica, without its buckets",
 		Long: `Start a new, empty incarnation of a cell on nodes that the control cell chooses.
 Every bucket of the cell is lost, and its name can be used again. An old replica
-that returns later is archived.
+that returns later is archived, for 'cellindex cell recover --from-archive'.
 
 Without --discard, the command prints its plan, changes nothing and exits 3. It is
-refused while a reachable node has a readable replica. Before you discard an
-unreachable node, make sure that it is stopped and not merely cut off.`,
+refused while a reachable node has a readable replica, while most of the region is
+unreachable, and while a missing node is paused or reachable from anywhere.`,
 		Example: `  cellindex cell recreate cell-017 --dry-run
   cellindex cell recreate cell-017 --discard node-101,node-212,node-540`,
 		Args: requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			request := &cellindexv1.RecreateCellRequest{Cell: arguments[0], DryRun: options.isPlanOnly(command), DiscardedNodes: options.discardedNodes}
+			request := &cellindexv1.RecreateCellRequest{Cell: arguments[0], DiscardedNodes: options.discardedNodes}
 			return env.withControl(command.Context(), func(control *controlConnection) error {
-				plan, err := control.admin().RecreateCell(command.Context(), request)
-				if err != nil {
-					return explainRefusal(env, "recreation", err)
+				requestPlan := func(isDryRun bool) (*cellindexv1.CellRecoveryPlan, error) {
+					request.DryRun = isDryRun
+					return control.admin().RecreateCell(command.Context(), request)
 				}
-				return options.printPlan(env, plan)
+				return options.runRecovery(command, env, "recreation", requestPlan)
 			})
 		},
 	}

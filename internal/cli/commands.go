@@ -57,6 +57,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newCellRecoverCommand(env),
 			newCellRestoreCommand(env),
 			newCellRecreateCommand(env),
+			newCellExportArchiveCommand(env),
 			newCellRepairSpansCommand(env),
 		),
 		newBackupCommand(env),

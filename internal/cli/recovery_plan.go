@@ -2,16 +2,20 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
 // recoveryOptions are the flags with which an operator confirms a loss of data.
@@ -27,8 +31,37 @@ func (o *recoveryOptions) addFlags(command *cobra.Command) {
 	restrictToCommandLine(command, "discard")
 }
 
-func (o *recoveryOptions) isPlanOnly(command *cobra.Command) bool {
-	return o.dryRun || !command.Flags().Changed("discard")
+// planFunc requests the plan of a recovery, and applies it unless isDryRun.
+type planFunc func(isDryRun bool) (*cellindexv1.CellRecoveryPlan, error)
+
+// planAndApply also refuses a plan that gives up a node which this machine can reach.
+func planAndApply(
+	ctx context.Context, env *environment, isConfirmed bool, requestPlan planFunc,
+) (*cellindexv1.CellRecoveryPlan, error) {
+	plan, err := requestPlan(true)
+	if err != nil {
+		return nil, err
+	}
+	pool := env.newPool()
+	defer pool.Close()
+	if err := peer.CheckStopped(ctx, pool, plan.UnreachableNodes); err != nil {
+		return nil, grpcstatus.Errorf(codes.FailedPrecondition, "%v: restore the node, or stop it", err)
+	}
+	if !isConfirmed {
+		return plan, nil
+	}
+	return requestPlan(false)
+}
+
+// runRecovery applies the plan if --discard confirms it. operation names it in a refusal.
+func (o *recoveryOptions) runRecovery(
+	command *cobra.Command, env *environment, operation string, requestPlan planFunc,
+) error {
+	plan, err := planAndApply(command.Context(), env, !o.dryRun && command.Flags().Changed("discard"), requestPlan)
+	if err != nil {
+		return explainRefusal(env, operation, err)
+	}
+	return o.printPlan(env, plan)
 }
 
 // printPlan returns a refusal if plan lacks only the operator's confirmation.
@@ -41,6 +74,7 @@ func (o *recoveryOptions) printPlan(env *environment, plan *cellindexv1.CellReco
 
 func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) error {
 	sections := []table{tabulateInspectedReplicas(plan.Replicas)}
+	sections = append(sections, tabulateAffectedBuckets(plan.AffectedBuckets)...)
 	if len(plan.Spans) > 0 {
 		spans, err := tabulateRecoveredSpans(plan.Spans)
 		if err != nil {
@@ -100,10 +134,15 @@ func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 	if plan.Applied {
 		return table{{fmt.Sprintf("%s restarted as incarnation %d from %s. Any write after log index %d is lost.", plan.Cell, plan.Incarnation, source.Node, source.LastIndex)}}
 	}
+	flags := "--from " + source.Node
+	if source.Archive != "" {
+		flags += " --from-archive=" + source.Archive
+	}
+	flags += " --discard=" + strings.Join(plan.DiscardedNodes, ",")
 	return table{
 		{fmt.Sprintf("%s would restart as incarnation %d from the %s replica on %s.", plan.Cell, plan.Incarnation, source.Condition, source.Node)},
 		{fmt.Sprintf("Any write after log index %d would be lost, even if it was acknowledged. To proceed:", source.LastIndex)},
-		{fmt.Sprintf("  cellindex cell recover %s --from %s --discard=%s", plan.Cell, source.Node, strings.Join(plan.DiscardedNodes, ","))},
+		{fmt.Sprintf("  cellindex cell recover %s %s", plan.Cell, flags)},
 	}
 }
 

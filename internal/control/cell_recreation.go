@@ -23,6 +23,10 @@ func (c *Controller) RecreateCell(ctx context.Context, request *cellindexv1.Recr
 		if err != nil {
 			return nil, err
 		}
+		// The survey has waited for connections to nodes that have just started.
+		if err := l.observe(ctx); err != nil {
+			return nil, err
+		}
 		if plan.Voters, err = l.placeLostCell(lost.ID); err != nil {
 			return nil, newRefusal(err.Error(), nil)
 		}

@@ -19,6 +19,7 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 	return dataCell{node: n, id: environment.Cell, Cell: cell.New(cell.Config{
 		ID:            environment.Cell,
 		Store:         environment.Store,
+		ArchiveStore:  environment.ArchiveStore,
 		IsDiskFull:    environment.IsDiskFull,
 		IsAnyDiskFull: environment.IsAnyDiskFull,
 		WallClock:     n.config.WallClock,

@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/control/recovery"
 	"github.com/vokara/cellindex/internal/replica"
 )
 
@@ -47,7 +48,18 @@ func TestRecoverCellAfterItsMajorityIsWiped(t *testing.T) {
 }
 
 func TestRecoveredCellDoesNotReuseTheVersionIDOfALostWrite(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+	for _, clockError := range []time.Duration{0, time.Hour} {
+		t.Run(clockError.String(), func(t *testing.T) { testVersionIDsAfterRecovery(t, clockError) })
+	}
+}
+
+// testVersionIDsAfterRecovery sets the clocks of the lost majority ahead by clockError.
+func testVersionIDsAfterRecovery(t *testing.T, clockError time.Duration) {
+	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
+		r.restartOnly()
+		r.a.config.WallClock = func() time.Time { return time.Now().Add(clockError) }
+		r.b.config.WallClock = r.a.config.WallClock
+		r.startAll()
 		bucket := r.findBucket(testCell)
 		_, err := r.client.PutBucketVersioning(t.Context(), &cellindexv1.PutBucketVersioningRequest{Account: testAccount, Bucket: bucket, Enabled: true})
 		require.NoError(t, err)
@@ -57,6 +69,7 @@ func TestRecoveredCellDoesNotReuseTheVersionIDOfALostWrite(t *testing.T) {
 			require.NoError(t, err)
 			return response.Object.VersionId
 		}
+		keptID := putVersion()
 		time.Sleep(time.Second)
 		reconnect := r.c.isolate()
 		lostID := putVersion()
@@ -66,12 +79,17 @@ func TestRecoveredCellDoesNotReuseTheVersionIDOfALostWrite(t *testing.T) {
 
 		_, err = r.recoverCell("a", "b")
 		require.NoError(t, err)
-		require.Greater(t, putVersion(), lostID)
+		newID := putVersion()
+		require.NotEqual(t, lostID, newID)
+		require.Greater(t, newID, keptID)
+		if clockError == 0 {
+			require.Greater(t, newID, lostID)
+		}
 	})
 }
 
 func TestDiscardedMajorityIsArchivedWhenItReturns(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
 		time.Sleep(time.Second)
 		r.writeOnlyToAAndB("lost")
 		_, err := r.recoverCell("a", "b")
@@ -87,6 +105,61 @@ func TestDiscardedMajorityIsArchivedWhenItReturns(t *testing.T) {
 			})
 		}
 		r.requireKeys(testCell, "new")
+
+		for _, expected := range []string{"lost", "new"} {
+			r.recoverNewestArchive(testCell)
+			r.requireKeys(testCell, expected)
+		}
+	})
+}
+
+func (r *testRegion) recoverNewestArchive(id routing.CellID) {
+	service := &recoveryService{node: r.w.node}
+	request := &cellindexv1.RecoverCellRequest{Cell: id.String(), Archive: recovery.NewestArchive, DryRun: true}
+	plan, err := service.RecoverCell(r.t.Context(), request)
+	require.NoError(r.t, err)
+	request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+	_, err = service.RecoverCell(r.t.Context(), request)
+	require.NoError(r.t, err)
+}
+
+func TestRecoveryIsRefusedWhileTheMajorityIsOnlyCutOff(t *testing.T) {
+	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
+		request := &cellindexv1.RecoverCellRequest{Cell: testCell.String(), DiscardedNodes: []string{"a", "b"}}
+		r.setBlocked("c", "a", true)
+		r.setBlocked("c", "b", true)
+		_, err := (&recoveryService{node: r.c.node}).RecoverCell(t.Context(), request)
+		require.ErrorContains(t, err, "a answers at a:1, so it is cut off and not destroyed")
+
+		for _, other := range r.listMachines() {
+			r.setBlocked("c", other.name, other != r.c)
+		}
+		_, err = (&recoveryService{node: r.c.node}).RecoverCell(t.Context(), request)
+		require.ErrorContains(t, err, "1 of 10 nodes are reachable")
+	})
+}
+
+func TestRecoveryPlanNamesTheAffectedBucketsAndTheTime(t *testing.T) {
+	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
+		time.Sleep(10 * time.Second)
+		require.NoError(t, r.putObject(testCell, "replicated"))
+		time.Sleep(10 * time.Millisecond)
+		r.c.isolate()
+		isolationTime := time.Now()
+		time.Sleep(10 * time.Second)
+		r.writeOnlyToAAndB("lost")
+
+		// Too few witnesses of c start, so its replica is read while it waits for them.
+		r.restartOnly("c", "c2", "c3", "a2", "b2", "w")
+		time.Sleep(5 * time.Second)
+		require.Equal(t, "waiting for witnesses", r.c.findReplica(testCell).Detail)
+		plan, err := r.recoverCell("a", "b")
+		require.NoError(t, err)
+		affected := plan.AffectedBuckets
+		require.WithinRange(t, affected.Since.AsTime(), isolationTime.Add(-2*time.Second), isolationTime)
+		require.Len(t, affected.Accounts, 1)
+		require.Equal(t, []string{r.findBucket(testCell)}, affected.Accounts[0].Buckets)
+		r.requireKeys(testCell, "replicated")
 	})
 }
 

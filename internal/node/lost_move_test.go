@@ -9,9 +9,12 @@ import (
 	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
@@ -72,6 +75,16 @@ func TestSourceThatLostItsHandoffDoesNotServeTheBucket(t *testing.T) {
 		plan := r.recoverFromC(testCell)
 		r.requireKeys(testCell, "before-move", "after-move")
 		r.requireOutcome(plan, cellindexv1.SpanRecovery_RELINQUISHED, "cell-002")
+
+		disk := r.c.disk.copySyncedData()
+		require.NoError(t, replicahost.ReadArchive(disk, "/data/archive/cell-001.1", func(reader kv.Reader) error {
+			content, err := cell.DescribeContent(reader)
+			require.EqualValues(t, 1, content.GetBucketCount(), "the relinquished copy must be archived")
+			return err
+		}))
+		request := &cellindexv1.RecoverCellRequest{Cell: testCell.String(), Archive: "cell-001.1", DryRun: true}
+		_, err := (&recoveryService{node: r.w.node}).RecoverCell(t.Context(), request)
+		require.ErrorContains(t, err, "cellindex cell export-archive")
 	})
 }
 

@@ -235,6 +235,8 @@ func (n *Node) openHost() (err error) {
 		Shipping:               n.shipping,
 		NewApplication:         n.newApplication,
 		InspectedKeyspaces:     cell.OwnershipKeyspaces,
+		DescribeContent:        cell.DescribeContent,
+		ContentKeyspaces:       cell.ContentKeyspaces,
 		Logger:                 n.config.Logger,
 		DiskReserveBytes:       n.config.DiskReserveBytes,
 		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond,

@@ -38,6 +38,14 @@ func Recover(log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDesc
 	return writeBaseState(log, store, log.LastIndex()+1, hardState.GetTerm()+1, descriptor, effects)
 }
 
+// ApplyLog applies every entry of a replica that never runs again in its incarnation.
+func ApplyLog(log *raftlog.Log, store *storage.Store) error {
+	if _, err := alignLogWithStore(log, store); err != nil {
+		return err
+	}
+	return replayLog(log, store, log.LastIndex())
+}
+
 // writeBaseState applies descriptor and effects as the entry (index, term), and
 // restarts the log after it. No log holds that entry, so a replica that lacks it
 // gets a snapshot.

@@ -39,10 +39,23 @@ func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspecti
 	return inspection, err
 }
 
-// Inspect runs the function Inspect on the replica's log and store, which the caller keeps open.
-func (r *Replica) Inspect(keyspaces []byte) (Inspection, error) {
-	return Inspect(r.config.Log, r.config.Store, keyspaces)
+// ReadWithLog is like Inspect, but passes read a reader, so the keyspaces may be large.
+func ReadWithLog(log *raftlog.Log, store *storage.Store, keyspaces []byte, read func(kv.Reader) error) error {
+	transaction := store.NewOverlay().Begin()
+	defer transaction.Discard()
+	if appliedIndex, appliedTerm := store.Applied(); containsEntry(log, appliedIndex, appliedTerm) {
+		err := scanLog(log, appliedIndex+1, log.LastIndex(), func(entries []*raftpb.Entry) error {
+			return copyEffects(transaction, entries, keyspaces)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return read(transaction)
 }
+
+// Files returns the log and the store of the replica's Config.
+func (r *Replica) Files() (*raftlog.Log, *storage.Store) { return r.config.Log, r.config.Store }
 
 func readKeyspaces(store *storage.Store, keyspaces []byte) (kv.Batch, error) {
 	view := store.NewView()

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +28,14 @@ func TestOperatorRecreatesEveryCellAfterAMove(t *testing.T) {
 		node.Kill()
 	}
 	refusal = region.RunCLI("cell", "recreate", "cell-001", "--discard", "node-1,node-2,node-3")
+	require.Contains(t, refusal.Stderr, "3 of 6 nodes are reachable")
+	require.Equal(t, 3, refusal.ExitCode)
+	require.NoError(t, os.RemoveAll(region.Nodes[0].DataDirectory))
+	require.NoError(t, region.Nodes[0].Start())
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		refusal = region.RunCLI("cell", "recreate", "cell-001", "--discard", "node-1,node-2,node-3")
+		return !strings.Contains(refusal.Stderr, "3 of 6")
+	})
 	require.Contains(t, refusal.Stderr, "cell-002 has no reachable replica")
 	require.Equal(t, 3, refusal.ExitCode)
 	require.Contains(t, refusal.Stderr, "first start node-1, node-2, node-3, with empty data directories")
@@ -50,11 +60,18 @@ func TestReplicasThatReturnAfterARecreationNeverAnswer(t *testing.T) {
 	oldClient := region.NewClient()
 	_, err := oldClient.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: "acme", Bucket: "lost"})
 	require.NoError(t, err)
+	region.RequireCLI("object", "put", "acme/lost/key", "--etag", "etag")
 	region.RequireCLI("automation", "pause")
 	var oldNodes []*devcluster.Process
 	for _, name := range region.WaitForCell(1).Voters {
 		oldNodes = append(oldNodes, region.FindNode(name))
-		region.FindNode(name).Kill()
+		require.NoError(t, region.FindNode(name).Signal(syscall.SIGSTOP))
+	}
+	refusal := region.RunCLI("cell", "recreate", "cell-001", "--dry-run")
+	require.Equal(t, 3, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, "it is paused and not destroyed")
+	for _, node := range oldNodes {
+		node.Kill()
 	}
 
 	region.RequireCLI(getPrintedCommand(t, region, "cell", "recreate", "cell-001")...)
@@ -71,4 +88,17 @@ func TestReplicasThatReturnAfterARecreationNeverAnswer(t *testing.T) {
 		})
 	})
 	require.Contains(t, region.RequireCLI("bucket", "list", "acme"), "new")
+
+	plan := getPrintedCommand(t, region, "cell", "recover", "cell-001", "--from-archive")
+	source := region.FindNode(plan[slices.Index(plan, "--from")+1])
+	archive := filepath.Join(source.DataDirectory, "archive", "cell-001.1")
+	exported := filepath.Join(t.TempDir(), "lost")
+	region.RequireCLI("cell", "export-archive", archive, "acme/lost", exported)
+	region.RequireCLI("bucket", "import", "acme/imported", exported)
+	region.RequireCLI("object", "get", "acme/imported/key")
+
+	require.Contains(t, region.RequireCLI(plan...), "Affected buckets: 1.")
+	region.RequireCLI("automation", "resume")
+	region.WaitUntil(devcluster.IsFullyReplicated)
+	region.RequireCLI("object", "get", "acme/lost/key")
 }

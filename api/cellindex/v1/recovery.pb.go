@@ -82,7 +82,7 @@ func (x SpanRecovery_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpanRecovery_Outcome.Descriptor instead.
 func (SpanRecovery_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4, 0}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type ScrubCellRequest struct {
@@ -199,7 +199,10 @@ type RecoverCellRequest struct {
 	// Must equal the plan's discarded_nodes, unless dry_run is set.
 	DiscardedNodes []string `protobuf:"bytes,3,rep,name=discarded_nodes,json=discardedNodes,proto3" json:"discarded_nodes,omitempty"`
 	// The node whose replica to use, instead of the most complete one.
-	SourceNode    string `protobuf:"bytes,4,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
+	SourceNode string `protobuf:"bytes,4,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
+	// Replace the cell's replicas, even if they serve, by the archived one with this
+	// name. "newest" selects the most complete one.
+	Archive       string `protobuf:"bytes,5,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +265,13 @@ func (x *RecoverCellRequest) GetSourceNode() string {
 	return ""
 }
 
+func (x *RecoverCellRequest) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
 type CellRecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -272,7 +282,11 @@ type CellRecoveryPlan struct {
 	Replicas []*CellRecoveryPlan_Replica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The other voters. A write that only they stored is lost.
 	DiscardedNodes []string `protobuf:"bytes,5,rep,name=discarded_nodes,json=discardedNodes,proto3" json:"discarded_nodes,omitempty"`
-	Applied        bool     `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The nodes that no node can reach. A caller that can must not apply the plan.
+	UnreachableNodes []*RoutingNode `protobuf:"bytes,9,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	// Absent if they are unknown, as when the cell is recreated.
+	AffectedBuckets *AffectedBuckets `protobuf:"bytes,10,opt,name=affected_buckets,json=affectedBuckets,proto3" json:"affected_buckets,omitempty"`
+	Applied         bool             `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The spans that the cell does not simply continue to serve from source.
 	Spans []*SpanRecovery `protobuf:"bytes,7,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The nodes of the first voters of the new incarnation.
@@ -348,6 +362,20 @@ func (x *CellRecoveryPlan) GetDiscardedNodes() []string {
 	return nil
 }
 
+func (x *CellRecoveryPlan) GetUnreachableNodes() []*RoutingNode {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *CellRecoveryPlan) GetAffectedBuckets() *AffectedBuckets {
+	if x != nil {
+		return x.AffectedBuckets
+	}
+	return nil
+}
+
 func (x *CellRecoveryPlan) GetApplied() bool {
 	if x != nil {
 		return x.Applied
@@ -376,6 +404,77 @@ func (x *CellRecoveryPlan) GetBackupTime() *timestamppb.Timestamp {
 	return nil
 }
 
+// AffectedBuckets lists the buckets in the data from which a cell would restart.
+type AffectedBuckets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Later writes and buckets can be lost. Absent if unknown.
+	Since        *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	AccountCount uint64                 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
+	BucketCount  uint64                 `protobuf:"varint,3,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
+	// Sorted by name, with at most 30,000 buckets in total.
+	Accounts      []*AffectedBuckets_Account `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AffectedBuckets) Reset() {
+	*x = AffectedBuckets{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AffectedBuckets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AffectedBuckets) ProtoMessage() {}
+
+func (x *AffectedBuckets) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AffectedBuckets.ProtoReflect.Descriptor instead.
+func (*AffectedBuckets) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AffectedBuckets) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *AffectedBuckets) GetAccountCount() uint64 {
+	if x != nil {
+		return x.AccountCount
+	}
+	return 0
+}
+
+func (x *AffectedBuckets) GetBucketCount() uint64 {
+	if x != nil {
+		return x.BucketCount
+	}
+	return 0
+}
+
+func (x *AffectedBuckets) GetAccounts() []*AffectedBuckets_Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 type SpanRecovery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Span    *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -389,7 +488,7 @@ type SpanRecovery struct {
 
 func (x *SpanRecovery) Reset() {
 	*x = SpanRecovery{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +500,7 @@ func (x *SpanRecovery) String() string {
 func (*SpanRecovery) ProtoMessage() {}
 
 func (x *SpanRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +513,7 @@ func (x *SpanRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRecovery.ProtoReflect.Descriptor instead.
 func (*SpanRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SpanRecovery) GetSpan() *Span {
@@ -450,7 +549,7 @@ type SpanRepairPlan struct {
 
 func (x *SpanRepairPlan) Reset() {
 	*x = SpanRepairPlan{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +561,7 @@ func (x *SpanRepairPlan) String() string {
 func (*SpanRepairPlan) ProtoMessage() {}
 
 func (x *SpanRepairPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +574,7 @@ func (x *SpanRepairPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRepairPlan.ProtoReflect.Descriptor instead.
 func (*SpanRepairPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpanRepairPlan) GetSpans() []*SpanRepair {
@@ -511,7 +610,7 @@ type SpanRepair struct {
 
 func (x *SpanRepair) Reset() {
 	*x = SpanRepair{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +622,7 @@ func (x *SpanRepair) String() string {
 func (*SpanRepair) ProtoMessage() {}
 
 func (x *SpanRepair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +635,7 @@ func (x *SpanRepair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRepair.ProtoReflect.Descriptor instead.
 func (*SpanRepair) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SpanRepair) GetSpan() *Span {
@@ -572,7 +671,7 @@ type ScrubCellResponse_Replica struct {
 
 func (x *ScrubCellResponse_Replica) Reset() {
 	*x = ScrubCellResponse_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +683,7 @@ func (x *ScrubCellResponse_Replica) String() string {
 func (*ScrubCellResponse_Replica) ProtoMessage() {}
 
 func (x *ScrubCellResponse_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,19 +724,21 @@ type CellRecoveryPlan_Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	// One of intact, outdated, corrupt, unreadable, empty, missing and unreachable.
+	// One of intact, outdated, corrupt, archived, unreadable, empty, missing and unreachable.
 	Condition string `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	Detail    string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The last log entry.
-	LastTerm      uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The name of the directory, if it is in the node's archive.
+	Archive       string `protobuf:"bytes,7,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellRecoveryPlan_Replica) Reset() {
 	*x = CellRecoveryPlan_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +750,7 @@ func (x *CellRecoveryPlan_Replica) String() string {
 func (*CellRecoveryPlan_Replica) ProtoMessage() {}
 
 func (x *CellRecoveryPlan_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,6 +808,65 @@ func (x *CellRecoveryPlan_Replica) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *CellRecoveryPlan_Replica) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
+type AffectedBuckets_Account struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Buckets       []string               `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AffectedBuckets_Account) Reset() {
+	*x = AffectedBuckets_Account{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AffectedBuckets_Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AffectedBuckets_Account) ProtoMessage() {}
+
+func (x *AffectedBuckets_Account) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AffectedBuckets_Account.ProtoReflect.Descriptor instead.
+func (*AffectedBuckets_Account) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *AffectedBuckets_Account) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AffectedBuckets_Account) GetBuckets() []string {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
 var File_api_cellindex_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
@@ -723,24 +883,28 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\tR\x06digest\"\x8b\x01\n" +
+	"\x06digest\x18\x03 \x01(\tR\x06digest\"\xa5\x01\n" +
 	"\x12RecoverCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
 	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\x12\x1f\n" +
 	"\vsource_node\x18\x04 \x01(\tR\n" +
-	"sourceNode\"\xb8\x04\n" +
+	"sourceNode\x12\x18\n" +
+	"\aarchive\x18\x05 \x01(\tR\aarchive\"\xe4\x05\n" +
 	"\x10CellRecoveryPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12>\n" +
 	"\x06source\x18\x03 \x01(\v2&.cellindex.v1.CellRecoveryPlan.ReplicaR\x06source\x12B\n" +
 	"\breplicas\x18\x04 \x03(\v2&.cellindex.v1.CellRecoveryPlan.ReplicaR\breplicas\x12'\n" +
-	"\x0fdiscarded_nodes\x18\x05 \x03(\tR\x0ediscardedNodes\x12\x18\n" +
+	"\x0fdiscarded_nodes\x18\x05 \x03(\tR\x0ediscardedNodes\x12F\n" +
+	"\x11unreachable_nodes\x18\t \x03(\v2\x19.cellindex.v1.RoutingNodeR\x10unreachableNodes\x12H\n" +
+	"\x10affected_buckets\x18\n" +
+	" \x01(\v2\x1d.cellindex.v1.AffectedBucketsR\x0faffectedBuckets\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\bR\aapplied\x120\n" +
 	"\x05spans\x18\a \x03(\v2\x1a.cellindex.v1.SpanRecoveryR\x05spans\x12\x16\n" +
 	"\x06voters\x18\b \x03(\tR\x06voters\x12;\n" +
 	"\vbackup_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"backupTime\x1a\x9f\x01\n" +
+	"backupTime\x1a\xb9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +
@@ -748,7 +912,16 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x06 \x01(\x04R\tlastIndex\"\xfe\x01\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x18\n" +
+	"\aarchive\x18\a \x01(\tR\aarchive\"\x87\x02\n" +
+	"\x0fAffectedBuckets\x120\n" +
+	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12#\n" +
+	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12!\n" +
+	"\fbucket_count\x18\x03 \x01(\x04R\vbucketCount\x12A\n" +
+	"\baccounts\x18\x04 \x03(\v2%.cellindex.v1.AffectedBuckets.AccountR\baccounts\x1a7\n" +
+	"\aAccount\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\abuckets\x18\x02 \x03(\tR\abuckets\"\xfe\x01\n" +
 	"\fSpanRecovery\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12<\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\".cellindex.v1.SpanRecovery.OutcomeR\aoutcome\x12!\n" +
@@ -786,41 +959,48 @@ func file_api_cellindex_v1_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_cellindex_v1_recovery_proto_goTypes = []any{
 	(SpanRecovery_Outcome)(0),         // 0: cellindex.v1.SpanRecovery.Outcome
 	(*ScrubCellRequest)(nil),          // 1: cellindex.v1.ScrubCellRequest
 	(*ScrubCellResponse)(nil),         // 2: cellindex.v1.ScrubCellResponse
 	(*RecoverCellRequest)(nil),        // 3: cellindex.v1.RecoverCellRequest
 	(*CellRecoveryPlan)(nil),          // 4: cellindex.v1.CellRecoveryPlan
-	(*SpanRecovery)(nil),              // 5: cellindex.v1.SpanRecovery
-	(*SpanRepairPlan)(nil),            // 6: cellindex.v1.SpanRepairPlan
-	(*SpanRepair)(nil),                // 7: cellindex.v1.SpanRepair
-	(*ScrubCellResponse_Replica)(nil), // 8: cellindex.v1.ScrubCellResponse.Replica
-	(*CellRecoveryPlan_Replica)(nil),  // 9: cellindex.v1.CellRecoveryPlan.Replica
-	(*timestamppb.Timestamp)(nil),     // 10: google.protobuf.Timestamp
-	(*Span)(nil),                      // 11: cellindex.v1.Span
+	(*AffectedBuckets)(nil),           // 5: cellindex.v1.AffectedBuckets
+	(*SpanRecovery)(nil),              // 6: cellindex.v1.SpanRecovery
+	(*SpanRepairPlan)(nil),            // 7: cellindex.v1.SpanRepairPlan
+	(*SpanRepair)(nil),                // 8: cellindex.v1.SpanRepair
+	(*ScrubCellResponse_Replica)(nil), // 9: cellindex.v1.ScrubCellResponse.Replica
+	(*CellRecoveryPlan_Replica)(nil),  // 10: cellindex.v1.CellRecoveryPlan.Replica
+	(*AffectedBuckets_Account)(nil),   // 11: cellindex.v1.AffectedBuckets.Account
+	(*RoutingNode)(nil),               // 12: cellindex.v1.RoutingNode
+	(*timestamppb.Timestamp)(nil),     // 13: google.protobuf.Timestamp
+	(*Span)(nil),                      // 14: cellindex.v1.Span
 }
 var file_api_cellindex_v1_recovery_proto_depIdxs = []int32{
-	8,  // 0: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
-	9,  // 1: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	9,  // 2: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	5,  // 3: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
-	10, // 4: cellindex.v1.CellRecoveryPlan.backup_time:type_name -> google.protobuf.Timestamp
-	11, // 5: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
-	0,  // 6: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	7,  // 7: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
-	11, // 8: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
-	0,  // 9: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	1,  // 10: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
-	3,  // 11: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
-	2,  // 12: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
-	4,  // 13: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 0: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
+	10, // 1: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	10, // 2: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	12, // 3: cellindex.v1.CellRecoveryPlan.unreachable_nodes:type_name -> cellindex.v1.RoutingNode
+	5,  // 4: cellindex.v1.CellRecoveryPlan.affected_buckets:type_name -> cellindex.v1.AffectedBuckets
+	6,  // 5: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
+	13, // 6: cellindex.v1.CellRecoveryPlan.backup_time:type_name -> google.protobuf.Timestamp
+	13, // 7: cellindex.v1.AffectedBuckets.since:type_name -> google.protobuf.Timestamp
+	11, // 8: cellindex.v1.AffectedBuckets.accounts:type_name -> cellindex.v1.AffectedBuckets.Account
+	14, // 9: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
+	0,  // 10: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	8,  // 11: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
+	14, // 12: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
+	0,  // 13: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	1,  // 14: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
+	3,  // 15: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
+	2,  // 16: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
+	4,  // 17: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
+	16, // [16:18] is the sub-list for method output_type
+	14, // [14:16] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_recovery_proto_init() }
@@ -835,7 +1015,7 @@ func file_api_cellindex_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_recovery_proto_rawDesc), len(file_api_cellindex_v1_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

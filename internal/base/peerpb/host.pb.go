@@ -7,6 +7,7 @@
 package peerpb
 
 import (
+	v1 "github.com/vokara/cellindex/api/cellindex/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -576,7 +577,11 @@ type ReplicaInspection struct {
 	LastTerm  uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// An encoded key-value batch that reproduces the host's inspected keyspaces as of last_index.
-	State         []byte `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// The name of the directory, if it is in the archive.
+	Archive string `protobuf:"bytes,7,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Absent if the buckets cannot be read.
+	Content       *v1.AffectedBuckets `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +658,145 @@ func (x *ReplicaInspection) GetState() []byte {
 	return nil
 }
 
+func (x *ReplicaInspection) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
+func (x *ReplicaInspection) GetContent() *v1.AffectedBuckets {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+type ArchiveReplicasResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveReplicasResponse) Reset() {
+	*x = ArchiveReplicasResponse{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveReplicasResponse) ProtoMessage() {}
+
+func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveReplicasResponse.ProtoReflect.Descriptor instead.
+func (*ArchiveReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{11}
+}
+
+type CheckStoppedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*v1.RoutingNode      `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStoppedRequest) Reset() {
+	*x = CheckStoppedRequest{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStoppedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStoppedRequest) ProtoMessage() {}
+
+func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStoppedRequest.ProtoReflect.Descriptor instead.
+func (*CheckStoppedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type CheckStoppedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if every node seems stopped.
+	Objection     string `protobuf:"bytes,1,opt,name=objection,proto3" json:"objection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStoppedResponse) Reset() {
+	*x = CheckStoppedResponse{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStoppedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStoppedResponse) ProtoMessage() {}
+
+func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStoppedResponse.ProtoReflect.Descriptor instead.
+func (*CheckStoppedResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckStoppedResponse) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
+}
+
 type RecoverReplicaRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Target   *HostTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -660,15 +804,17 @@ type RecoverReplicaRequest struct {
 	// The descriptor of the new incarnation.
 	Cell *CellDescriptor `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
 	// An encoded key-value batch to apply after the log, which must end at last_index.
-	Effects       []byte `protobuf:"bytes,4,opt,name=effects,proto3" json:"effects,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Effects   []byte `protobuf:"bytes,4,opt,name=effects,proto3" json:"effects,omitempty"`
+	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The sequence is that of an archived directory.
+	FromArchive   bool `protobuf:"varint,6,opt,name=from_archive,json=fromArchive,proto3" json:"from_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +826,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +839,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -731,6 +877,13 @@ func (x *RecoverReplicaRequest) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *RecoverReplicaRequest) GetFromArchive() bool {
+	if x != nil {
+		return x.FromArchive
+	}
+	return false
+}
+
 type RecoverReplicaResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -739,7 +892,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +904,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +917,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -782,7 +935,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +947,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +960,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -851,7 +1004,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1016,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1029,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -910,7 +1063,7 @@ type SnapshotFiles_File struct {
 
 func (x *SnapshotFiles_File) Reset() {
 	*x = SnapshotFiles_File{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1075,7 @@ func (x *SnapshotFiles_File) String() string {
 func (*SnapshotFiles_File) ProtoMessage() {}
 
 func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1109,7 @@ var File_internal_base_peerpb_host_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/host.proto\x12\x11cellindex.peer.v1\x1a\x1finternal/base/peerpb/node.proto\x1a\"internal/base/peerpb/replica.proto\"V\n" +
+	"\x1finternal/base/peerpb/host.proto\x12\x11cellindex.peer.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/node.proto\x1a\"internal/base/peerpb/replica.proto\"V\n" +
 	"\n" +
 	"HostTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
@@ -994,7 +1147,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"\x1a\n" +
 	"\x18ReportDivergenceResponse\"[\n" +
 	"\x17InspectReplicasResponse\x12@\n" +
-	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\xe0\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\xb3\x02\n" +
 	"\x11ReplicaInspection\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\bmanifest\x18\x02 \x01(\v2\".cellindex.peer.v1.ReplicaManifestR\bmanifest\x12\x1d\n" +
@@ -1003,14 +1156,22 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x14\n" +
-	"\x05state\x18\x06 \x01(\fR\x05state\"\xda\x01\n" +
+	"\x05state\x18\x06 \x01(\fR\x05state\x12\x18\n" +
+	"\aarchive\x18\a \x01(\tR\aarchive\x127\n" +
+	"\acontent\x18\b \x01(\v2\x1d.cellindex.v1.AffectedBucketsR\acontent\"\x19\n" +
+	"\x17ArchiveReplicasResponse\"F\n" +
+	"\x13CheckStoppedRequest\x12/\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\"4\n" +
+	"\x14CheckStoppedResponse\x12\x1c\n" +
+	"\tobjection\x18\x01 \x01(\tR\tobjection\"\xfd\x01\n" +
 	"\x15RecoverReplicaRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
 	"\x04cell\x18\x03 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x18\n" +
 	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\"\x18\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12!\n" +
+	"\ffrom_archive\x18\x06 \x01(\bR\vfromArchive\"\x18\n" +
 	"\x16RecoverReplicaResponse\"\xd8\x01\n" +
 	"\x0fReplicaManifest\x12\x1d\n" +
 	"\n" +
@@ -1021,13 +1182,16 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\tSuspicion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\acorrupt\x18\x02 \x01(\bR\acorrupt\x12 \n" +
-	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xd7\x04\n" +
+	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xf4\x06\n" +
 	"\vHostService\x12V\n" +
 	"\fProbeReplica\x12\x1d.cellindex.peer.v1.HostTarget\x1a'.cellindex.peer.v1.ProbeReplicaResponse\x12b\n" +
 	"\rCreateLearner\x12'.cellindex.peer.v1.CreateLearnerRequest\x1a(.cellindex.peer.v1.CreateLearnerResponse\x12Z\n" +
 	"\fSendSnapshot\x12 .cellindex.peer.v1.SnapshotChunk\x1a$.cellindex.peer.v1.SnapshotAdmission(\x010\x01\x12k\n" +
 	"\x10ReportDivergence\x12*.cellindex.peer.v1.ReportDivergenceRequest\x1a+.cellindex.peer.v1.ReportDivergenceResponse\x12\\\n" +
-	"\x0fInspectReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12e\n" +
+	"\x0fInspectReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
+	"\x0fInspectArchives\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
+	"\x0fArchiveReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.ArchiveReplicasResponse\x12_\n" +
+	"\fCheckStopped\x12&.cellindex.peer.v1.CheckStoppedRequest\x1a'.cellindex.peer.v1.CheckStoppedResponse\x12e\n" +
 	"\x0eRecoverReplica\x12(.cellindex.peer.v1.RecoverReplicaRequest\x1a).cellindex.peer.v1.RecoverReplicaResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
@@ -1042,7 +1206,7 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
@@ -1055,48 +1219,61 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*ReportDivergenceResponse)(nil), // 8: cellindex.peer.v1.ReportDivergenceResponse
 	(*InspectReplicasResponse)(nil),  // 9: cellindex.peer.v1.InspectReplicasResponse
 	(*ReplicaInspection)(nil),        // 10: cellindex.peer.v1.ReplicaInspection
-	(*RecoverReplicaRequest)(nil),    // 11: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 12: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 13: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 14: cellindex.peer.v1.Suspicion
-	(*SnapshotFiles_File)(nil),       // 15: cellindex.peer.v1.SnapshotFiles.File
-	(*ReplicaReport)(nil),            // 16: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 17: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 18: cellindex.peer.v1.SnapshotHeader
+	(*ArchiveReplicasResponse)(nil),  // 11: cellindex.peer.v1.ArchiveReplicasResponse
+	(*CheckStoppedRequest)(nil),      // 12: cellindex.peer.v1.CheckStoppedRequest
+	(*CheckStoppedResponse)(nil),     // 13: cellindex.peer.v1.CheckStoppedResponse
+	(*RecoverReplicaRequest)(nil),    // 14: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 15: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 16: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 17: cellindex.peer.v1.Suspicion
+	(*SnapshotFiles_File)(nil),       // 18: cellindex.peer.v1.SnapshotFiles.File
+	(*ReplicaReport)(nil),            // 19: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 20: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 21: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 22: cellindex.v1.AffectedBuckets
+	(*v1.RoutingNode)(nil),           // 23: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	16, // 0: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	19, // 0: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 1: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	17, // 2: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	20, // 2: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	0,  // 3: cellindex.peer.v1.SnapshotChunk.target:type_name -> cellindex.peer.v1.HostTarget
-	18, // 4: cellindex.peer.v1.SnapshotChunk.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	21, // 4: cellindex.peer.v1.SnapshotChunk.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	5,  // 5: cellindex.peer.v1.SnapshotChunk.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	15, // 6: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	18, // 6: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
 	0,  // 7: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	10, // 8: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
-	13, // 9: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	0,  // 10: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	17, // 11: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	17, // 12: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	14, // 13: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 14: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	0,  // 15: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	2,  // 16: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	4,  // 17: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotChunk
-	7,  // 18: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 19: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	11, // 20: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 21: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	3,  // 22: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	6,  // 23: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SnapshotAdmission
-	8,  // 24: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	9,  // 25: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	12, // 26: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 9: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	22, // 10: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	23, // 11: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	0,  // 12: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	20, // 13: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	20, // 14: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	17, // 15: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 16: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	0,  // 17: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	2,  // 18: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	4,  // 19: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotChunk
+	7,  // 20: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 21: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 22: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 23: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
+	12, // 24: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	14, // 25: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 26: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	3,  // 27: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	6,  // 28: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SnapshotAdmission
+	8,  // 29: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	9,  // 30: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	9,  // 31: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	11, // 32: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	13, // 33: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	15, // 34: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }
@@ -1112,7 +1289,7 @@ func file_internal_base_peerpb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,9 @@ const (
 	HostService_SendSnapshot_FullMethodName     = "/cellindex.peer.v1.HostService/SendSnapshot"
 	HostService_ReportDivergence_FullMethodName = "/cellindex.peer.v1.HostService/ReportDivergence"
 	HostService_InspectReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/InspectReplicas"
+	HostService_InspectArchives_FullMethodName  = "/cellindex.peer.v1.HostService/InspectArchives"
+	HostService_ArchiveReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/ArchiveReplicas"
+	HostService_CheckStopped_FullMethodName     = "/cellindex.peer.v1.HostService/CheckStopped"
 	HostService_RecoverReplica_FullMethodName   = "/cellindex.peer.v1.HostService/RecoverReplica"
 )
 
@@ -43,6 +46,12 @@ type HostServiceClient interface {
 	ReportDivergence(ctx context.Context, in *ReportDivergenceRequest, opts ...grpc.CallOption) (*ReportDivergenceResponse, error)
 	// InspectReplicas describes every replica directory of a cell, suspect ones too.
 	InspectReplicas(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*InspectReplicasResponse, error)
+	// InspectArchives does the same for the archived replicas of a cell.
+	InspectArchives(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*InspectReplicasResponse, error)
+	// ArchiveReplicas stops the replicas of a cell and moves them to the archive.
+	ArchiveReplicas(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ArchiveReplicasResponse, error)
+	// CheckStopped looks for evidence that other nodes still run.
+	CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error)
 	// RecoverReplica makes a replica the only voter of a new incarnation of its cell.
 	RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*RecoverReplicaResponse, error)
 }
@@ -108,6 +117,36 @@ func (c *hostServiceClient) InspectReplicas(ctx context.Context, in *HostTarget,
 	return out, nil
 }
 
+func (c *hostServiceClient) InspectArchives(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*InspectReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InspectReplicasResponse)
+	err := c.cc.Invoke(ctx, HostService_InspectArchives_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *hostServiceClient) ArchiveReplicas(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ArchiveReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArchiveReplicasResponse)
+	err := c.cc.Invoke(ctx, HostService_ArchiveReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *hostServiceClient) CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckStoppedResponse)
+	err := c.cc.Invoke(ctx, HostService_CheckStopped_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *hostServiceClient) RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*RecoverReplicaResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverReplicaResponse)
@@ -134,6 +173,12 @@ type HostServiceServer interface {
 	ReportDivergence(context.Context, *ReportDivergenceRequest) (*ReportDivergenceResponse, error)
 	// InspectReplicas describes every replica directory of a cell, suspect ones too.
 	InspectReplicas(context.Context, *HostTarget) (*InspectReplicasResponse, error)
+	// InspectArchives does the same for the archived replicas of a cell.
+	InspectArchives(context.Context, *HostTarget) (*InspectReplicasResponse, error)
+	// ArchiveReplicas stops the replicas of a cell and moves them to the archive.
+	ArchiveReplicas(context.Context, *HostTarget) (*ArchiveReplicasResponse, error)
+	// CheckStopped looks for evidence that other nodes still run.
+	CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error)
 	// RecoverReplica makes a replica the only voter of a new incarnation of its cell.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
 	mustEmbedUnimplementedHostServiceServer()
@@ -160,6 +205,15 @@ func (UnimplementedHostServiceServer) ReportDivergence(context.Context, *ReportD
 }
 func (UnimplementedHostServiceServer) InspectReplicas(context.Context, *HostTarget) (*InspectReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InspectReplicas not implemented")
+}
+func (UnimplementedHostServiceServer) InspectArchives(context.Context, *HostTarget) (*InspectReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InspectArchives not implemented")
+}
+func (UnimplementedHostServiceServer) ArchiveReplicas(context.Context, *HostTarget) (*ArchiveReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ArchiveReplicas not implemented")
+}
+func (UnimplementedHostServiceServer) CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckStopped not implemented")
 }
 func (UnimplementedHostServiceServer) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverReplica not implemented")
@@ -264,6 +318,60 @@ func _HostService_InspectReplicas_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _HostService_InspectArchives_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HostTarget)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).InspectArchives(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_InspectArchives_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).InspectArchives(ctx, req.(*HostTarget))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _HostService_ArchiveReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HostTarget)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).ArchiveReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_ArchiveReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).ArchiveReplicas(ctx, req.(*HostTarget))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _HostService_CheckStopped_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckStoppedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).CheckStopped(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_CheckStopped_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).CheckStopped(ctx, req.(*CheckStoppedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _HostService_RecoverReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverReplicaRequest)
 	if err := dec(in); err != nil {
@@ -304,6 +412,18 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "InspectReplicas",
 			Handler:    _HostService_InspectReplicas_Handler,
+		},
+		{
+			MethodName: "InspectArchives",
+			Handler:    _HostService_InspectArchives_Handler,
+		},
+		{
+			MethodName: "ArchiveReplicas",
+			Handler:    _HostService_ArchiveReplicas_Handler,
+		},
+		{
+			MethodName: "CheckStopped",
+			Handler:    _HostService_CheckStopped_Handler,
 		},
 		{
 			MethodName: "RecoverReplica",

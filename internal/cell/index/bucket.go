@@ -17,7 +17,7 @@ func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
 		return nil, err
 	}
 	b.exists, b.modified = true, true
-	b.generation = max(b.generation+1, b.minIdentifier)
+	b.generation = allocateIdentifier(b.generation, b.minIdentifier)
 	b.versioning, b.creationTimeMs = cellindexv1.Bucket_UNVERSIONED, b.wallTimeMs
 	return (&cellindexv1.CreateBucketResponse{BucketId: b.id().String()}).Envelope(), nil
 }

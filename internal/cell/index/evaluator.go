@@ -133,7 +133,7 @@ func (b *bucketWriter) set(storageKey, value []byte) {
 
 func (b *bucketWriter) allocateSequence() sequence {
 	b.modified = true
-	b.lastSequence = max(b.lastSequence+1, sequence(b.minIdentifier))
+	b.lastSequence = sequence(allocateIdentifier(uint64(b.lastSequence), b.minIdentifier))
 	return b.lastSequence
 }
 

@@ -66,18 +66,7 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 	}
 	openMoves := peerState.ListOpenMoves(state.Cell, dispute)
 	if len(openMoves) == 0 {
-		if err = t.leader.Resolve(dispute, peerState).Wait(t.ctx); err == nil {
-			t.config.Logger.Info(
-				"resolved a disputed span",
-				"cell",
-				state.Cell,
-				"span",
-				dispute.Span,
-				"peer",
-				dispute.Peer,
-			)
-		}
-		return err
+		return t.commitResolution(state, dispute, peerState)
 	}
 	request := &peerpb.RevokeMoveRequest{
 		Cell:     uint32(dispute.Peer),
@@ -93,6 +82,21 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 		},
 	)
 	return err
+}
+
+func (t *term) commitResolution(state *ownership.State, dispute ownership.Dispute, peerState *ownership.State) error {
+	_, relinquished, err := state.Resolve(dispute, peerState)
+	if err == nil && len(relinquished) > 0 {
+		err = t.leader.ArchiveStore(t.ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := t.leader.Resolve(dispute, peerState).Wait(t.ctx); err != nil {
+		return err
+	}
+	t.config.Logger.Info("resolved a disputed span", "cell", state.Cell, "span", dispute.Span, "peer", dispute.Peer)
+	return nil
 }
 
 func (t *term) fetchOwnership(id routing.CellID) (*ownership.State, error) {
@@ -152,7 +156,12 @@ func (s *Service) RevokeMove(
 			if err != nil {
 				return nil, err
 			}
-			return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
+		if state, _ := t.leader.Ownership(); state.CheckIncoming(move) == nil {
+			if err := t.leader.ArchiveStore(t.ctx); err != nil {
+				return nil, err
+			}
+		}
+		return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
 		},
 	)
 }

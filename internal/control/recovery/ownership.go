@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -32,7 +30,7 @@ func (r Region) correctOwnership(ctx context.Context, survivor ownership.Replica
 	recovery, err := ownership.Recover(survivor, evidence)
 	if refusal, ok := errors.AsType[*ownership.UnreachableCellError](err); ok {
 		unreachable, _ := r.Map.Cell(refusal.Unreachable)
-		return nil, grpcstatus.Errorf(codes.FailedPrecondition, "%v: first start %s, with empty data directories if their disks are lost",
+		return nil, newRefusal("%v: first start %s, with empty data directories if their disks are lost",
 			refusal, strings.Join(sortAndCompact(unreachable.Nodes), ", "))
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
@@ -16,6 +17,7 @@ const (
 	conditionIntact      = "intact"
 	conditionOutdated    = "outdated"
 	conditionCorrupt     = "corrupt"
+	conditionArchived    = "archived"
 	conditionUnreadable  = "unreadable"
 	conditionEmpty       = "empty"
 	conditionMissing     = "missing"
@@ -31,6 +33,7 @@ func (c replicaCopy) describe() *cellindexv1.CellRecoveryPlan_Replica {
 		Detail:    cmp.Or(c.OpenError, suspicion.GetReason()),
 		LastTerm:  c.LastTerm,
 		LastIndex: c.LastIndex,
+		Archive:   c.Archive,
 	}
 	switch {
 	case c.OpenError != "":
@@ -39,6 +42,9 @@ func (c replicaCopy) describe() *cellindexv1.CellRecoveryPlan_Replica {
 		replica.Condition = conditionEmpty
 	case suspicion.GetCorrupt():
 		replica.Condition = conditionCorrupt
+	case c.Archive != "":
+		replica.Condition = conditionArchived
+		replica.Detail = fmt.Sprintf("%s, of incarnation %d", c.Archive, c.Manifest.Cell.GetIncarnation())
 	case suspicion != nil:
 		replica.Condition = conditionOutdated
 	}
@@ -60,11 +66,13 @@ func compareCompleteness(a, b replicaCopy) int {
 	)
 }
 
-// plan is a recovery that has passed every check.
+// plan describes a new incarnation that starts from source.
 type plan struct {
 	summary    *cellindexv1.CellRecoveryPlan
 	source     replicaCopy
 	descriptor *peerpb.CellDescriptor
+	// effects correct the ownership of source.
+	effects kv.Batch
 }
 
 // planRecovery chooses the source, from sourceNode unless that is empty.
@@ -78,13 +86,19 @@ func (s survey) planRecovery(sourceNode string) (plan, error) {
 		return plan{}, fmt.Errorf("%s needs no recovery: the replicas on %s are a majority of its %d voters, and none is suspect",
 			s.cell, strings.Join(intact, ", "), len(current.ListVoters()))
 	}
+	return s.newPlan(source), nil
+}
+
+func (s survey) newPlan(source replicaCopy) plan {
+	current := s.findNewestDescriptor()
 	descriptor, members := s.newIncarnation(current, source), s.addMappedVoters(current.Members)
 	summary := &cellindexv1.CellRecoveryPlan{
-		Cell:        s.cell.String(),
-		Incarnation: descriptor.Incarnation,
-		Source:      source.describe(),
-		Replicas:    s.describeReplicas(members),
-		Voters:      []string{source.node.Name},
+		Cell:            s.cell.String(),
+		Incarnation:     descriptor.Incarnation,
+		Source:          source.describe(),
+		Replicas:        s.describeReplicas(members),
+		Voters:          []string{source.node.Name},
+		AffectedBuckets: source.Content,
 	}
 	for _, member := range members {
 		if member.IsVoter() && member.Node != source.node.Name {
@@ -92,7 +106,7 @@ func (s survey) planRecovery(sourceNode string) (plan, error) {
 		}
 	}
 	summary.DiscardedNodes = sortAndCompact(summary.DiscardedNodes)
-	return plan{summary, source, descriptor}, nil
+	return plan{summary: summary, source: source, descriptor: descriptor}
 }
 
 // planRecreation gives up the replicas on the mapped nodes. It refuses while any replica

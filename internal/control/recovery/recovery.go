@@ -10,9 +10,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -31,29 +28,44 @@ type Region struct {
 
 // RecoverCell implements the method of cellindexv1.RecoveryServiceServer.
 func (r Region) RecoverCell(ctx context.Context, id routing.CellID, request *cellindexv1.RecoverCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
-	recovery, err := r.surveyRegion(ctx, id).planRecovery(request.SourceNode)
-	if err != nil {
-		return nil, grpcstatus.Error(codes.FailedPrecondition, err.Error())
+	if request.Archive != "" {
+		return r.recoverArchive(ctx, id, request)
 	}
-	source, summary := recovery.source, recovery.summary
-	survivor, err := source.parseState(id)
+	s := r.surveyRegion(ctx, id)
+	recovery, err := s.planRecovery(request.SourceNode)
+	if err != nil {
+		return nil, newRefusal("%v", err)
+	}
+	if err := r.checkLoss(ctx, s, recovery.summary); err != nil {
+		return nil, err
+	}
+	survivor, err := recovery.source.parseState(id)
 	if err != nil {
 		return nil, err
 	}
-	effects, err := r.correctOwnership(ctx, survivor, summary)
+	recovery.effects, err = r.correctOwnership(ctx, survivor, recovery.summary)
 	if err != nil || request.DryRun {
-		return summary, err
+		return recovery.summary, err
 	}
-	if err := checkDiscardedNodes(summary, request.DiscardedNodes); err != nil {
+	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
 		return nil, err
 	}
+	return r.startIncarnation(ctx, recovery)
+}
 
+func (r Region) startIncarnation(ctx context.Context, recovery plan) (*cellindexv1.CellRecoveryPlan, error) {
+	id, source, summary := routing.CellID(recovery.descriptor.CellId), recovery.source, recovery.summary
 	connection, err := r.Pool.Get(source.node.Address)
 	if err != nil {
 		return nil, err
 	}
 	order := &peerpb.RecoverReplicaRequest{
-		Target: r.newTarget(source.node, id), Sequence: source.Sequence, LastIndex: source.LastIndex, Cell: recovery.descriptor, Effects: effects,
+		Target:      r.newTarget(source.node, id),
+		Sequence:    source.Sequence,
+		FromArchive: source.Archive != "",
+		LastIndex:   source.LastIndex,
+		Cell:        recovery.descriptor,
+		Effects:     recovery.effects,
 	}
 	if _, err := peerpb.NewHostServiceClient(connection).RecoverReplica(ctx, order); err != nil {
 		return nil, fmt.Errorf("recover %s on %s: %w", id, source.node.Name, err)
@@ -66,9 +78,9 @@ func (r Region) RecoverCell(ctx context.Context, id routing.CellID, request *cel
 // PlanRecreation checks request. It returns the plan, which lacks the incarnation
 // and the voters, and the effects that give the result of cell.InitialEffects its spans.
 func (r Region) PlanRecreation(ctx context.Context, id routing.CellID, request *cellindexv1.RecreateCellRequest) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
-	summary, err := r.surveyRegion(ctx, id).planRecreation()
+	summary, err := r.planWithoutReplicas(ctx, id)
 	if err != nil {
-		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, err.Error())
+		return nil, nil, err
 	}
 	effects, err := r.correctOwnership(ctx, newEmptyState(id), summary)
 	if err == nil && !request.DryRun {
@@ -77,9 +89,20 @@ func (r Region) PlanRecreation(ctx context.Context, id routing.CellID, request *
 	return summary, effects, err
 }
 
+// planWithoutReplicas refuses unless the cell has lost every replica.
+func (r Region) planWithoutReplicas(ctx context.Context, id routing.CellID) (*cellindexv1.CellRecoveryPlan, error) {
+	s := r.surveyRegion(ctx, id)
+	summary, err := s.planRecreation()
+	if err != nil {
+		return nil, newRefusal("%v", err)
+	}
+	return summary, r.checkLoss(ctx, s, summary)
+}
+
 func checkDiscardedNodes(summary *cellindexv1.CellRecoveryPlan, requested []string) error {
 	if actual, expected := sortAndCompact(requested), summary.DiscardedNodes; !slices.Equal(actual, expected) {
-		return grpcstatus.Errorf(codes.FailedPrecondition, "the request discards the replicas on %v, but recovering %s discards those on %v", actual, summary.Cell, expected)
+		return newRefusal("the request discards the replicas on %v, but recovering %s discards those on %v",
+			actual, summary.Cell, expected)
 	}
 	return nil
 }

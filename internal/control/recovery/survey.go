@@ -57,10 +57,20 @@ func (r Region) surveyRegion(ctx context.Context, cell routing.CellID) survey {
 }
 
 func (r Region) surveyNodes(ctx context.Context, cell routing.CellID, nodes []routing.Node) survey {
+	return r.surveyDirectories(ctx, cell, nodes, peerpb.HostServiceClient.InspectReplicas)
+}
+
+type inspectMethod func(
+	peerpb.HostServiceClient, context.Context, *peerpb.HostTarget, ...grpc.CallOption,
+) (*peerpb.InspectReplicasResponse, error)
+
+func (r Region) surveyDirectories(
+	ctx context.Context, cell routing.CellID, nodes []routing.Node, inspect inspectMethod,
+) survey {
 	inspections := peer.CallAll(ctx, r.Pool, nodes, inspectionTimeout,
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.InspectReplicasResponse, error) {
 			waitUntilConnected(ctx, connection)
-			return peerpb.NewHostServiceClient(connection).InspectReplicas(ctx, r.newTarget(node, cell))
+			return inspect(peerpb.NewHostServiceClient(connection), ctx, r.newTarget(node, cell))
 		})
 	mapped, _ := r.Map.Cell(cell)
 	result := survey{cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}}

@@ -86,7 +86,7 @@ func (d *Directory) loadIdentity(nodeName string) error {
 }
 
 func (d *Directory) createIdentity(nodeName string) error {
-	names, err := d.fs.List(d.Path(replicasName))
+	names, err := d.fs.List(d.Path(ReplicasName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}

@@ -97,7 +97,7 @@ func TestReplicaDirectoriesAppearAndDisappearAtomically(t *testing.T) {
 	expected := []ReplicaName{{0, 1}, {7, 2}, {7, 10}}
 	for i, name := range expected {
 		require.NoError(t, directory.CreateReplica(name, func(string) error {
-			require.NoError(t, atomicfile.SyncDirectory(fs, directory.Path(replicasName)))
+			require.NoError(t, atomicfile.SyncDirectory(fs, directory.Path(ReplicasName)))
 			require.Equal(t, expected[:i], listReplicas(t, reopenAfterPowerLoss(t, fs)))
 			return nil
 		}))

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	replicasName = "replicas"
-	archiveName  = "archive"
+	// ReplicasName is the subdirectory that holds the replicas in use.
+	ReplicasName = "replicas"
 	// temporarySuffix marks a replica directory that is being created or deleted.
 	temporarySuffix = ".tmp"
 )
@@ -40,23 +40,25 @@ func parseReplicaName(text string) (name ReplicaName, isValid bool) {
 
 // prepareReplicaDirectories removes what an interrupted creation or deletion left.
 func (d *Directory) prepareReplicaDirectories() error {
-	if err := makeDurableDirectory(d.fs, d.Path(replicasName)); err != nil {
+	if err := makeDurableDirectory(d.fs, d.Path(ReplicasName)); err != nil {
 		return err
 	}
-	names, err := d.fs.List(d.Path(replicasName))
+	names, err := d.fs.List(d.Path(ReplicasName))
 	for _, name := range names {
 		if strings.HasSuffix(name, temporarySuffix) {
-			err = errors.Join(err, d.fs.RemoveAll(d.Path(replicasName, name)))
+			err = errors.Join(err, d.fs.RemoveAll(d.Path(ReplicasName, name)))
 		}
 	}
 	// A killed process may have renamed a directory without syncing the change.
-	return errors.Join(err, atomicfile.SyncDirectory(d.fs, d.Path(replicasName)))
+	return errors.Join(err, atomicfile.SyncDirectory(d.fs, d.Path(ReplicasName)))
 }
 
 // ListReplicas returns the replica directories, sorted by cell and sequence. It
 // ignores entries with other names.
-func (d *Directory) ListReplicas() ([]ReplicaName, error) {
-	entries, err := d.fs.List(d.Path(replicasName))
+func (d *Directory) ListReplicas() ([]ReplicaName, error) { return d.listReplicaNames(ReplicasName) }
+
+func (d *Directory) listReplicaNames(subdirectory string) ([]ReplicaName, error) {
+	entries, err := d.fs.List(d.Path(subdirectory))
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +75,7 @@ func (d *Directory) ListReplicas() ([]ReplicaName, error) {
 }
 
 // ReplicaPath returns the path of a replica's directory.
-func (d *Directory) ReplicaPath(name ReplicaName) string { return d.Path(replicasName, name.String()) }
+func (d *Directory) ReplicaPath(name ReplicaName) string { return d.Path(ReplicasName, name.String()) }
 
 // CreateReplica calls populate with an empty directory, and gives that
 // directory its name if populate succeeds. populate must sync what it writes.
@@ -83,13 +85,21 @@ func (d *Directory) CreateReplica(name ReplicaName, populate func(path string) e
 	if err := errors.Join(d.fs.RemoveAll(temporaryPath), d.DeleteReplica(name)); err != nil {
 		return err
 	}
-	if err := d.fs.MkdirAll(temporaryPath, 0o750); err != nil {
+	if err := d.populateDirectory(temporaryPath, populate); err != nil {
 		return err
 	}
-	if err := populate(temporaryPath); err != nil {
-		return errors.Join(err, d.fs.RemoveAll(temporaryPath))
-	}
 	return d.renameDurably(temporaryPath, d.ReplicaPath(name))
+}
+
+// populateDirectory removes what path holds, both at first and if populate fails.
+func (d *Directory) populateDirectory(path string, populate func(path string) error) error {
+	if err := errors.Join(d.fs.RemoveAll(path), d.fs.MkdirAll(path, 0o750)); err != nil {
+		return err
+	}
+	if err := populate(path); err != nil {
+		return errors.Join(err, d.fs.RemoveAll(path))
+	}
+	return nil
 }
 
 // DeleteReplica deletes a replica's directory, if it exists. A crash leaves all
@@ -100,27 +110,6 @@ func (d *Directory) DeleteReplica(name ReplicaName) error {
 		return err
 	}
 	return d.fs.RemoveAll(temporaryPath)
-}
-
-// ArchiveReplica moves a replica's directory to where only an operator deletes
-// it, and returns the new path.
-func (d *Directory) ArchiveReplica(name ReplicaName) (string, error) {
-	if err := makeDurableDirectory(d.fs, d.Path(archiveName)); err != nil {
-		return "", err
-	}
-	archived, err := d.fs.List(d.Path(archiveName))
-	if err != nil {
-		return "", err
-	}
-	target := name
-	for slices.Contains(archived, target.String()) {
-		target.Sequence++
-	}
-	path := d.Path(archiveName, target.String())
-	if err := d.renameDurably(d.ReplicaPath(name), path); err != nil {
-		return "", err
-	}
-	return path, atomicfile.SyncDirectory(d.fs, d.Path(replicasName))
 }
 
 func (d *Directory) renameDurably(oldPath, newPath string) error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/replica"
 )
 
 // AdmitReplicas lets all present and future replicas run. Call it once, when enough
@@ -47,4 +48,20 @@ func (h *Host) SuspectReplicas(reason string) (firstErr error) {
 		firstErr = cmp.Or(firstErr, r.markSuspect(&peerpb.Suspicion{Reason: reason}))
 	}
 	return firstErr
+}
+
+// waitForAdmission returns false if the run ends first.
+func (r *hostedReplica) waitForAdmission(started *replica.Replica) bool {
+	for {
+		select {
+		case <-r.admitted.Done():
+			return true
+		case task := <-r.waitingTasks:
+			task(started)
+		case <-started.Done():
+			return false
+		case <-r.runContext.Done():
+			return false
+		}
+	}
 }

@@ -13,6 +13,12 @@ import (
 	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
+// The subdirectories of a replica.
+const (
+	logName   = "log"
+	storeName = "store"
+)
+
 // replicaFiles is the open log and store of a replica.
 type replicaFiles struct {
 	log   *raftlog.Log
@@ -21,15 +27,19 @@ type replicaFiles struct {
 
 func (h *Host) createFiles(replicaPath, adoptedStorePath string) (*replicaFiles, error) {
 	if fs := h.config.Directory.FS(); adoptedStorePath != "" {
-		if err := fs.Rename(adoptedStorePath, fs.PathJoin(replicaPath, "store")); err != nil {
+		if err := fs.Rename(adoptedStorePath, fs.PathJoin(replicaPath, storeName)); err != nil {
 			return nil, err
 		}
 	}
-	return h.openFilesWith(createLog, replicaPath)
+	return openFilesWith(h.config.Engine, h.config.Directory.FS(), createLog, replicaPath)
 }
 
 func (r *hostedReplica) openFiles() (*replicaFiles, error) {
-	files, err := r.host.openFilesWith(trimAndOpenLog, r.host.config.Directory.ReplicaPath(r.name))
+	return r.host.openFiles(r.host.config.Directory.ReplicaPath(r.name))
+}
+
+func (h *Host) openFiles(replicaPath string) (*replicaFiles, error) {
+	files, err := openFilesWith(h.config.Engine, h.config.Directory.FS(), trimAndOpenLog, replicaPath)
 	if errors.Is(err, os.ErrNotExist) {
 		// A replica's directory gets its name only once it is complete.
 		return nil, fmt.Errorf("%w: %w", kv.ErrCorruption, err)
@@ -50,13 +60,12 @@ func trimAndOpenLog(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.
 
 type openLogFunc func(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error)
 
-func (h *Host) openFilesWith(openLog openLogFunc, replicaPath string) (*replicaFiles, error) {
-	fs := h.config.Directory.FS()
-	store, err := h.config.Engine.Open(fs.PathJoin(replicaPath, "store"))
+func openFilesWith(engine *storage.Engine, fs vfs.FS, openLog openLogFunc, replicaPath string) (*replicaFiles, error) {
+	store, err := engine.Open(fs.PathJoin(replicaPath, storeName))
 	if err != nil {
 		return nil, err
 	}
-	log, err := openLog(fs, fs.PathJoin(replicaPath, "log"), store.FlushedIndex())
+	log, err := openLog(fs, fs.PathJoin(replicaPath, logName), store.FlushedIndex())
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}

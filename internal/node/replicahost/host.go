@@ -26,6 +26,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
@@ -50,6 +52,8 @@ type Application interface {
 type Environment struct {
 	Cell  routing.CellID
 	Store *storage.Store
+	// ArchiveStore keeps the current content of a store until an operator deletes it.
+	ArchiveStore func(context.Context, *storage.Store) error
 	// IsDiskFull reports whether the cell's majority depends on a voter that is within its disk reserve.
 	IsDiskFull func() bool
 	// IsAnyDiskFull reports whether any voter is within its disk reserve.
@@ -72,6 +76,9 @@ type Config struct {
 	Replicas       replica.NodeConfig
 	// InspectedKeyspaces hold the state of an Application that a recovery must correct.
 	InspectedKeyspaces []byte
+	// DescribeContent tells an operator what a recovery affects. It reads only ContentKeyspaces.
+	DescribeContent  func(kv.Reader) (*cellindexv1.AffectedBuckets, error)
+	ContentKeyspaces []byte
 
 	// Zero selects a default for each of the following.
 	DiskReserveBytes       int64
@@ -131,7 +138,7 @@ func Open(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.admitted, h.admitAll = context.WithCancel(context.Background())
 	for _, name := range names {
-		manifest, err := readManifest(config.Directory, name)
+		manifest, err := readManifest(config.Directory, name, config.Directory.ReplicaPath(name))
 		if err != nil {
 			h.Close()
 			return nil, err

@@ -49,6 +49,8 @@ type hostedReplica struct {
 	predecessorStopped <-chan struct{}
 	// inspectionDue makes the monitor inspect the cell before its next tick.
 	inspectionDue chan struct{}
+	// waitingTasks passes a task to a replica that waits for admission.
+	waitingTasks chan func(*replica.Replica)
 
 	// admitted ends when witnesses have accepted the replica's data directory.
 	admitted context.Context
@@ -95,6 +97,7 @@ func (h *Host) newHostedReplica(name datadir.ReplicaName, manifest *peerpb.Repli
 		logger:        h.config.Logger.With("cell", name.Cell, "replica", manifest.ReplicaId),
 		replayed:      make(chan struct{}),
 		stopped:       make(chan struct{}),
+		waitingTasks:  make(chan func(*replica.Replica)),
 		inspectionDue: make(chan struct{}, 1),
 		manifestSlot:  semaphore.NewWeighted(1),
 		manifest:      manifest,
@@ -151,6 +154,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	application := r.host.config.NewApplication(Environment{
 		Cell:          r.name.Cell,
 		Store:         files.store,
+		ArchiveStore:  r.archiveStore,
 		IsDiskFull:    r.isCellFull,
 		IsAnyDiskFull: func() bool { return r.fullDiskStatus.Load() != nil },
 		Logger:        r.logger,
@@ -175,11 +179,9 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	started.ReportAddress(manifest.ReplicaId, r.host.config.Self.Address)
 	finishReplay()
 
-	select {
-	case <-r.admitted.Done():
+	isAdmitted := r.waitForAdmission(started)
+	if isAdmitted {
 		r.serve(application, started, files.store)
-	case <-started.Done():
-	case <-r.runContext.Done():
 	}
 	return started.Err()
 }

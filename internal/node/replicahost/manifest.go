@@ -17,9 +17,11 @@ const manifestName = "manifest"
 
 // readManifest returns a suspect manifest without a replica ID if the file is
 // missing or corrupt.
-func readManifest(directory *datadir.Directory, name datadir.ReplicaName) (*peerpb.ReplicaManifest, error) {
+func readManifest(
+	directory *datadir.Directory, name datadir.ReplicaName, replicaPath string,
+) (*peerpb.ReplicaManifest, error) {
 	fs, manifest := directory.FS(), &peerpb.ReplicaManifest{}
-	content, err := atomicfile.ReadChecksummed(fs, fs.PathJoin(directory.ReplicaPath(name), manifestName))
+	content, err := atomicfile.ReadChecksummed(fs, fs.PathJoin(replicaPath, manifestName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, atomicfile.ErrCorrupt) {
 		return nil, err
 	}
@@ -114,7 +116,9 @@ func (r *hostedReplica) markSuspectOrLog(suspicion *peerpb.Suspicion) {
 // process knows its witnesses before it opens the store.
 func (r *hostedReplica) recordMembers(descriptor *peerpb.CellDescriptor) {
 	recorded := r.getManifest().Cell
-	isChanged := recorded.Incarnation != descriptor.Incarnation || !slices.EqualFunc(recorded.Members, descriptor.Members, (*peerpb.Member).EqualVT)
+	isChanged := recorded.Incarnation != descriptor.Incarnation ||
+		recorded.ProtocolVersion != descriptor.ProtocolVersion ||
+		!slices.EqualFunc(recorded.Members, descriptor.Members, (*peerpb.Member).EqualVT)
 	if !isChanged || !descriptor.IsNewerThan(recorded) {
 		return
 	}

@@ -9,66 +9,125 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
 // InspectReplicas implements peerpb.HostServiceServer.
 func (h *Host) InspectReplicas(ctx context.Context, target *peerpb.HostTarget) (*peerpb.InspectReplicasResponse, error) {
+	response := &peerpb.InspectReplicasResponse{}
+	if h.config.Directory.RegionID() == "" && target.Node == h.config.Self.Name {
+		return response, nil // The node has an empty data directory.
+	}
+	return response, h.withDirectories(ctx, target, func(cell routing.CellID) error {
+		for _, r := range h.listCellReplicas(cell) {
+			inspection := &peerpb.ReplicaInspection{Sequence: r.name.Sequence, Manifest: r.getManifest()}
+			response.Replicas = append(response.Replicas, inspection)
+			if err := r.inspectReplica(ctx, inspection); err != nil {
+				inspection.OpenError = err.Error()
+			}
+		}
+		return nil
+	})
+}
+
+// withDirectories runs task for the cell of target while it holds directorySlot.
+func (h *Host) withDirectories(ctx context.Context, target *peerpb.HostTarget, task func(routing.CellID) error) error {
 	cell, err := h.checkTarget(target)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := h.directorySlot.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return err
 	}
 	defer h.directorySlot.Release(1)
-	response := &peerpb.InspectReplicasResponse{}
-	for _, r := range h.listCellReplicas(cell) {
-		inspection := &peerpb.ReplicaInspection{Sequence: r.name.Sequence, Manifest: r.getManifest()}
-		if files, err := r.inspectFiles(ctx); err != nil {
-			inspection.OpenError = err.Error()
-		} else {
-			inspection.LastTerm, inspection.LastIndex, inspection.State = files.LastTerm, files.LastIndex, files.State
+	return task(cell)
+}
+
+// inspectReplica requires directorySlot, because it opens the files of a suspect replica.
+func (r *hostedReplica) inspectReplica(ctx context.Context, inspection *peerpb.ReplicaInspection) error {
+	if r.isSuspect() {
+		if err := r.stop(ctx); err != nil {
+			return err
 		}
-		response.Replicas = append(response.Replicas, inspection)
+		return r.host.inspectDirectory(r.host.config.Directory.ReplicaPath(r.name), inspection)
+	}
+	err, done := errors.New(cmp.Or(r.describe().Detail, "the replica is stopping")), make(chan struct{})
+	inspect := func(started *replica.Replica) {
+		defer close(done)
+		log, store := started.Files()
+		err = r.host.inspectFiles(&replicaFiles{log, store}, inspection)
+	}
+	select {
+	case r.waitingTasks <- inspect:
+		<-done
+	default:
+		if running := r.getInstance(); running != nil {
+			running.useStore(func(*storage.Store) { inspect(running.replica) })
+		}
+	}
+	return err
+}
+
+func (h *Host) inspectDirectory(replicaPath string, inspection *peerpb.ReplicaInspection) error {
+	files, err := h.openFiles(replicaPath)
+	if err != nil {
+		return err
+	}
+	defer files.closeOrLog(h.config.Logger)
+	return h.inspectFiles(files, inspection)
+}
+
+func (h *Host) inspectFiles(files *replicaFiles, inspection *peerpb.ReplicaInspection) error {
+	result, err := replica.Inspect(files.log, files.store, h.config.InspectedKeyspaces)
+	if err != nil {
+		return err
+	}
+	inspection.LastTerm, inspection.LastIndex, inspection.State = result.LastTerm, result.LastIndex, result.State
+	err = replica.ReadWithLog(files.log, files.store, h.config.ContentKeyspaces, func(reader kv.Reader) (err error) {
+		inspection.Content, err = h.config.DescribeContent(reader)
+		return err
+	})
+	if err != nil {
+		// The replica may be the only one left, so it must stay recoverable.
+		inspection.Content = nil
+		h.config.Logger.Warn("failed to list the buckets of a replica", "error", err)
+	}
+	return nil
+}
+
+// CheckStopped implements peerpb.HostServiceServer.
+func (h *Host) CheckStopped(
+	ctx context.Context, request *peerpb.CheckStoppedRequest,
+) (*peerpb.CheckStoppedResponse, error) {
+	response := &peerpb.CheckStoppedResponse{}
+	if objection := peer.CheckStopped(ctx, h.config.Pool, request.Nodes); objection != nil {
+		response.Objection = objection.Error()
 	}
 	return response, nil
 }
 
-// inspectFiles requires directorySlot, because it opens the files of a suspect replica.
-func (r *hostedReplica) inspectFiles(ctx context.Context) (inspection replica.Inspection, err error) {
-	keyspaces := r.host.config.InspectedKeyspaces
-	if !r.isSuspect() {
-		err = errors.New(cmp.Or(r.describe().Detail, "the replica is stopping"))
-		if running := r.getInstance(); running != nil {
-			running.useStore(func(*storage.Store) { inspection, err = running.replica.Inspect(keyspaces) })
-		}
-		return inspection, err
-	}
-	if err := r.stop(ctx); err != nil {
-		return inspection, err
-	}
-	files, err := r.openFiles()
-	if err != nil {
-		return inspection, err
-	}
-	defer files.closeOrLog(r.logger)
-	return replica.Inspect(files.log, files.store, keyspaces)
-}
-
 // RecoverReplica implements peerpb.HostServiceServer. If it is interrupted, the
 // operator repeats the recovery.
-func (h *Host) RecoverReplica(ctx context.Context, request *peerpb.RecoverReplicaRequest) (*peerpb.RecoverReplicaResponse, error) {
-	cell, err := h.checkTarget(request.Target)
-	if err != nil {
-		return nil, err
+func (h *Host) RecoverReplica(
+	ctx context.Context, request *peerpb.RecoverReplicaRequest,
+) (*peerpb.RecoverReplicaResponse, error) {
+	return &peerpb.RecoverReplicaResponse{}, h.withDirectories(ctx, request.Target, func(cell routing.CellID) error {
+		return h.recoverSource(ctx, cell, request)
+	})
+}
+
+func (h *Host) recoverSource(ctx context.Context, cell routing.CellID, request *peerpb.RecoverReplicaRequest) error {
+	if request.FromArchive {
+		if err := h.restoreArchive(ctx, datadir.ReplicaName{Cell: cell, Sequence: request.Sequence}); err != nil {
+			return err
+		}
 	}
-	if err := h.directorySlot.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer h.directorySlot.Release(1)
 	listed := h.listCellReplicas(cell)
 	index := slices.IndexFunc(listed, func(r *hostedReplica) bool {
 		manifest := r.getManifest()
@@ -76,19 +135,15 @@ func (h *Host) RecoverReplica(ctx context.Context, request *peerpb.RecoverReplic
 			manifest.Cell.GetIncarnation() < request.Cell.Incarnation
 	})
 	if index < 0 {
-		return nil, status.Errorf(codes.FailedPrecondition, "directory %d of %s cannot start incarnation %d: it has changed since it was inspected",
+		return status.Errorf(codes.FailedPrecondition,
+			"directory %d of %s cannot start incarnation %d: it has changed since it was inspected",
 			request.Sequence, cell, request.Cell.GetIncarnation())
 	}
 	// The source must become the cell's current directory.
-	for _, later := range listed[index+1:] {
-		if err := later.stop(ctx); err != nil {
-			return nil, err
-		}
-		if err := later.removeDirectory(archiveDirectory); err != nil {
-			return nil, err
-		}
+	if err := archiveReplicas(ctx, listed[index+1:]); err != nil {
+		return err
 	}
-	return &peerpb.RecoverReplicaResponse{}, h.restartAsIncarnation(listed[index], request)
+	return h.restartAsIncarnation(listed[index], request)
 }
 
 // restartAsIncarnation restarts source from its files even if rewriting them fails.
@@ -108,6 +163,7 @@ func (h *Host) restartAsIncarnation(source *hostedReplica, request *peerpb.Recov
 		source.logger.Warn("an operator started a new incarnation from this replica", "incarnation", request.Cell.Incarnation)
 	}
 	restarted := h.newHostedReplica(source.name, manifest)
+	restarted.admit() // The operator has accepted that it may be an old copy.
 	h.forgetReplica(source)
 	h.addReplica(restarted)
 	restarted.start()

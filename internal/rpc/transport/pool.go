@@ -31,6 +31,7 @@ const (
 // peer by keepalive, and reconnects within about half a second of the peer's
 // return. Calls fail at once while the peer is known to be unreachable.
 type Pool struct {
+	dialer  Dialer
 	options []grpc.DialOption
 
 	mutex sync.Mutex
@@ -41,6 +42,7 @@ type Pool struct {
 // NewPool returns an empty pool.
 func NewPool(dialer Dialer) *Pool {
 	return &Pool{
+		dialer:      dialer,
 		connections: make(map[string]*grpc.ClientConn),
 		options: append([]grpc.DialOption{
 			grpc.WithContextDialer(dialer.dial),

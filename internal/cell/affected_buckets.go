@@ -1,0 +1,52 @@
+package cell
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+)
+
+// maxAffectedBucketCount keeps the list of names at about 6 MB.
+const maxAffectedBucketCount = 30_000
+
+// ContentKeyspaces hold the keys that DescribeContent needs.
+var ContentKeyspaces = []byte{headKeyspace, index.BucketRecordRange().Start[0]}
+
+// DescribeContent returns the buckets that a replica stores, and the time of its last entry.
+func DescribeContent(reader kv.Reader) (*cellindexv1.AffectedBuckets, error) {
+	latest, err := readHead(reader)
+	if err != nil {
+		return nil, err
+	}
+	affected := &cellindexv1.AffectedBuckets{}
+	if !latest.wallTime.IsZero() {
+		affected.Since = timestamppb.New(latest.wallTime)
+	}
+	bucketsByAccount := map[string][]string{}
+	err = index.ScanBuckets(reader, routing.FullSpan, func(bucket index.BucketSummary) {
+		if !bucket.Exists {
+			return
+		}
+		names := bucketsByAccount[string(bucket.Account)]
+		if affected.BucketCount < maxAffectedBucketCount {
+			names = append(names, string(bucket.Name))
+		}
+		bucketsByAccount[string(bucket.Account)] = names
+		affected.BucketCount++
+	})
+	affected.AccountCount = uint64(len(bucketsByAccount))
+	for _, account := range slices.Sorted(maps.Keys(bucketsByAccount)) {
+		if names := bucketsByAccount[account]; names != nil {
+			slices.Sort(names)
+			listed := &cellindexv1.AffectedBuckets_Account{Name: account, Buckets: names}
+			affected.Accounts = append(affected.Accounts, listed)
+		}
+	}
+	return affected, err
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"io"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cli/bucketfile"
+	"github.com/vokara/cellindex/internal/node/replicahost"
+)
+
+func newCellExportArchiveCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "export-archive DIRECTORY " + string(bucketAddress) + " FILE",
+		Short: "Export a bucket from an archived replica",
+		Long: `Write a bucket in the format of 'cellindex bucket export', from a directory in the
+archive/ of a node or a copy of one. The command runs on that machine and contacts
+no node. 'cellindex bucket import' loads the result; - is the standard output.`,
+		Example: "  cellindex cell export-archive /var/lib/cellindex/archive/cell-017.1 acme/photos photos.jsonl",
+		Args:    cobra.ExactArgs(3),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			address, err := parseDataAddress(arguments[1], bucketAddress)
+			if err != nil {
+				return err
+			}
+			directory, err := filepath.Abs(arguments[0])
+			if err != nil {
+				return err
+			}
+			export := &bulkCommand{dataAddress: address, path: arguments[2], env: env}
+			return replicahost.ReadArchive(vfs.Default, directory, func(reader kv.Reader) error {
+				return export.writeFile(func(output io.Writer) (int64, error) {
+					return writeArchivedVersions(command.Context(), output, reader, address)
+				})
+			})
+		},
+	}
+}
+
+func writeArchivedVersions(
+	ctx context.Context, output io.Writer, reader kv.Reader, address dataAddress,
+) (versionCount int64, _ error) {
+	var routingKey routing.Key
+	err := index.ScanBuckets(reader, routing.FullSpan, func(bucket index.BucketSummary) {
+		if string(bucket.Account) == address.account && string(bucket.Name) == address.bucket {
+			routingKey = bucket.Key
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	export, err := index.OpenExport(reader, routingKey, address.account, address.bucket)
+	if err != nil {
+		return 0, err
+	}
+	buffered := bufio.NewWriter(output)
+	err = export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {
+		line, err := bucketfile.EncodeLines([]*cellindexv1.ObjectVersion{version})
+		if err != nil {
+			return err
+		}
+		versionCount++
+		_, err = buffered.Write(line)
+		return cmp.Or(err, ctx.Err())
+	})
+	return versionCount, cmp.Or(err, buffered.Flush())
+}
