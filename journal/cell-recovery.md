@@ -159,3 +159,22 @@ The independent check found 242 version IDs that were acknowledged both before a
 | **The wall clock in microseconds as a floor** | Chosen. Order still comes from the counter, so a wrong clock can only bring the reuse back |
 
 A stored sequence now has 8 bytes instead of 1 to 4, as does the bucket generation in each garbage record. The cost in disk space and speed was not measured.
+
+A clock that was once ahead leaves a bucket's counter above the floor, and the reuse returned. Such a bucket now advances in random steps.
+A random offset per recovered cell was rejected: it puts counters ahead of correct clocks, and the bucket then moves to a cell with a smaller offset.
+
+## Recovering a cell that was not lost
+
+`cell recover` on a node that was only cut off lost about 900 acknowledged writes, and `cell recreate` on paused nodes lost a cell. The
+operator's word was the only evidence. The command now needs answers from most of the region, and asks each of those nodes, and the command
+line, to look for the missing ones. A paused process shows itself because its kernel still accepts connections.
+
+| Way to bring back an archived replica | Decision |
+|---|---|
+| `Recover` with the archive as the survivor | Rejected. With survivors from earlier incarnations, 7 of 20,000 seeds of the model failed, 4 of them with two owners |
+| Keep the current ownership, and refuse if the archive owned other spans | Chosen. It changes no owner |
+| Export a bucket from the directory | Chosen too. It covers the refused cases, and lets an operator merge two histories |
+
+The two exemptions from the invariant on data cannot be closed without disputes that await every cell. A leader therefore archives a
+checkpoint before a dispute deletes a copy. What remains is a source that finishes a move on an answer sent before the recovery. It discards
+answers after 1 s.

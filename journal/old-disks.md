@@ -47,6 +47,40 @@ It is a filter on vote requests in the host, so the Raft driver does not know of
   recorded its own new address. Gossip now carries addresses.
 - A witness synced the first claim of each process, which could be the frozen one and not the advanced one that matters.
 
+## Four holes in that design
+
+| Finding | Cause | Change |
+|---|---|---|
+| A recent copy confirmed a deposed leader, and two entries committed at one index | The floor filtered only votes. Term checks, appends, follower reads and clients' term probes passed | One gate drops every message and withholds the application, until the replica has adopted its peers' term |
+| A reverted machine snapshot was accepted | A lower generation of the same process counted as a delayed call | It is refuted. A process never advances while it awaits an answer, so nobody reads the answer to a delayed call |
+| With 2 of 12 nodes up, an old copy and a lagging replica served | One witness sufficed | A quorum |
+| A clone of the region made production suspect | Counters were compared, and the clone had counted further | Histories are compared, and new addresses are verified |
+
+**The quorum.** These rules were compared on paper, against a restart with one of three racks and the control cell down.
+
+| Rule | Verdict |
+|---|---|
+| A majority of the peers | A dead rack holds half of them or more, so the restart never ends |
+| Half of the peers | A node with one cell has two peers, and the lagging one is half |
+| A majority of the witnesses outside the worst rack | The lagging replica's whole rack passes, although it was down and knows nothing |
+| A majority of the control nodes, as an alternative | They may have been down with that rack |
+| Half of the witnesses in most racks, with witnesses in the node's own rack | Chosen. Two outages of different racks have only that rack in common |
+
+A cell whose nodes all answer needs no quorum, so it still starts without any other node. The wait for a silent peer fell from 2 s to 1 s,
+because safety no longer rests on it. A node now calls 8 witnesses per round instead of 4, so that 54 of them learn of a generation within 7 s.
+
+**The clone.** A claim lists the last 16 processes of its directory, so a witness sees a fork however far it has counted. A fork is symmetric,
+though: the clone's witnesses refute production just as well. Only the address tells the two apart. The first version checked only whether
+the original still answered, and whether the claim was refuted. Its test failed with one original down since before the copy: that clone
+was a true successor, and brought in the clone region's newer routing map. The verifier now calls back and must be accepted too, and callers
+record the claims of those they call. Letting a rejected process exit was dropped, because one wrong rejection could then stop production.
+
+**Not built.** Holding every new Raft stream until a gossip round has ended would close the second in which a reverted process runs. It
+would also delay each failover, since followers first connect to each other then. Instead, a follower that sees its leader contradict itself ends the
+term. My first draft made that follower suspect, which would have let one reverted leader disable both healthy followers.
+
+**Log marks.** A counter per replica was too expensive, but a commit index per replica fits into the counter's write.
+
 ## Checks
 
 Disabling the refutation, the vote floor or the region tag of Raft messages each fails a test in `internal/node`.

@@ -65,3 +65,25 @@ was too starved to hand the processors on. `small` with 32 clients, switched at 
 The seal needed the page cache, so a separate unsynced marker file replaces it, with the same guarantee. The price: the kernel
 closes the sockets of a killed process after about 110 ms instead of 31, probably because it first destroys the AIO contexts.
 Simulated disks use the buffered path, so only real power losses test the direct one.
+
+## A torn rewrite of the last block
+
+**Problem.** Each sync rewrote the 4 KiB block at the end of the log. A disk may destroy the block that it is writing when power fails.
+A test that zeroed that block, and dropped the unsynced marker, lost every synced entry in it without an error. The simulated disk keeps
+either the old or the new content of a block, so no earlier test could see this.
+
+| Option | Cost | Decision |
+|---|---|---|
+| Detect the damage and rebuild the replica | A power loss can tear a majority's logs at once | Rejected |
+| Sync the marker | A second write per sync, and it only detects | Rejected |
+| Pad every record to a block | 10 times the log for 400-byte entries, to zero, retain and replay | Rejected |
+| Keep the incomplete block in two slots in turn, and write each block once | 12 KiB per segment, and padding: under 20% with headers at 400 bytes, up to 100% at 2 KiB | Chosen |
+
+Only the last was built. It still takes one write per sync. `BenchmarkSync`, three alternating runs of 8,000 syncs on a busy shared
+machine: 367, 383 and 372 µs before, and 375, 313 and 334 µs after. The difference is noise. Allocation rose from 124 to 586 bytes per sync.
+
+## Reopening after a failed sync
+
+Linux marks pages clean when their writeback fails, so `Open` read a record that the disk lacked, and its own sync did not write it.
+Rewriting the record in place would bring back the torn rewrite, and not every file system can read past the cache. `Open` now moves the last
+record to a new segment. That costs one more sync if there is no spare file, and also migrates logs of version 1, which are never appended to.

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -92,6 +93,25 @@ func TestOldCopyWaitsForAQuorumOfWitnesses(t *testing.T) {
 		r.b.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)
 		r.a.start()
 		r.requireKeys(testCell, "key")
+	})
+}
+
+func TestOldCopyOfOneReplicaDoesNotElectALaggingOne(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.c.isolate()
+		oldCopy := r.b.disk.copySyncedData()
+		require.NoError(t, r.putObject(testCell, "key"))
+		time.Sleep(3 * time.Second)
+		r.writeOnlyToAAndB("later-key")
+		require.NoError(t, r.b.disk.RemoveAll(testReplicaPath))
+		_, err := vfs.Clone(oldCopy, r.b.disk, testReplicaPath, testReplicaPath)
+		require.NoError(t, err)
+		r.b.start()
+		r.requireNoLeaderFor(20 * time.Second)
+
+		r.a.start()
+		r.waitForRebuild(r.b, testCell)
+		r.requireKeys(testCell, "key", "later-key")
 	})
 }
 

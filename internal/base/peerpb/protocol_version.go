@@ -1,7 +1,7 @@
 package peerpb
 
 // A protocol version names the log effects, stored encodings and peer calls that a
-// build understands. docs/formats.md lists what each one adds.
+// build understands.
 const (
 	// ProtocolV1 is assumed of a node or cell whose version is unknown.
 	ProtocolV1 uint32 = 1

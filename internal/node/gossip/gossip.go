@@ -38,6 +38,9 @@ type Host interface {
 	AdmitCells(cells []routing.CellID)
 	// AdmitReplicas lets replicas that are not suspect vote and answer.
 	AdmitReplicas()
+	// ExpectLogMarks makes stored replicas that do not reach their marks suspect.
+	ExpectLogMarks(marks []witness.LogMark)
+	UpdateLogMarks() []witness.LogMark
 	IsDiskFull() bool
 }
 
@@ -71,6 +74,7 @@ func Open(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Host.ExpectLogMarks(ledger.LogMarks())
 	agent := &Agent{config: config, ledger: ledger, newerMapAnnounced: make(chan struct{}, 1)}
 	if !found {
 		if err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt"); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/witness"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
@@ -37,7 +38,9 @@ func (n *testNode) HasStoredReplicas() bool   { return !n.isSuspect.Load() }
 func (n *testNode) AdmitReplicas()            { n.isAdmitted.Store(true) }
 func (n *testNode) IsDiskFull() bool          { return n.isFull.Load() }
 
-func (n *testNode) AdmitCells([]routing.CellID) {}
+func (n *testNode) ExpectLogMarks([]witness.LogMark)  {}
+func (n *testNode) UpdateLogMarks() []witness.LogMark { return nil }
+func (n *testNode) AdmitCells([]routing.CellID)       {}
 
 func (n *testNode) FindCellsByPeers(func([]routing.Node) bool) []routing.CellID { return nil }
 

@@ -34,6 +34,7 @@ func (a *Agent) runRounds(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		a.ledger.SetLogMarks(a.config.Host.UpdateLogMarks())
 		writeLedger := a.ledger.Sync
 		if isWitnessed {
 			writeLedger = a.ledger.Advance

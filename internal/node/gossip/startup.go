@@ -79,6 +79,7 @@ func (v *verification) attemptAdmission(ctx context.Context) error {
 // publishNextGeneration also fetches a newer routing map that a witness has announced. A replica
 // probes its cell's nodes in the map before it votes, and so finds a later incarnation.
 func (v *verification) publishNextGeneration(ctx context.Context) error {
+	v.ledger.SetLogMarks(v.config.Host.UpdateLogMarks())
 	if err := v.ledger.Advance(); err != nil {
 		return err
 	}

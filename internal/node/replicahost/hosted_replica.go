@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/witness"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -56,6 +57,7 @@ type hostedReplica struct {
 	admitted context.Context
 	admit    context.CancelFunc
 	gate     restartGate
+	logMark  atomic.Pointer[witness.LogMark]
 	// fullDiskStatus is the latest status if a voter had a full disk then, and otherwise nil.
 	fullDiskStatus atomic.Pointer[peerpb.ReplicaStatus]
 	diskBytes      atomic.Uint64
@@ -175,6 +177,9 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		return err
 	}
 	defer started.Stop()
+	if err := r.checkLogMark(started.Status()); err != nil {
+		return err
+	}
 	defer files.store.AfterFailure(started.Fail)()
 	started.ReportAddress(manifest.ReplicaId, r.host.config.Self.Address)
 	finishReplay()

@@ -18,7 +18,7 @@ import (
 //
 // Each file holds big-endian 64-bit words: the record count, a ledgerHeader,
 // the records, and a checksum of the preceding words. Since format version 2, the
-// boot count, the boots and a second checksum follow.
+// boots and the log marks follow, each after its count, and then a second checksum.
 type ledgerFile struct {
 	slots [2]vfs.File
 	// nextSlot is the index of the slot that does not hold the newest content.
@@ -31,16 +31,10 @@ type ledgerHeader struct {
 
 type ledgerContent struct {
 	ledgerHeader
-	records []record
-	boots   []Boot
+	records  []record
+	boots    []Boot
+	logMarks []LogMark
 }
-
-const (
-	wordSize        = 8
-	headerWordCount = 4
-	recordWordCount = 4
-	bootWordCount   = 2
-)
 
 // openLedgerFile returns the newest valid content, or nil if there is none.
 func openLedgerFile(fs vfs.FS, directory string) (_ *ledgerFile, newest *ledgerContent, err error) {
@@ -94,49 +88,63 @@ func (f *ledgerFile) close() (err error) {
 }
 
 func (c ledgerContent) encode() []byte {
-	var encoded []byte
-	appendWords := func(words ...uint64) {
-		for _, word := range words {
-			encoded = binary.BigEndian.AppendUint64(encoded, word)
-		}
-	}
-	appendWords(uint64(len(c.records)), c.Sequence, c.DirectoryID, c.Generation)
-	for _, r := range c.records {
-		appendWords(r.DirectoryID, r.BootID, r.Generation, r.UpdateSequence)
-	}
-	appendWords(xxhash.Sum64(encoded))
-	appendWords(uint64(len(c.boots)))
-	for _, boot := range c.boots {
-		appendWords(boot.ID, boot.StartGeneration)
-	}
-	appendWords(xxhash.Sum64(encoded))
+	encoded := appendValues(nil, uint64(len(c.records)))
+	encoded = appendValues(appendValues(encoded, c.ledgerHeader), c.records...)
+	encoded = appendValues(encoded, xxhash.Sum64(encoded), uint64(len(c.boots)))
+	encoded = appendValues(appendValues(encoded, c.boots...), uint64(len(c.logMarks)))
+	encoded = appendValues(encoded, c.logMarks...)
+	return appendValues(encoded, xxhash.Sum64(encoded))
+}
+
+// ledgerValue consists of 64-bit words.
+type ledgerValue interface {
+	uint64 | ledgerHeader | record | Boot | LogMark
+}
+
+func appendValues[T ledgerValue](encoded []byte, values ...T) []byte {
+	encoded, _ = binary.Append(encoded, binary.BigEndian, values) // They have a fixed size.
 	return encoded
+}
+
+// ledgerDecoder yields zeros or nothing past the end of its input, and then fails the checksum.
+type ledgerDecoder struct {
+	encoded []byte
+	offset  int
+}
+
+func readValue[T ledgerValue](d *ledgerDecoder) (value T) {
+	_, _ = binary.Decode(d.encoded[d.offset:], binary.BigEndian, &value)
+	d.offset = min(d.offset+binary.Size(value), len(d.encoded))
+	return value
+}
+
+func readValues[T ledgerValue](d *ledgerDecoder, count uint64) (values []T) {
+	for ; count > 0 && d.offset < len(d.encoded); count-- {
+		values = append(values, readValue[T](d))
+	}
+	return values
+}
+
+func (d *ledgerDecoder) readChecksum() (isValid bool) {
+	expected := xxhash.Sum64(d.encoded[:d.offset])
+	return readValue[uint64](d) == expected
 }
 
 // decodeLedger returns nil unless encoded starts with a complete, intact ledger.
 func decodeLedger(encoded []byte) *ledgerContent {
-	getWord := func(index int) uint64 {
-		if len(encoded) < (index+1)*wordSize {
-			return 0
-		}
-		return binary.BigEndian.Uint64(encoded[index*wordSize:])
-	}
-	isChecksum := func(index int) bool {
-		return len(encoded) > index*wordSize && getWord(index) == xxhash.Sum64(encoded[:index*wordSize])
-	}
-	recordsEnd := headerWordCount + int(min(getWord(0), maxRecordCount))*recordWordCount
-	if !isChecksum(recordsEnd) {
+	d := &ledgerDecoder{encoded: encoded}
+	recordCount := readValue[uint64](d)
+	content := &ledgerContent{ledgerHeader: readValue[ledgerHeader](d)}
+	content.records = readValues[record](d, recordCount)
+	isValid := d.readChecksum()
+	if !isValid {
 		return nil
 	}
-	content := &ledgerContent{ledgerHeader: ledgerHeader{getWord(1), getWord(2), getWord(3)}}
-	for i := headerWordCount; i < recordsEnd; i += recordWordCount {
-		content.records = append(content.records, record{getWord(i), getWord(i + 1), getWord(i + 2), getWord(i + 3)})
-	}
-	bootsStart := recordsEnd + 2
-	if bootsEnd := bootsStart + int(min(getWord(bootsStart-1), maxBootCount))*bootWordCount; isChecksum(bootsEnd) {
-		for i := bootsStart; i < bootsEnd; i += bootWordCount {
-			content.boots = append(content.boots, Boot{getWord(i), getWord(i + 1)})
-		}
+	boots := readValues[Boot](d, readValue[uint64](d))
+	logMarks := readValues[LogMark](d, readValue[uint64](d))
+	isVersion2 := d.readChecksum()
+	if isVersion2 {
+		content.boots, content.logMarks = boots, logMarks
 	}
 	return content
 }

@@ -95,9 +95,10 @@ type Ledger struct {
 	writeSlot chan struct{}
 	file      *ledgerFile
 
-	mutex   sync.Mutex
-	claim   Claim
-	records map[uint64]record
+	mutex    sync.Mutex
+	claim    Claim
+	records  map[uint64]record
+	logMarks []LogMark
 	// sequence counts the writes that have started. A record is durable if its
 	// UpdateSequence is below syncedSequence.
 	sequence, syncedSequence uint64
@@ -123,6 +124,7 @@ func Open(fs vfs.FS, directory string) (ledger *Ledger, found bool, err error) {
 	ledger.claim.DirectoryID, ledger.claim.EarlierBoots = stored.DirectoryID, stored.boots
 	ledger.claim.StartGeneration, ledger.claim.Generation = stored.Generation, stored.Generation
 	ledger.sequence, ledger.syncedSequence = stored.Sequence, stored.Sequence
+	ledger.logMarks = stored.logMarks
 	for _, witnessed := range stored.records {
 		ledger.records[witnessed.DirectoryID] = witnessed
 	}
@@ -213,6 +215,7 @@ func (l *Ledger) write(next Claim) error {
 		ledgerHeader: ledgerHeader{l.sequence, next.DirectoryID, next.Generation},
 		records:      l.trimRecordsLocked(),
 		boots:        next.listBoots(),
+		logMarks:     l.logMarks,
 	}
 	l.mutex.Unlock()
 

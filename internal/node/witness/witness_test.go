@@ -88,6 +88,7 @@ func TestDelayedClaimDoesNotLowerTheRecord(t *testing.T) {
 }
 
 func TestTornWriteLeavesThePreviousGeneration(t *testing.T) {
+	const wordSize = 8
 	disk := vfs.NewMem()
 	subject := openLedger(t, disk)
 	require.NoError(t, subject.Advance())
@@ -121,7 +122,7 @@ func TestLeastRecentlyUpdatedRecordIsEvicted(t *testing.T) {
 }
 
 func FuzzDecodeLedger(f *testing.F) {
-	f.Add(ledgerContent{ledgerHeader{1, 2, 3}, []record{{4, 5, 6, 7}}, []Boot{{8, 9}}}.encode())
+	f.Add(ledgerContent{ledgerHeader{1, 2, 3}, []record{{4, 5, 6, 7}}, []Boot{{8, 9}}, nil}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if content := decodeLedger(encoded); content != nil {
 			require.Equal(t, content, decodeLedger(content.encode()))
