@@ -26,8 +26,7 @@ control cell chooses, and wait until it serves. Writes after that time are lost.
 old replica that returns later is archived. Ctrl-C does not stop a confirmed restore.
 
 Without --confirm, the command prints its plan, changes nothing and exits 3. It is
-refused while a reachable node has a readable replica. Before you confirm, make sure
-that each unreachable node is stopped and not merely cut off.`,
+refused in the same cases as 'cellindex cell recreate'.`,
 		Example: `  cellindex cell restore cell-017
   cellindex cell restore cell-017 --confirm`,
 		Args: requireCellArgument,
@@ -47,7 +46,10 @@ func restoreCell(
 	ctx context.Context, env *environment, control *controlConnection, request *cellindexv1.RestoreCellRequest,
 ) error {
 	stopProgress := showElapsedTime(env, "Reading the backup of "+request.Cell)
-	plan, err := cellindexv1.NewBackupServiceClient(control).RestoreCell(ctx, request)
+	plan, err := planAndApply(ctx, env, !request.DryRun, func(isDryRun bool) (*cellindexv1.CellRecoveryPlan, error) {
+		request.DryRun = isDryRun
+		return cellindexv1.NewBackupServiceClient(control).RestoreCell(ctx, request)
+	})
 	if err == nil && plan.Applied {
 		err = waitForIncarnation(ctx, env, plan)
 	}

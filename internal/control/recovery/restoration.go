@@ -3,12 +3,11 @@ package recovery
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
@@ -18,11 +17,15 @@ import (
 func (r Region) PlanRestoration(
 	ctx context.Context, source *backup.PastState,
 ) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
-	summary, err := r.surveyRegion(ctx, source.Ownership.Cell).planRecreation()
+	summary, err := r.planWithoutReplicas(ctx, source.Ownership.Cell)
 	if err != nil {
-		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, err.Error())
+		return nil, nil, err
 	}
 	summary.BackupTime = timestamppb.New(source.Time)
+	summary.AffectedBuckets, err = cell.DescribeContent(source)
+	if err != nil {
+		return nil, nil, err
+	}
 	effects, err := r.correctOwnership(ctx, source.Ownership, summary)
 	return summary, effects, err
 }
