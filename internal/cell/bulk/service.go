@@ -9,8 +9,6 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"runtime"
 	"time"
 
@@ -133,7 +131,7 @@ func sendVersions(
 	flush := func() error {
 		response := &cellindexv1.ExportBucketResponse{Versions: versions, TotalVersionCount: export.CountVersions()}
 		versions, size = nil, 0
-		return waitForCaller(ctx, exportIdleTimeout, func() error { return stream.Send(response) })
+		return startOperation(func() error { return stream.Send(response) }).wait(ctx, exportIdleTimeout)
 	}
 	err := export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {
 		versions, size = append(versions, version), size+version.SizeVT()
@@ -150,7 +148,7 @@ func sendVersions(
 
 // ImportBatch implements cellindexv1.BulkServiceServer.
 func (s *Service) ImportBatch(stream cellindexv1.BulkService_ImportBatchServer) error {
-	first, err := receiveSegment(stream.Context(), stream)
+	first, err := startReceive(stream).wait(stream.Context())
 	if first == nil {
 		return cmp.Or(err, error(cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, "the batch has no segment")))
 	}
@@ -180,6 +178,7 @@ func (s *Service) addSegments(
 ) error {
 	size, buckets := 0, map[routing.Key]bool{}
 	for segment != nil {
+		next := startReceive(stream) // Decoding takes nearly as long as encoding the rows.
 		key, err := s.authorizeBucket(ctx, segment)
 		if err := cmp.Or(err, index.ValidateSegment(segment)); err != nil {
 			return err
@@ -193,29 +192,12 @@ func (s *Service) addSegments(
 		if err := batch.AddSegment(ctx, key, segment); err != nil {
 			return err
 		}
-		segment, err = receiveSegment(ctx, stream)
+		segment, err = next.wait(ctx)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// receiveSegment returns nil at the end of stream.
-func receiveSegment(
-	ctx context.Context,
-	stream cellindexv1.BulkService_ImportBatchServer,
-) (*cellindexv1.ImportSegment, error) {
-	segment := &cellindexv1.ImportSegment{}
-	err := waitForCaller(ctx, importIdleTimeout, func() error { return stream.RecvMsg(segment) })
-	switch {
-	case err == nil:
-		return segment, nil
-	case errors.Is(err, io.EOF):
-		return nil, nil
-	default:
-		return nil, err
-	}
 }
 
 // CancelImport implements cellindexv1.BulkServiceServer.
@@ -228,20 +210,4 @@ func (s *Service) CancelImport(
 		return err
 	}
 	return response, s.runAsLeader(ctx, request, s.batchSlots, task)
-}
-
-// waitForCaller runs an operation of a server's stream, but returns once ctx ends. Only
-// the return of its handler interrupts the operation, so a caller could otherwise keep
-// a replica from stopping.
-func waitForCaller(ctx context.Context, timeout time.Duration, operation func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- operation() }()
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(timeout):
-		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the caller was idle for %v", timeout)
-	case <-ctx.Done():
-		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, "the call was canceled or the replica has stopped")
-	}
 }
