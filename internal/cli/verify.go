@@ -63,8 +63,10 @@ see "verify record" and "verify check".`,
 	flags.IntVar(&config.Region.CellCount, "cells", 4, "`COUNT` of data cells")
 	flags.IntVar(&config.Region.BasePort, "base-port", 0, "First `PORT` of the region (default free ports)")
 	flags.BoolVar(&config.Region.TLS, "tls", false, "Use mutual TLS")
+	flags.StringArrayVar(&config.Region.NodeArguments, "node-flag", nil,
+		"`FLAG` for every node, such as --read-lease; repeatable")
 	addExperimentFlags(flags, &config)
-	command.AddCommand(newVerifyRecordCommand(env), newVerifyCheckCommand(env))
+	command.AddCommand(newVerifyRecordCommand(env), newVerifyCheckCommand(env), newVerifyBlastRadiusCommand(env))
 	return command
 }
 
@@ -119,7 +121,7 @@ func printVerification(env *environment, result *verify.Result) error {
 	rows.addRow("Violations:", fmt.Sprint(len(result.Violations)))
 	err := printResult(env, result, func(output io.Writer) error {
 		for _, violation := range result.Violations[:min(len(result.Violations), maxPrintedViolationCount)] {
-			fmt.Fprintf(output, "%s in %s: %s\n\n", violation.Guarantee, violation.Subject, violation.Message)
+			fmt.Fprintf(output, "%v\n\n", violation)
 		}
 		return rows.print(output)
 	})

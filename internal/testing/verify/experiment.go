@@ -79,15 +79,7 @@ func RunExperiment(
 // DeclareOutage permits the calls to the outage's cells to fail.
 func (e *Experiment) DeclareOutage(outage history.Outage) { e.outages = append(e.outages, outage) }
 
-// Connect returns a client that is closed when ctx ends.
-func Connect(ctx context.Context, config client.Config) (*client.Client, error) {
-	connected, err := client.New(ctx, config)
-	if err == nil {
-		context.AfterFunc(ctx, func() { connected.Close() })
-	}
-	return connected, err
-}
-
+// startLoad connects clients that are closed when ctx ends.
 func (e *Experiment) startLoad(ctx context.Context) (err error) {
 	network := faults.NewNetwork(ctx, e.Rules.Path, faults.ClientAddress)
 	networks := slices.Repeat([]transport.Network{network}, clientCount)
@@ -101,10 +93,11 @@ func (e *Experiment) startLoad(ctx context.Context) (err error) {
 		config := e.ClientConfig()
 		// The load is too light for a leader to send reads to its followers.
 		config.Network, config.FollowerReads = network, i == 1
-		clients[i], err = Connect(ctx, config)
+		clients[i], err = client.New(ctx, config)
 		if err != nil {
 			return err
 		}
+		context.AfterFunc(ctx, func() { clients[i].Close() })
 	}
 	e.Load, err = load.Start(ctx, load.Config{
 		Clients:        clients[:clientCount],

@@ -51,6 +51,10 @@ type Violation struct {
 	Message string `json:"message"`
 }
 
+func (v Violation) String() string {
+	return fmt.Sprintf("%s in %s: %s", v.Guarantee, v.Subject, v.Message)
+}
+
 // Report is the result of a check. The check has passed if there are no Violations.
 type Report struct {
 	Violations []Violation `json:"violations"`
