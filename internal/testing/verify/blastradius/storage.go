@@ -75,7 +75,7 @@ func (t *trial) degradeMoveDestination(ctx context.Context) error {
 	if err := t.writeBulkData(ctx, t.dataBytes, account); err != nil {
 		return err
 	}
-	move := fmt.Sprintf("bucket move %s/%s --to %s --no-wait --rate %d",
+	move := fmt.Sprintf("bucket move %s/%s --to %s --no-wait --rate-limit %d",
 		account, bulkBucket, destination.Id, t.dataBytes/copySeconds)
 	if err := t.requireExitCode(ctx, 0, move); err != nil {
 		return err
