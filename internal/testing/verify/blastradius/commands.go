@@ -29,29 +29,34 @@ func (t *trial) requestTooManyCells(ctx context.Context) error {
 		region.Stop()
 		return fmt.Errorf("init created %d cells on %d nodes, expected a refusal", config.CellCount, config.NodeCount)
 	}
-	if exit, hasExited := errors.AsType[*exec.ExitError](err); !hasExited || exit.ExitCode() != devcluster.RefusalExitCode {
+	exit, hasExited := errors.AsType[*exec.ExitError](err)
+	if !hasExited || exit.ExitCode() != devcluster.RefusalExitCode {
 		return fmt.Errorf("expected a refusal: %w", err)
 	}
-	return t.requireExitCode(ctx, devcluster.RefusalExitCode, fmt.Sprint("cell add --no-wait --count ", config.CellCount))
+	addition := fmt.Sprint("cell add --no-wait --count ", excessiveCellCount)
+	return t.requireExitCode(ctx, devcluster.RefusalExitCode, addition)
 }
 
 func (t *trial) pauseAndCancelOperations(ctx context.Context) error {
-	if err := t.requireExitCode(ctx, 0, "automation pause"); err != nil {
+	for _, commandLine := range []string{"cell add --count 12", "cell remove cell-001", "node drain node-1"} {
+		if err := t.pauseAndCancel(ctx, commandLine); err != nil {
+			return fmt.Errorf("%s: %w", commandLine, err)
+		}
+	}
+	return nil
+}
+
+func (t *trial) pauseAndCancel(ctx context.Context, commandLine string) error {
+	var operation cellindexv1.Operation
+	err := errors.Join(
+		t.requireExitCode(ctx, 0, "automation pause"),
+		t.RunJSONCommand(ctx, &operation, strings.Fields(commandLine+" --no-wait")...))
+	if err != nil {
 		return err
 	}
-	var ids []string
-	for _, commandLine := range []string{"cell add --count 12", "cell remove cell-001", "node drain node-1"} {
-		var operation cellindexv1.Operation
-		if err := t.RunJSONCommand(ctx, &operation, strings.Fields(commandLine+" --no-wait")...); err != nil {
-			return err
-		}
-		ids = append(ids, operation.Id)
-	}
-	err := t.requireInitialPlacement(ctx, "during the pause")
-	for _, id := range ids {
-		err = errors.Join(err, t.requireExitCode(ctx, 0, "operation cancel "+id))
-	}
-	return errors.Join(err,
+	return errors.Join(
+		t.requireInitialPlacement(ctx, "during the pause"),
+		t.requireExitCode(ctx, 0, "operation cancel "+operation.Id),
 		t.requireExitCode(ctx, 0, "automation resume"),
 		t.requireInitialPlacement(ctx, "after the cancellation"))
 }

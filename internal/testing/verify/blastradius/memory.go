@@ -119,9 +119,10 @@ func sendOverGRPC(ctx context.Context, server *devcluster.Process, encoded []byt
 	}
 	request := &cellindexv1.DeleteObjectsRequest{}
 	request.ProtoReflect().SetUnknown(encoded)
-	_, err = cellindexv1.NewIndexServiceClient(connection).DeleteObjects(ctx, request, grpc.MaxCallSendMsgSize(len(encoded)))
+	sizeLimit := grpc.MaxCallSendMsgSize(len(encoded))
+	_, err = cellindexv1.NewIndexServiceClient(connection).DeleteObjects(ctx, request, sizeLimit)
 	if code := status.Code(err); code != codes.ResourceExhausted && code != codes.InvalidArgument {
-		return errors.Join(fmt.Errorf("%s answered %d bytes with %v, expected a refusal", server.Name, len(encoded), code), err)
+		return fmt.Errorf("%s answered %d bytes with %v, expected a refusal", server.Name, len(encoded), code)
 	}
 	return nil
 }

@@ -19,8 +19,6 @@ const (
 	// The clones start first, so their generations stay ahead of the region's.
 	cloneLeadDuration      = 3 * time.Second
 	cloneIsolationDuration = 25 * time.Second
-	// leaderBalancingDelay covers the uptime after which a node receives leaderships.
-	leaderBalancingDelay = 12 * time.Second
 	// maxElectionCount separates churn from the elections of a loaded machine.
 	maxElectionCount = 2
 )
@@ -71,18 +69,23 @@ func (t *trial) disconnectClientsFromRack(ctx context.Context) error {
 	return errors.Join(err, devcluster.StartAll(controlNodes...))
 }
 
-// advertiseWrongAddress gives a node the address of a listener that never answers.
+// advertiseWrongAddress makes a node advertise a listener that never answers, and then
+// its former address while it listens on another.
 func (t *trial) advertiseWrongAddress(ctx context.Context) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
-	nodes := []*devcluster.Process{t.FindNode(t.initial.Cells[0].Leader)}
-	return applyFlagDuring(nodes, "--advertise="+listener.Addr().String(), func() error {
+	node, otherAddress := t.FindNode(t.initial.Cells[0].Leader), listener.Addr().String()
+	nodes := []*devcluster.Process{node}
+	err = holdFlags(ctx, nodes, "--advertise", otherAddress)
+	if err := errors.Join(err, listener.Close()); err != nil {
+		return err
+	}
+	return applyFlagsDuring(nodes, []string{"--listen", otherAddress, "--advertise", node.Address}, func() error {
 		status, err := t.fetchStatusAfter(ctx, leaderBalancingDelay+faultDuration)
 		if status.GetHealth() == cellindexv1.Health_HEALTH_HEALTHY {
-			return fmt.Errorf("%s reports a healthy region, expected a problem of %s", status.Observer, nodes[0].Name)
+			return fmt.Errorf("%s reports a healthy region, expected a problem of %s", status.Observer, node.Name)
 		}
 		return err
 	})

@@ -26,10 +26,7 @@ const (
 )
 
 func (t *trial) fillRack(ctx context.Context) error {
-	return applyFlagDuring(t.listFaultedRack(), "--disk-reserve=8PiB", func() error {
-		concurrent.Sleep(ctx, leaderBalancingDelay+faultDuration)
-		return ctx.Err()
-	})
+	return holdFlags(ctx, t.listFaultedRack(), "--disk-reserve=8PiB")
 }
 
 // compactBadSector damages the tables of a follower, and writes until its cell has rebuilt it.

@@ -23,7 +23,9 @@ import (
 const (
 	// faultDuration is so long that a call which waits for the end of a fault fails.
 	faultDuration = client.DefaultCallTimeout + 2*time.Second
-	statusTimeout = 2 * time.Minute
+	// leaderBalancingDelay covers the uptime after which a node receives leaderships.
+	leaderBalancingDelay = 12 * time.Second
+	statusTimeout        = 2 * time.Minute
 
 	bulkBucket      = "bulk"
 	bulkObjectBytes = 1900
@@ -81,7 +83,8 @@ func (t *trial) fetchStatusAfter(ctx context.Context, duration time.Duration) (*
 func (t *trial) requireExitCode(ctx context.Context, expected int, commandLine string) error {
 	result, err := t.RunCommand(ctx, strings.Fields(commandLine)...)
 	if result.ExitCode != expected {
-		return errors.Join(fmt.Errorf("exit code of %q is %d, expected %d", commandLine, result.ExitCode, expected), err)
+		mismatch := fmt.Errorf("exit code of %q is %d, expected %d", commandLine, result.ExitCode, expected)
+		return errors.Join(mismatch, err)
 	}
 	return nil
 }
@@ -97,18 +100,26 @@ func findFollower(cell *cellindexv1.CellStatus) *cellindexv1.CellReplicaStatus {
 	return cell.Replicas[slices.IndexFunc(cell.Replicas, isFollower)]
 }
 
-// applyFlagDuring restarts nodes with flag, runs action, and restarts them without flag.
-func applyFlagDuring(nodes []*devcluster.Process, flag string, action func() error) error {
+// holdFlags runs nodes with flags for so long that they could receive leaderships and fail calls.
+func holdFlags(ctx context.Context, nodes []*devcluster.Process, flags ...string) error {
+	return applyFlagsDuring(nodes, flags, func() error {
+		concurrent.Sleep(ctx, leaderBalancingDelay+faultDuration)
+		return ctx.Err()
+	})
+}
+
+// applyFlagsDuring restarts nodes with flags, runs action, and restarts them without flags.
+func applyFlagsDuring(nodes []*devcluster.Process, flags []string, action func() error) error {
 	restart := func() error {
 		devcluster.TerminateAll(syscall.SIGTERM, nodes...)
 		return devcluster.StartAll(nodes...)
 	}
 	for _, node := range nodes {
-		node.Command = append(node.Command, flag)
+		node.Command = append(node.Command, flags...)
 	}
 	err := errors.Join(restart(), action())
 	for _, node := range nodes {
-		node.Command = node.Command[:len(node.Command)-1]
+		node.Command = node.Command[:len(node.Command)-len(flags)]
 	}
 	return errors.Join(err, restart())
 }
