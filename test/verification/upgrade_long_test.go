@@ -1,0 +1,117 @@
+//go:build long
+
+package verification
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/verify/check"
+	"github.com/vokara/cellindex/internal/testing/verify/history"
+	"github.com/vokara/cellindex/internal/testing/verify/verifytest"
+)
+
+var (
+	previousBinary = flag.String("previous-binary", "", "absolute path of the previous release (default: build it)")
+	previousCommit = flag.String("previous-commit", "556257d", "commit of the previous release")
+)
+
+func getPreviousBinary(t *testing.T) string {
+	if *previousBinary != "" {
+		return *previousBinary
+	}
+	directory := t.TempDir()
+	const script = `git -C ../.. archive "$0" | tar -xC "$1" && go -C "$1" build -o cellindex ./cmd/cellindex`
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, *previousCommit, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "cellindex")
+}
+
+// upgrade is a region of the previous release, whose commands and router stay on that release.
+type upgrade struct {
+	*devtest.Region
+	t *testing.T
+	// load uses the current client, and previousLoad that of the previous release.
+	load         *verifytest.Load
+	previousLoad *exec.Cmd
+	historyPath  string
+}
+
+func startUpgrade(t *testing.T, binary string) *upgrade {
+	config := devcluster.Config{Binary: binary, TLS: true, Layout: devcluster.Layout{NodeCount: 6, CellCount: 4}}
+	u := &upgrade{Region: devtest.Start(t, config), t: t, historyPath: filepath.Join(t.TempDir(), "history")}
+	u.RequireCLI("bench", "preload", "--objects=200000")
+	u.previousLoad = u.NewCommand(t.Context(), "verify", "record", u.historyPath, "--duration=1h", "--rate=500")
+	u.previousLoad.Stderr = t.Output()
+	require.NoError(t, u.previousLoad.Start())
+	u.load = verifytest.StartLoad(t, u.Region)
+	return u
+}
+
+func (u *upgrade) upgradeNode(name string) {
+	node := u.FindNode(name)
+	u.RequireCLI("maintenance", "begin", name)
+	node.Stop()
+	node.Command[0] = devtest.GetBinary(u.t)
+	require.NoError(u.t, node.Start())
+	u.RequireCLI("maintenance", "end", name)
+	u.WaitUntil(devcluster.IsFullyReplicated)
+	u.load.RequireProgress()
+}
+
+func (u *upgrade) rebuildNode(name string) {
+	node := u.FindNode(name)
+	node.Kill()
+	require.NoError(u.t, errors.Join(os.RemoveAll(node.DataDirectory), node.Start()))
+	u.WaitUntil(devcluster.IsFullyReplicated)
+}
+
+func (u *upgrade) requireValidHistories() {
+	require.NoError(u.t, errors.Join(u.previousLoad.Process.Signal(os.Interrupt), u.previousLoad.Wait()))
+	recorded, err := history.Load(u.historyPath)
+	require.NoError(u.t, err)
+	for _, report := range []*check.Report{check.Histories(check.DefaultTimeout, recorded), u.load.RequireValidHistory()} {
+		require.Empty(u.t, report.Violations)
+		require.Zero(u.t, report.Total.FailedCallCount, report.Total.FirstFailure)
+		u.t.Logf("calls: %+v", report.Total)
+	}
+}
+
+func TestRollingUpgradeFailsNoCall(t *testing.T) {
+	binary := getPreviousBinary(t)
+	for name, halves := range map[string][2]string{
+		"data nodes first":    {"node-1 node-2 node-4", "node-3 node-5 node-6 control-1 control-2 control-3"},
+		"control nodes first": {"control-1 control-2 control-3 node-1 node-2 node-4", "node-3 node-5 node-6"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := startUpgrade(t, binary)
+			u.RequireCLI("bucket", "move", u.load.Buckets()[0])
+			for node := range strings.FieldsSeq(halves[0]) {
+				u.upgradeNode(node)
+			}
+			// Snapshots and digests now pass between the releases in both directions.
+			u.rebuildNode("node-1")
+			u.rebuildNode("node-3")
+			u.load.RequireEqualReplicas()
+			for node := range strings.FieldsSeq(halves[1]) {
+				// A move between different releases may be refused or canceled, but must end.
+				u.RunCLI("bucket", "move", u.load.Buckets()[1])
+				u.upgradeNode(node)
+			}
+			u.RequireCLI("bench", "audit", "--objects=200000")
+			u.RequireCLI("bucket", "move", u.load.Buckets()[0])
+			u.requireValidHistories()
+			u.load.RequireEqualReplicas()
+		})
+	}
+}
