@@ -25,7 +25,7 @@ TEST_BINARY := $(CURDIR)/bin/test/cellindex
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
 .PHONY: bench-etcd build build-test-binary check-alerts dist dist-files generate lint tidy
-.PHONY: test test-long test-s3gateway test-simulation test-synctest test-unit
+.PHONY: test test-long test-mutation test-s3gateway test-simulation test-synctest test-unit
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
@@ -49,6 +49,9 @@ test-simulation:
 	go test $(SIMULATION_FLAGS) -run '^$$' $(SIMULATION_PACKAGE)
 	go test $(SIMULATION_FLAGS) -list '^Test' $(SIMULATION_PACKAGE) | grep '^Test' | GOGC=400 \
 		xargs -P $(CORE_COUNT) -I NAME go test $(SIMULATION_FLAGS) -timeout 30m -run '^NAME$$' $(SIMULATION_PACKAGE)
+
+test-mutation:
+	go test -count 1 -tags long -timeout 1h -parallel $(shell expr 1 + $(CORE_COUNT) / 2) ./test/mutation
 
 test-long:
 	go test $(TEST_FLAGS) -tags long -timeout 3h ./...

@@ -100,3 +100,25 @@ final runs the reused IDs of [cell-recovery.md](cell-recovery.md#reused-version-
 
 A second checker repeated the scenarios after the last fix, with 2.4 million calls and no violation. In both rounds the checker's script misjudged a retry of a write that a
 recovery had lost. It was corrected, and applied to the same histories. Nobody else reviewed the corrections.
+
+## Checks that could not fail
+
+Four planted bugs passed every check. Each showed a gap in what the run exercised or judged, not in the search.
+
+| Gap | Options | Chosen |
+|---|---|---|
+| The log used buffered writes under any file system wrapper | A block device that drops its cache, which needs root; a model of direct I/O in memory, which would again replace the code under test; a hook around the real write | The hook. It asks the kernel for the descriptor's flags, and keeps an undo record unless `O_DSYNC` is set |
+| The load never made a leader busy, so no follower read | A heavier load, which makes histories too long; one client with `FollowerReads` | The client |
+| An isolated leader steps down about when its successor is elected | Longer runs; also closing its connections, so that the followers elect at once | The fault `depose` |
+| A history without answers has no wrong answer | A minimum share of answered calls, which hides one cell of 128; a bound on every call, with declared outages | The bound |
+
+**Outages.** Excusing the promised 90 s after each outage would excuse most of a run. An outage therefore excuses a worker only until its
+next acknowledged write, and 90 s is the cap. A call is attributed to every cell that its client named between two acknowledged writes,
+because a move's destination can be the cell that is down. Faults of at most 3 s could never fail a call with a timeout of 5 s, so a quarter now last 6 s.
+
+**Pages as snapshots.** Checking keys one by one accepts a page that shows a later write and omits an earlier one. The four keys of a group are now also
+checked together. Each write of unknown outcome doubles that search, so those whose value nobody saw are dropped first, with the failed
+preconditions that they could explain. The check of single keys still includes both.
+
+**Recovery without loss.** `cell recover` may lose writes, and a history with permitted losses checks little. The fault stops one voter, waits for
+a leader, and only then destroys a second. The leader has every committed entry, so all checks apply unchanged.

@@ -79,7 +79,8 @@ func (u *upgrade) requireValidHistories() {
 	require.NoError(u.t, errors.Join(u.previousLoad.Process.Signal(os.Interrupt), u.previousLoad.Wait()))
 	recorded, err := history.Load(u.historyPath)
 	require.NoError(u.t, err)
-	for _, report := range []*check.Report{check.Histories(check.DefaultTimeout, recorded), u.load.RequireValidHistory()} {
+	previousReport := check.Histories(check.DefaultTimeout, recorded)
+	for _, report := range []*check.Report{previousReport, u.load.RequireValidHistory()} {
 		require.Empty(u.t, report.Violations)
 		require.Zero(u.t, report.Total.FailedCallCount, report.Total.FirstFailure)
 		u.t.Logf("calls: %+v", report.Total)

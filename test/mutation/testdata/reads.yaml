@@ -1,0 +1,189 @@
+# Reads on the leader, under a lease, and on followers.
+
+LeaderSkipsConfirmation:
+  package: internal/cell
+  original: l.getReplica().ConfirmRead(term.Term, unconfirmed.completeList)
+  replacement: unconfirmed.completeList(nil)
+  verify: --faults=depose
+  violation: linearizability
+
+ConfirmationIgnoresTerm:
+  package: internal/replica
+  original: lead != nil && lead.serving && lead.term == term
+  replacement: lead != nil && lead.serving
+  tests: .
+
+ReadJoinsRoundInFlight:
+  package: internal/replica
+  original: 'round: q.sentRound + 1,'
+  replacement: 'round: q.answeredRound + 1,'
+  tests: .
+
+OneAnswerConfirmsRead:
+  package: internal/replica
+  original: r.leading.peers.findMajorityValue(func(p *peer) uint64 { return p.answeredRound })
+  replacement: reads.sentRound + 1 - uint64(min(len(r.leading.peers.byID), 1))
+  tests: .
+
+LaterTermAnswersTermCheck:
+  package: internal/replica
+  original: check.Term < r.hardState.GetTerm()
+  replacement: 'false'
+  tests: .
+
+ResponseOfOtherTermCounts:
+  package: internal/replica
+  original: r.leading == nil || r.leading.term != response.Term
+  replacement: r.leading == nil
+  tests: .
+
+ResponseCarriesRoundOfOtherTerm:
+  package: internal/replica
+  original: message.Term == r.following.readTerm && message.Term == r.hardState.GetTerm()
+  replacement: 'true'
+  tests: .
+
+LeaderServesBeforeEntryOfItsTerm:
+  package: internal/replica
+  original: lead == r.machine.term || last.GetTerm() != lead.term
+  replacement: lead == r.machine.term
+  tests: .
+
+CommitIndexExceedsAppliedIndex:
+  package: internal/replica
+  original: message.Commit = min(message.Commit, r.log.appliedIndex)
+  replacement: ''
+  tests: .
+
+ViewOutlivesTerm:
+  package: internal/cell
+  original: '!current.Serving || current.Term != term.Term'
+  replacement: current == nil
+  tests: .
+
+ViewIsNewerThanOwnership:
+  package: internal/cell
+  original: l.applied.Load() != state
+  replacement: 'false'
+  tests: .
+
+FollowerSkipsReadIndex:
+  package: internal/cell
+  original: running.AwaitReadIndex(func(err error) {
+  replacement: func(complete func(error)) { complete(nil) }(func(err error) {
+  verify: --faults=kill
+  violation: linearizability
+
+FollowerIgnoresFailedReadIndex:
+  package: internal/cell
+  original: err == nil && call.Request.IsObjectRead()
+  replacement: call.Request.IsObjectRead()
+  tests: .
+
+ReadIndexIsAppliedIndex:
+  package: internal/replica
+  original: request.ReadRound, r.machine.lastQueuedIndex
+  replacement: request.ReadRound, r.log.appliedIndex
+  tests: .
+
+ReadIndexIsSentBeforeItIsApplied:
+  package: internal/replica
+  original: '&& peer.readIndexRequests[0].index <= r.log.appliedIndex'
+  replacement: ''
+  tests: .
+
+FollowerReadsWithFiveVoters:
+  package: internal/replica
+  original: len(voters) <= 3 &&
+  replacement: ''
+  tests: .
+
+LearnerReads:
+  package: internal/replica
+  original: '&& slices.Contains(voters, followerID)'
+  replacement: ''
+  tests: .
+
+DeposedLeaderAnswersReadIndex:
+  package: internal/replica
+  original: '|| lead.term != request.Term'
+  replacement: ''
+  tests: .
+
+NewLeaderAnswersReadIndexEarly:
+  package: internal/replica
+  original: '!lead.serving || lead.term != request.Term'
+  replacement: lead.term != request.Term
+  tests: .
+
+FollowerReadsBeforeApplying:
+  package: internal/replica
+  original: '&& read.index <= appliedIndex'
+  replacement: ''
+  tests: .
+
+FollowerReusesRounds:
+  package: internal/replica
+  original: rand.Uint64() >> 1
+  replacement: rand.Uint64() & 0
+  tests: .
+
+LeaseNeverExpires:
+  package: internal/replica
+  original: '&& startTime.After(earliestStart)'
+  replacement: ''
+  tests: .
+
+LeaseCoversOtherTerm:
+  package: internal/replica
+  original: '&& r.TermState().Term == term'
+  replacement: ''
+  tests: .
+
+LeaseOutlivesTransfer:
+  package: internal/replica
+  original: lead == nil || lead.hasOrderedTakeover
+  replacement: lead == nil
+  tests: .
+
+VoteBreaksPromise:
+  package: internal/replica
+  original: r.lease.getRemainingPromise() > 0 && string(message.Context) != transferContext
+  replacement: 'false'
+  tests: .
+
+PreCandidateBreaksPromise:
+  package: internal/replica
+  original: r.lease.getRemainingPromise() <= 0
+  replacement: 'true'
+  tests: .
+
+RestartForgetsPromise:
+  package: internal/replica
+  original: if config.Node.GrantLeases {
+  replacement: if false {
+  tests: .
+
+TermCheckGrantsLeaseWithoutPromise:
+  package: internal/replica
+  original: if r.config.Node.GrantLeases { r.lease
+  replacement: if false { r.lease
+  tests: .
+
+HeartbeatGrantsLeaseWithoutPromise:
+  package: internal/replica
+  original: r.config.Node.GrantLeases && message.Term >= r.hardState.GetTerm()
+  replacement: 'false'
+  tests: .
+
+LeaseIgnoresClientClock:
+  package: internal/node/callserver
+  original: '&& sendTime-reading.sendTime < usableLeaseDuration'
+  replacement: ''
+  tests: .
+
+LeaseIgnoresNodeClock:
+  package: internal/node/callserver
+  original: now.Sub(reading.arrivalTime) < usableLeaseDuration
+  replacement: 'true'
+  tests: .
