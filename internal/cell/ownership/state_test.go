@@ -65,6 +65,15 @@ func TestActivateRefusesAlteredProof(t *testing.T) {
 	}
 }
 
+func TestActivateRefusesIncompleteCopy(t *testing.T) {
+	proof := handOff(NewState(1, routing.FullSpan), firstMove, time.Hour).FindProof(modelKey)
+	destination := mustCommit(NewState(2).Accept(firstMove))
+	for _, progress := range []Progress{{Cursor: EndCursor}, {Sequence: completeCopy.Sequence}} {
+		_, err := destination.Activate(firstMove, proof, Receipt{Progress: progress}, 0)
+		require.ErrorIs(t, err, ErrRefused)
+	}
+}
+
 func TestActivateContinuesSpanTime(t *testing.T) {
 	const handoffTime, lastBatchTime = 5 * time.Hour, time.Minute
 	for delay, expectedSkip := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, time.Hour: MaxDeadlineDistance} {

@@ -4,8 +4,7 @@ FenceAdmitsWrites:
   package: internal/cell
   original: m.result.Error = errFenced return nil
   replacement: ''
-  test_package: internal/cell/move
-  tests: .
+  tests: TestFenceDelaysOnlyWritesOfTheSpan
 
 FormerOwnerServes:
   package: internal/cell/ownership
@@ -18,119 +17,156 @@ HandoffPrecedesCompleteCopy:
   package: internal/cell/ownership
   original: if !prepared.Includes(fence) {
   replacement: if false {
-  tests: .
+  tests: TestEveryInterleavingIsSafeAndRecoverable
 
 TransitionIgnoresPhase:
   package: internal/cell/ownership
   original: outgoing.Phase != expected
   replacement: outgoing.Phase < 0
-  tests: .
+  tests: TestEveryInterleavingIsSafeAndRecoverable
 
 MoveIsCanceledAfterHandoff:
   package: internal/cell/ownership
   original: 'outgoing := s.Outgoing[position]; outgoing.Phase == HandedOff'
   replacement: 'outgoing := s.Outgoing[position]; false'
-  tests: .
+  tests: TestEveryInterleavingIsSafeAndRecoverable
 
 CanceledMoveStarts:
   package: internal/cell/ownership
   original: 'case s.isCanceled(move.ID):'
   replacement: 'case false:'
-  tests: .
+  tests: TestCancelRefusesLateStartAndIsBounded
 
 RunningMoveIsReportedCanceled:
   package: internal/cell/ownership
   original: 'Canceled: !found && !willRevoke'
   replacement: 'Canceled: (!found || outgoing.Proof == nil) && !willRevoke'
-  tests: .
+  tests: TestEveryInterleavingIsSafeAndRecoverable
 
 IncompleteCopyIsActivated:
   package: internal/cell/ownership
   original: if !receipt.Includes(verified.fenceSequence) {
   replacement: if false {
-  tests: .
+  tests: TestActivateRefusesIncompleteCopy
 
 BatchIsAppliedOutOfOrder:
   package: internal/cell/ownership
   original: from != r.Progress
   replacement: 'false'
-  tests: .
+  tests: TestEveryInterleavingIsSafeAndRecoverable
 
 SpanTimeRestartsAtDestination:
   package: internal/cell/ownership
   original: record.TimeOffset += offset + skippedTime
   replacement: ''
-  tests: .
+  tests: TestActivateContinuesSpanTime
 
 ExpiredResultsAreNotSkipped:
   package: internal/cell/ownership
   original: record.TimeOffset += offset + skippedTime
   replacement: record.TimeOffset += offset
-  tests: .
+  tests: TestActivateContinuesSpanTime
 
 JournalOmitsWrites:
   package: internal/cell
   original: changes.Set(key, value)
   replacement: ''
-  tests: .
+  tests: TestCopyEqualsSourceWhateverTheWritesAroundTheCursor
 
 JournalOmitsDeletions:
   package: internal/cell
   original: changes.Delete(key)
   replacement: ''
-  tests: .
+  tests: TestCopyEqualsSourceWhateverTheWritesAroundTheCursor
 
 JournalOmitsRangeDeletions:
   package: internal/cell
   original: changes.DeleteRange(bounds)
   replacement: ''
-  tests: .
+  tests: TestBucketDeletedAfterItsCopyLeavesNoKeyAtTheDestination
 
 JournalOmitsRetryResults:
   package: internal/cell
   original: j.recordPage(key, value)
   replacement: ''
-  tests: .
+  tests: TestCopyEqualsSourceWhateverTheWritesAroundTheCursor
 
 EndedMoveLeavesData:
   package: internal/cell
   original: deleteSpans(writer, next.ListUnusedSpans(move)...)
   replacement: ''
-  tests: .
+  tests: TestDiscardDeletesTheCopyAndRefusesLateBatches
 
 BucketCacheOutlivesMove:
   package: internal/cell
   original: e.buckets.Invalidate(index.Revision(e.sequence)) // Another
   replacement: '// Another'
   test_package: internal/cell/move
-  tests: .
+  tests: TestListBucketsIncludesBucketCreatedWhileTheSpanWasInAnotherCell
 
 DigestMismatchIsIgnored:
   package: internal/cell/move
   original: actual != oldest.expected
   replacement: 'false'
-  tests: .
+  tests: TestCanceledMoveLeavesTheSourceServingAndCanBeRepeated
 
 SourceFinishesBeforeActivation:
   package: internal/cell/move
   original: 'if err != nil { return fmt.Errorf("activate'
   replacement: 'if false { return fmt.Errorf("activate'
-  tests: .
+  tests: TestSourceKeepsItsCopyUntilTheDestinationHasActivated
 
 FenceHasNoTimeout:
   package: internal/cell/move
   original: s.stream.close(errFenceTimeout)
   replacement: ''
-  tests: .
+  tests: TestMoveSurvivesEachFaultAtEachStep
 
 FailedCutoverStaysFenced:
   package: internal/cell/move
   original: return s.leader.Unfence(s.move).Wait(ctx)
   replacement: return nil
-  tests: .
+  tests: TestMoveSurvivesEachFaultAtEachStep
 
 DegradedCellReceivesSpan:
   package: internal/cell/move
   original: cmp.Or(result, r.leader.CheckCanReceiveSpans())
   replacement: cmp.Or(result)
+  tests: TestMoveWaitsForADegradedDestination
+
+ProofIsNotVerified:
+  package: internal/cell/ownership
+  original: '!hmac.Equal(proof[:sha256.Size], computeMAC(move, proof[sha256.Size:]))'
+  replacement: 'false'
+  tests: TestActivateRefusesAlteredProof
+
+EpochIsReused:
+  package: internal/cell/ownership
+  original: if record.Epoch >= move.Epoch { return newRefusal
+  replacement: if false { return newRefusal
+  tests: TestStartMoveRefusals
+
+MovesOverlap:
+  package: internal/cell/ownership
+  original: if other.Span.Overlaps(move.Span) { return newRefusal
+  replacement: if false { return newRefusal
+  tests: TestStartMoveRefusals
+
+FollowerReadsSpanOfOtherCell:
+  package: internal/cell
+  original: 'record := state.FindOwned(call.Key) if record == nil { call.result = c.newRedirect'
+  replacement: 'record := state.FindRecord(call.Key); if record == nil { call.result = c.newRedirect'
+  verify: --faults=move
+  violation: valid-results
+
+ShippedFileIsNotVerified:
+  package: internal/storage/shipping
+  original: output.checksum != chunk.PrefixChecksum
+  replacement: 'false'
   tests: .
+
+EntryIsAcknowledgedWithoutItsTable:
+  package: internal/replica
+  original: 'message.Entries = entries[:min(i, len(message.Entries))]'
+  replacement: ''
+  tests: TestEntryCommitsOnlyOnceAMajorityHasItsTable

@@ -11,61 +11,51 @@ ConfirmationIgnoresTerm:
   package: internal/replica
   original: lead != nil && lead.serving && lead.term == term
   replacement: lead != nil && lead.serving
-  tests: .
+  tests: TestReadOfEarlierTermIsNotConfirmed
 
 ReadJoinsRoundInFlight:
   package: internal/replica
   original: 'round: q.sentRound + 1,'
   replacement: 'round: q.answeredRound + 1,'
-  tests: .
+  tests: TestReadNeedsAnAnswerOfItsOwnRoundAndTerm
 
 OneAnswerConfirmsRead:
   package: internal/replica
   original: r.leading.peers.findMajorityValue(func(p *peer) uint64 { return p.answeredRound })
-  replacement: reads.sentRound + 1 - uint64(min(len(r.leading.peers.byID), 1))
-  tests: .
+  replacement: >-
+    slices.MaxFunc(r.leading.peers.otherVoters,
+    func(a, b *peer) int { return cmp.Compare(a.answeredRound, b.answeredRound) }).answeredRound
+  tests: TestReadNeedsMajorityOfFive
 
 LaterTermAnswersTermCheck:
   package: internal/replica
   original: check.Term < r.hardState.GetTerm()
   replacement: 'false'
-  tests: .
+  tests: TestVoterOfALaterTermAnswersNoTermCheck
 
 ResponseOfOtherTermCounts:
   package: internal/replica
   original: r.leading == nil || r.leading.term != response.Term
   replacement: r.leading == nil
-  tests: .
+  tests: TestReadNeedsAnAnswerOfItsOwnRoundAndTerm
 
 ResponseCarriesRoundOfOtherTerm:
   package: internal/replica
   original: message.Term == r.following.readTerm && message.Term == r.hardState.GetTerm()
   replacement: 'true'
-  tests: .
+  tests: TestResponseThatOutlivesItsTermConfirmsNoRound
 
 LeaderServesBeforeEntryOfItsTerm:
   package: internal/replica
   original: lead == r.machine.term || last.GetTerm() != lead.term
   replacement: lead == r.machine.term
-  tests: .
+  tests: TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm
 
 CommitIndexExceedsAppliedIndex:
   package: internal/replica
   original: message.Commit = min(message.Commit, r.log.appliedIndex)
   replacement: ''
-  tests: .
-
-ViewOutlivesTerm:
-  package: internal/cell
-  original: '!current.Serving || current.Term != term.Term'
-  replacement: current == nil
-  tests: .
-
-ViewIsNewerThanOwnership:
-  package: internal/cell
-  original: l.applied.Load() != state
-  replacement: 'false'
-  tests: .
+  tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
 
 FollowerSkipsReadIndex:
   package: internal/cell
@@ -78,112 +68,112 @@ FollowerIgnoresFailedReadIndex:
   package: internal/cell
   original: err == nil && call.Request.IsObjectRead()
   replacement: call.Request.IsObjectRead()
-  tests: .
+  tests: TestFollowerReadsOnlyWithTheReadIndexOfItsLeader
 
 ReadIndexIsAppliedIndex:
   package: internal/replica
   original: request.ReadRound, r.machine.lastQueuedIndex
   replacement: request.ReadRound, r.log.appliedIndex
-  tests: .
+  tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
 
 ReadIndexIsSentBeforeItIsApplied:
   package: internal/replica
   original: '&& peer.readIndexRequests[0].index <= r.log.appliedIndex'
   replacement: ''
-  tests: .
+  tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
 
 FollowerReadsWithFiveVoters:
   package: internal/replica
   original: len(voters) <= 3 &&
   replacement: ''
-  tests: .
+  tests: TestFollowerOfFiveVotersDoesNotRead
 
 LearnerReads:
   package: internal/replica
   original: '&& slices.Contains(voters, followerID)'
-  replacement: ''
-  tests: .
+  replacement: '&& slices.Max(voters) > 0'
+  tests: TestLeaderGivesItsReadIndexOnlyToAVoterOfItsTerm
 
 DeposedLeaderAnswersReadIndex:
   package: internal/replica
   original: '|| lead.term != request.Term'
   replacement: ''
-  tests: .
+  tests: TestLeaderGivesItsReadIndexOnlyToAVoterOfItsTerm
 
 NewLeaderAnswersReadIndexEarly:
   package: internal/replica
   original: '!lead.serving || lead.term != request.Term'
   replacement: lead.term != request.Term
-  tests: .
+  tests: TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm
 
 FollowerReadsBeforeApplying:
   package: internal/replica
   original: '&& read.index <= appliedIndex'
   replacement: ''
-  tests: .
+  tests: TestCounterIsLinearizableUnderRandomFaults
 
 FollowerReusesRounds:
   package: internal/replica
   original: rand.Uint64() >> 1
   replacement: rand.Uint64() & 0
-  tests: .
+  tests: TestReadIndexFromBeforeARestartIsIgnored
 
 LeaseNeverExpires:
   package: internal/replica
   original: '&& startTime.After(earliestStart)'
   replacement: ''
-  tests: .
+  tests: TestLeaseCoversOnlyItsTermAndPeriod
 
 LeaseCoversOtherTerm:
   package: internal/replica
   original: '&& r.TermState().Term == term'
   replacement: ''
-  tests: .
+  tests: TestLeaseCoversOnlyItsTermAndPeriod
 
 LeaseOutlivesTransfer:
   package: internal/replica
   original: lead == nil || lead.hasOrderedTakeover
   replacement: lead == nil
-  tests: .
+  tests: TestTransferEndsTheLeaseBeforeTheSuccessorLeads
 
 VoteBreaksPromise:
   package: internal/replica
   original: r.lease.getRemainingPromise() > 0 && string(message.Context) != transferContext
   replacement: 'false'
-  tests: .
+  tests: TestNoTermBeginsDuringALease
 
 PreCandidateBreaksPromise:
   package: internal/replica
   original: r.lease.getRemainingPromise() <= 0
   replacement: 'true'
-  tests: .
+  tests: TestEachGrantOfALeaseExcludesAVote
 
 RestartForgetsPromise:
   package: internal/replica
   original: if config.Node.GrantLeases {
   replacement: if false {
-  tests: .
+  tests: TestNoTermBeginsDuringALease
 
 TermCheckGrantsLeaseWithoutPromise:
   package: internal/replica
   original: if r.config.Node.GrantLeases { r.lease
   replacement: if false { r.lease
-  tests: .
+  tests: TestEachGrantOfALeaseExcludesAVote
 
 HeartbeatGrantsLeaseWithoutPromise:
   package: internal/replica
   original: r.config.Node.GrantLeases && message.Term >= r.hardState.GetTerm()
   replacement: 'false'
-  tests: .
+  tests: TestEachGrantOfALeaseExcludesAVote
 
 LeaseIgnoresClientClock:
   package: internal/node/callserver
   original: '&& sendTime-reading.sendTime < usableLeaseDuration'
   replacement: ''
-  tests: .
+  tests: TestClientClock_LeaseCoversAReadOnlyByBothClocks
 
 LeaseIgnoresNodeClock:
   package: internal/node/callserver
   original: now.Sub(reading.arrivalTime) < usableLeaseDuration
   replacement: 'true'
-  tests: .
+  tests: TestClientClock_LeaseCoversAReadOnlyByBothClocks

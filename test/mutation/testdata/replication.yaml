@@ -4,7 +4,7 @@ DirectWriteDoesNothing:
   package: internal/storage/directio
   original: func writeDurably(file *os.File, data []byte, offset int64) error {
   replacement: func writeDurably(file *os.File, data []byte, offset int64) error { return nil
-  tests: .
+  tests: TestFile_WriteBlocksReachesTheFile
 
 DirectWriteIsNotSynchronous:
   package: internal/storage/directio
@@ -17,103 +17,103 @@ BufferedWriteIsNotSynced:
   package: internal/storage/raftlog
   original: return err } return s.file.SyncData()
   replacement: return err }; return nil
-  tests: .
+  tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
 
 SegmentNameIsNotSynced:
   package: internal/storage/raftlog
   original: return added, atomicfile.SyncDirectory(l.fs, l.directory)
   replacement: return added, nil
-  tests: .
+  tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
 
 ResponsePrecedesSync:
   package: internal/replica
   original: w.queue = append(w.queue, write)
   replacement: 'for _, m := range write.responses { if m.GetTo() != r.id { r.sendRaftLocked(m) } }; w.queue = append(w.queue, write)'
-  tests: .
+  tests: TestVoteIsDurableBeforeItIsSent
 
 ResponseOvertakesEarlierSync:
   package: internal/replica
   original: 'case !mustSync && !w.busy:'
   replacement: 'case !mustSync:'
-  tests: .
+  tests: TestVoteIsDurableBeforeItIsSent
 
 VoteIsNotStored:
   package: internal/replica
   original: if write.mustSync { r.config
   replacement: if len(write.entries) > 0 { r.config
-  tests: .
+  tests: TestVoteIsDurableBeforeItIsSent
 
 LeaderAppliesUncommittedEntry:
   package: internal/replica
   original: '&& proposal.index <= r.hardState.GetCommit()'
   replacement: ''
-  tests: .
+  tests: TestWriteWaitsForMajorityOfDisks
 
 LogIsTruncatedBeforeFlush:
   package: internal/replica
   original: min(flushedIndex, r.log.appliedIndex, r.log.lastIndex)
   replacement: min(r.log.appliedIndex, r.log.lastIndex)
-  tests: .
+  tests: TestLogKeepsTheEntriesThatTheStoreHasNotFlushed
 
 EmptyReplicaVotes:
   package: internal/replica
   original: if r.log.appliedIndex == 0 { return }
   replacement: ''
-  tests: .
+  tests: TestWipedReplicaDoesNotVote
 
 MessageOfOtherCellIsAccepted:
   package: internal/replica
   original: cellID == descriptor.CellId &&
   replacement: ''
-  tests: .
+  tests: TestMessageForAnotherRecipientIsIgnored
 
 MessageOfOtherIncarnationIsAccepted:
   package: internal/replica
   original: '&& incarnation == descriptor.Incarnation'
   replacement: ''
-  tests: .
+  tests: TestMessageForAnotherRecipientIsIgnored
 
 MessageForOtherReplicaIsAccepted:
   package: internal/replica
   original: '&& replicaID == r.id }'
   replacement: '}'
-  tests: .
+  tests: TestMessageForAnotherRecipientIsIgnored
 
 CommitIsLearnedForOtherEntry:
   package: internal/replica
   original: '&& term == response.LogTerm'
   replacement: '&& term > 0'
-  tests: .
+  tests: TestRefusedPreVoteCommitsOnlyTheSameEntry
 
 PermitIgnoresEarlierPermits:
   package: internal/replica
   original: 'case hasPermit(descriptor, node):'
   replacement: 'case false:'
-  tests: .
+  tests: TestPermitsReserveAcrossRestarts
 
 PermitIgnoresFailedVoters:
   package: internal/replica
   original: 'case !slices.Contains(healthy, id):'
   replacement: 'case false:'
-  tests: .
+  tests: TestPermitNoticesFreshFailure
 
 PromotionSkipsMajorityCheck:
   package: internal/replica
   original: return r.checkJointConfiguration(lead, descriptor)
   replacement: return nil
-  tests: .
+  tests: TestReplacementWaitsWhileNewVotersWouldLackMajority
 
 ProposedEntryIsReportedAsNotApplied:
   package: internal/replica
   original: completeCommands(proposal.commands, unknown)
   replacement: _ = unknown; completeCommands(proposal.commands, notLeader)
-  tests: .
+  tests: TestCounterIsLinearizableUnderRandomFaults
 
 ClientForgetsUnknownOutcome:
   package: client
   original: func (c *call) recordUnknownOutcome() {
   replacement: func (c *call) recordUnknownOutcome() { return
-  tests: .
+  tests: TestClient_CanceledMutationInFlightHasUnknownOutcome
 
 RetryIsAppliedTwice:
   package: internal/cell
@@ -126,7 +126,7 @@ WriteCommitsAfterItsDeadline:
   package: internal/cell
   original: 'case deadline < spanTime:'
   replacement: 'case false:'
-  tests: .
+  tests: TestDeadlines
 
 RejectedLocationLeaks:
   package: internal/cell/index
@@ -134,3 +134,15 @@ RejectedLocationLeaks:
   replacement: ''
   verify: --faults=kill
   violation: durability
+
+StaleControlCellGivesOrders:
+  package: internal/replica
+  original: controlEpoch < current.ControlEpoch
+  replacement: 'false'
+  tests: TestStaleControlEpochIsRefused
+
+LogChecksumIsIgnored:
+  package: internal/storage/raftlog
+  original: 'binary.LittleEndian.Uint32(data[12:]) == checksum'
+  replacement: checksum != 0
+  tests: .

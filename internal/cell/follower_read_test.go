@@ -1,0 +1,31 @@
+package cell_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
+)
+
+// errorReceiver keeps the error of a call.
+type errorReceiver chan *cellindexv1.Error
+
+func (r errorReceiver) CompleteCall(result *cell.Result) { r <- result.Error }
+
+func TestFollowerReadsOnlyWithTheReadIndexOfItsLeader(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		node := f.ListOthers(f.WaitForLeader())[0]
+		writeAndReadOnFollower := func(object string) *cellindexv1.Error {
+			f.requireSuccess(f.newPut(bucketKey, object))
+			call, result := f.newGet(bucketKey, object), make(errorReceiver, 1)
+			call.Completer = result
+			f.On(node).PrepareFollowerReads([]*cell.Call{&call}, func() { f.On(node).Submit(&call) })
+			return <-result
+		}
+		require.Nil(t, writeAndReadOnFollower("first"))
+		f.Isolate(node)
+		require.Equal(t, cellindexv1.Error_NOT_LEADER, writeAndReadOnFollower("second").GetReason())
+	})
+}

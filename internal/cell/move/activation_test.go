@@ -1,0 +1,24 @@
+package move
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
+// No client calls meanwhile, so no redirect carries the proof to the destination.
+func TestSourceKeepsItsCopyUntilTheDestinationHasActivated(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		resume := r.startUntil(bucketMove, "move is handed off")
+		repair := crashNodes(r.cells[2].Nodes()...)
+		resume()
+		time.Sleep(time.Minute)
+		require.Equal(t, ownership.HandedOff, r.reconcile(bucketMove, "").Phase)
+		repair()
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+	})
+}
