@@ -24,7 +24,7 @@ TEST_BINARY := $(CURDIR)/bin/test/cellindex
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build build-test-binary check-alerts dist dist-files generate lint tidy
+.PHONY: bench-etcd build build-test-binary check-alerts dist dist-files generate install-s3-server lint tidy
 .PHONY: test test-long test-mutation test-s3gateway test-simulation test-synctest test-unit
 
 build:
@@ -58,6 +58,10 @@ test-long:
 
 test-s3gateway: build-test-binary
 	DEVTEST_BINARY=$(TEST_BINARY) go -C examples/s3gateway test $(TEST_FLAGS) -timeout 30m ./...
+
+# The tests of backups to S3 are skipped without this server.
+install-s3-server:
+	@$(call install-tool,versitygw,github.com/versity/versitygw/cmd/versitygw@v1.12.0)
 
 # golangci-lint includes vet's analyzers, but skips generated code, which only this module has.
 lint:

@@ -179,6 +179,30 @@ func TestRefusedPreVoteCommitsOnlyTheSameEntry(t *testing.T) {
 	})
 }
 
+func TestFollowerStopsWhenAHeartbeatContradictsItsLog(t *testing.T) {
+	for _, test := range []struct {
+		contradict func(heartbeat *message)
+		expected   error
+	}{
+		{func(heartbeat *message) { heartbeat.Commit++ }, replica.ErrLogBehind},
+		{func(heartbeat *message) { heartbeat.LogTerm++ }, replica.ErrLogConflict},
+		{func(heartbeat *message) { heartbeat.CommitChecksum = 1 }, replica.ErrLogConflict},
+		{func(*message) {}, nil},
+	} {
+		runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+			putValues(t, leader, "key", 1)
+			time.Sleep(time.Second)
+			follower := isolateReplica(g, g.ListOthers(leader)[0])
+			heartbeat := &message{Type: peerpb.RaftMessage_HEARTBEAT, From: leader.ReplicaID()}
+			heartbeat.Term, heartbeat.LogTerm = getTerm(leader)+1, getTerm(leader)
+			heartbeat.Commit = follower.Replica().Status().LastIndex
+			test.contradict(heartbeat)
+			follower.deliverMessage(heartbeat)
+			require.ErrorIs(t, follower.Replica().Err(), test.expected)
+		})
+	}
+}
+
 func TestEachGrantOfALeaseExcludesAVote(t *testing.T) {
 	for _, messageType := range []peerpb.RaftMessage_Type{peerpb.RaftMessage_HEARTBEAT, peerpb.RaftMessage_TERM_CHECK} {
 		runLeaderlessFollower(t, withLeases, func(t *testing.T, f leaderlessFollower) {

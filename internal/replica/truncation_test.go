@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,14 +12,18 @@ import (
 )
 
 func TestLogKeepsTheEntriesThatTheStoreHasNotFlushed(t *testing.T) {
-	runGroup(t, replicatest.Options{}, func(t *testing.T, _ *group, leader *node) {
-		putValues(t, leader, "flushed", 5)
-		require.NoError(t, leader.Store().Flush())
-		putValues(t, leader, "unflushed", 5)
-		time.Sleep(truncationDelay)
+	runGroup(t, replicatest.Options{VoterCount: 1}, func(t *testing.T, g *group, leader *node) {
+		// In some round, a log segment ends between the unflushed entries.
+		for round := range 12 {
+			require.NoError(t, leader.Store().Flush())
+			key := fmt.Sprint("large", round)
+			require.NoError(t, putValue(newContext(t), leader, key, strings.Repeat("x", 12<<10)))
+			putValues(t, leader, "small", 2)
+			time.Sleep(truncationDelay)
 
-		status, flushedIndex := leader.Replica().Status(), leader.Store().FlushedIndex()
-		require.Less(t, flushedIndex, status.AppliedIndex)
-		require.Equal(t, flushedIndex+1, status.FirstIndex)
+			leader.Crash()
+			leader.Restart()
+			require.NotEmpty(t, readLocalValue(t, g.WaitForLeader(), key))
+		}
 	})
 }

@@ -54,7 +54,7 @@ var failurePattern = regexp.MustCompile(`(?m)^(--- FAIL|panic): .*`)
 func (m mutant) requireTestFailure(t *testing.T) {
 	directory := filepath.Join(repositoryRoot, cmp.Or(m.TestPackage, m.Package))
 	command := exec.CommandContext(t.Context(), m.buildBinary(t, directory, "test", "-c", "-vet=off"),
-		"-test.run", m.Tests, "-test.count", strconv.Itoa(maxRunCount), "-test.failfast", "-test.timeout=5m")
+		"-test.run", m.Tests, "-test.count", strconv.Itoa(maxRunCount), "-test.failfast", "-test.timeout=3m")
 	command.Dir = directory
 	output, err := command.CombinedOutput()
 	failure := string(failurePattern.Find(output))

@@ -51,6 +51,12 @@ func TestCancelRefusesLateStartAndIsBounded(t *testing.T) {
 	require.Len(t, state.Canceled, maxCancellationCount)
 }
 
+func TestSourceDecidesNothingBeforeTheHandoff(t *testing.T) {
+	copying := mustCommit(NewState(1, routing.FullSpan).StartMove(firstMove))
+	require.Zero(t, copying.Decide(firstMove))
+	require.Zero(t, mustCommit(copying.Fence(firstMove, 1)).Decide(firstMove))
+}
+
 func TestActivateRefusesAlteredProof(t *testing.T) {
 	proof := handOff(NewState(1, routing.FullSpan), firstMove, time.Hour).FindProof(modelKey)
 	require.NoError(t, CheckProof(firstMove, proof))

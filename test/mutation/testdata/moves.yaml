@@ -41,7 +41,7 @@ RunningMoveIsReportedCanceled:
   package: internal/cell/ownership
   original: 'Canceled: !found && !willRevoke'
   replacement: 'Canceled: (!found || outgoing.Proof == nil) && !willRevoke'
-  tests: TestEveryInterleavingIsSafeAndRecoverable
+  tests: TestSourceDecidesNothingBeforeTheHandoff
 
 IncompleteCopyIsActivated:
   package: internal/cell/ownership
@@ -163,7 +163,7 @@ ShippedFileIsNotVerified:
   package: internal/storage/shipping
   original: output.checksum != chunk.PrefixChecksum
   replacement: 'false'
-  tests: .
+  tests: TestFetchReplacesADamagedPartialFile
 
 EntryIsAcknowledgedWithoutItsTable:
   package: internal/replica

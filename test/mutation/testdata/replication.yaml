@@ -145,4 +145,16 @@ LogChecksumIsIgnored:
   package: internal/storage/raftlog
   original: 'binary.LittleEndian.Uint32(data[12:]) == checksum'
   replacement: checksum != 0
-  tests: .
+  tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
+
+LogRewritesOnlyCopyOfItsTail:
+  package: internal/storage/raftlog
+  original: active.lastSlot = (active.lastSlot + 1) % slotCount
+  replacement: ''
+  tests: TestWriteThatDestroysItsBlocksLosesNoSyncedEntry
+
+ReopenedLogTrustsPageCache:
+  package: internal/storage/raftlog
+  original: last.size+int64(len(l.record)), l.syncRecord
+  replacement: last.size+int64(len(l.record)), (*segment).syncFile
+  tests: TestOpenAfterAFailedSyncPresentsOnlyDurableEntries

@@ -4,13 +4,13 @@ WitnessAcceptsLowerGeneration:
   package: internal/node/witness
   original: witnessed.Generation > c.Generation
   replacement: 'false'
-  tests: .
+  tests: TestRevertedProcessIsRefuted
 
 WitnessAcceptsOtherBoot:
   package: internal/node/witness
   original: witnessed.BootID == boot.ID
   replacement: 'true'
-  tests: .
+  tests: TestCopyThatHasCountedPastTheOriginalIsRefuted
 
 OneRackIsAQuorumOfWitnesses:
   package: internal/node/gossip
@@ -29,35 +29,55 @@ RestartedReplicaVotesTwice:
   package: internal/node/replicahost
   original: request.Term > f.term
   replacement: 'true'
-  tests: .
+  tests: TestVoteFloorFollowsPeersThatCanCampaign
 
 CandidateLacksCommittedEntry:
   package: internal/node/replicahost
   original: '&& request.Index >= f.commitIndex'
   replacement: ''
-  tests: .
+  tests: TestVoteFloorFollowsPeersThatCanCampaign
 
 CandidateIsBehindReachableVoter:
   package: internal/node/replicahost
   original: '!position.isBefore(f.position)'
   replacement: '!position.isBefore(logPosition{})'
-  tests: .
+  tests: TestVoteFloorFollowsPeersThatCanCampaign
 
 ForgottenAcknowledgementIsIgnored:
   package: internal/replica
   original: if message.Commit > r.log.lastIndex {
   replacement: if message.Commit = min(message.Commit, r.log.lastIndex); false {
-  tests: .
+  tests: TestFollowerStopsWhenAHeartbeatContradictsItsLog
 
 CommittedEntryOfOtherTermIsIgnored:
   package: internal/replica
   original: err == nil && term != expected.term
   replacement: err == nil && false
   test_package: internal/node
-  tests: TestReplicaWithAConflictingCommittedEntryIsArchivedAtOnce
+  tests: TestFollowerStopsWhenAHeartbeatContradictsItsLog
 
 EntryWithOtherContentIsIgnored:
   package: internal/replica
   original: '!found || checksum == expected.checksum'
   replacement: '!found || true'
-  tests: .
+  tests: TestFollowerStopsWhenAHeartbeatContradictsItsLog
+
+GenerationAdvancesWithoutWitness:
+  package: internal/node/gossip
+  original: if isWitnessed { writeLedger
+  replacement: if isWitnessed || true { writeLedger
+  tests: TestRevertedProcessDoesNotCountPastTheEvidence
+
+CopyTakesOverAddressOfRunningNode:
+  package: internal/node/gossip
+  original: if !a.hasNewAddress(node) { return nil } switch
+  replacement: return nil; switch
+  test_package: internal/node
+  tests: TestCopyOfARegionIsRejected
+
+MessageOfCopyIsAccepted:
+  package: internal/node/gossip
+  original: func (a *Agent) IsKnownAddress(address string) bool {
+  replacement: func (a *Agent) IsKnownAddress(address string) bool { return true
+  test_package: internal/node
+  tests: TestCopyOfARegionIsRejected
