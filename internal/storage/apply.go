@@ -51,7 +51,6 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 	for _, batch := range effects {
 		size += len(batch)
 	}
-	previousFlush := s.lastFlush
 	err := s.limitUnflushedSize(size)
 	if err == nil {
 		s.unflushed.appliedSize.Add(uint64(size))
@@ -59,19 +58,8 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 	}
 	if err != nil {
 		s.health.fail(err)
-	} else if s.lastFlush != previousFlush {
-		s.adviseMemtableHugePages()
 	}
 	return err
-}
-
-// adviseMemtableHugePages makes insertions into a new memtable about a quarter cheaper.
-// Pebble does not expose the memtable, but the value just written points into it.
-func (s *Store) adviseMemtableHugePages() {
-	if value, closer, err := s.db.Get(appliedKey); err == nil {
-		rowcache.AdviseHugePages(&value[0], int(float64(max(s.sizeUntilFlush, 0))*memtableBytesPerEffectByte))
-		_ = closer.Close()
-	}
 }
 
 // limitUnflushedSize starts a flush at each threshold, after the previous one
@@ -112,10 +100,10 @@ func (s *Store) waitForCompactions() error {
 func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	during := *s.state.Load()
 	during.isApplying = true
-	after := &storeState{applied: applied, caches: during.caches, filter: during.filter}
+	after := &storeState{applied: applied, rows: during.rows, filter: during.filter}
 	if applied.index <= during.applied.index {
-		// Versions of the caches must increase.
-		during.caches, after.caches = nil, s.engine.newReadCaches()
+		// Versions of the row cache must increase.
+		during.rows, after.rows = nil, s.engine.rows.NewPartition()
 	}
 
 	batch := s.db.NewBatch()
@@ -141,15 +129,15 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	return nil
 }
 
-// stageOperation adds operation to the batch that leads to state, and to its filter and caches.
+// stageOperation adds operation to the batch that leads to state, and to its filter and row cache.
 func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation kv.Operation) error {
 	state.filter.active.add(operation)
 	switch operation.Kind {
 	case kv.OperationSet:
-		state.caches.recordSet(operation.Key, operation.Value, state.applied.index)
+		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{Value: operation.Value, Exists: true})
 		return batch.Set(operation.Key, operation.Value, nil)
 	case kv.OperationDelete:
-		state.caches.recordDeletion(operation.Key, state.applied.index)
+		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{})
 		return batch.Delete(operation.Key, nil)
 	case kv.OperationIngestTable:
 		return s.applyIngestion(state, operation.Table())
@@ -159,7 +147,7 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 		s.sizeUntilFlush -= rangeDeletionCost
 		bounds := kv.Range{Start: operation.Key, End: operation.End}
 		s.reclaimer.recordRangeDeletion(bounds)
-		state.caches.recordRangeDeletion(bounds, state.applied.index)
+		state.rows.DeleteRange(bounds, state.applied.index)
 		s.ingestions.recordRangeDeletion(bounds, state.applied.index)
 		return batch.DeleteRange(operation.Key, operation.End, nil)
 	}

@@ -1,5 +1,5 @@
 // Package storage keeps the applied state of each replica in its own Pebble
-// database, behind caches of recently read rows and ranges.
+// database, behind a cache of recently read rows.
 //
 // Pebble's write-ahead log is off: the applied position is written atomically
 // with the data, and the Raft log restores whatever followed the last flush.
@@ -20,7 +20,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
-	"github.com/vokara/cellindex/internal/storage/rangecache"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
@@ -28,10 +27,9 @@ const (
 	defaultCacheSize = 256 << 20
 	// The divisors give shares of EngineConfig.CacheSize. Pebble charges memtables to
 	// the block cache, so blocks get the rest and whatever the memtables leave unused.
-	rowCacheDivisor   = 5
-	rangeCacheDivisor = 10
-	memtableDivisor   = 3
-	maxOpenFileCount  = 8192
+	rowCacheDivisor  = 5
+	memtableDivisor  = 3
+	maxOpenFileCount = 8192
 
 	// The memtables' share holds an active and a recycled memtable for each of
 	// typicalStoreCount stores. A memtable starts at 256 KiB and doubles as needed.
@@ -58,7 +56,6 @@ type EngineConfig struct {
 type Engine struct {
 	config      EngineConfig
 	rows        *rowcache.Cache
-	ranges      *rangecache.Cache
 	blocks      *pebble.Cache
 	files       *pebble.FileCache
 	compactions *compactionPool
@@ -71,12 +68,11 @@ type Engine struct {
 func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
-	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
+	rowCacheSize := config.CacheSize / rowCacheDivisor
 	return &Engine{
 		config:      config,
 		rows:        rowcache.New(rowCacheSize),
-		ranges:      rangecache.New(rangeCacheSize),
-		blocks:      pebble.NewCache(config.CacheSize - rowCacheSize - rangeCacheSize),
+		blocks:      pebble.NewCache(config.CacheSize - rowCacheSize),
 		files:       pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
 		compactions: &compactionPool{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/2)},
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},

@@ -202,7 +202,7 @@ func TestDamagedFilesAreCorruption(t *testing.T) {
 	}
 }
 
-func TestSeekAfterAReadErrorNeitherHidesNorCachesIt(t *testing.T) {
+func TestSeekAfterAReadErrorDoesNotHideIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isFailing atomic.Bool
 		store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -215,8 +215,8 @@ func TestSeekAfterAReadErrorNeitherHidesNorCachesIt(t *testing.T) {
 		require.NoError(t, store.Flush())
 		synctest.Wait()
 
-		pages := pageReader{openView(t, store)}
-		iterator, err := pages.NewIterator(testKeys)
+		view := openView(t, store)
+		iterator, err := view.NewIterator(testKeys)
 		require.NoError(t, err)
 		isFailing.Store(true)
 		require.False(t, iterator.SeekGE(makeKey(0)))
@@ -224,7 +224,7 @@ func TestSeekAfterAReadErrorNeitherHidesNorCachesIt(t *testing.T) {
 		require.False(t, iterator.SeekGE(makeKey(1)))
 		err = iterator.Close()
 
-		require.NotEmpty(t, readAll(t, pages, kv.PrefixRange(makeKey(0))))
+		require.NotEmpty(t, readAll(t, view, kv.PrefixRange(makeKey(0))))
 		require.ErrorIs(t, err, syscall.EIO)
 	})
 }

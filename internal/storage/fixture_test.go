@@ -66,13 +66,6 @@ func readAll(t testingT, reader kv.Reader, bounds kv.Range) (contents kv.Batch) 
 	return contents
 }
 
-// pageReader scans through the range cache, if its Reader has one.
-type pageReader struct{ kv.Reader }
-
-func (r pageReader) NewIterator(bounds kv.Range) (kv.Iterator, error) {
-	return kv.NewPageIterator(r.Reader, bounds)
-}
-
 func requireEqualValue(t testingT, expected, actual kv.Reader, key []byte) {
 	expectedValue, expectedFound, err := expected.Get(key)
 	require.NoError(t, err)

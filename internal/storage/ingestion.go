@@ -89,7 +89,7 @@ func (s *Store) ingestFile(state *storeState, path string) error {
 		return err
 	}
 	s.ingestionEpoch.Store(rand.Uint64())
-	state.caches.recordIngestion(bounds, state.applied.index)
+	state.rows.InvalidateAbsentRows(state.applied.index)
 	if err := s.db.Ingest(context.Background(), []string{linkPath}); err != nil {
 		return err
 	}

@@ -26,7 +26,6 @@ var (
 func requireEqualReads(t *rapid.T, expected, actual kv.Reader) {
 	bounds := rangeGenerator.Draw(t, "bounds")
 	require.Equal(t, readAll(t, expected, bounds), readAll(t, actual, bounds))
-	require.Equal(t, readAll(t, expected, bounds), readAll(t, pageReader{actual}, bounds))
 	requireEqualValue(t, expected, actual, bounds.Start)
 	requireEqualValue(t, expected, actual, bounds.End)
 }

@@ -21,7 +21,7 @@ func TestScanLimitCountsDeletedKeys(t *testing.T) {
 	view := openView(t, store)
 	visitedCount := 0
 	scan := func() error {
-		return kv.Scan(pageReader{view}, kv.PrefixRange([]byte("k")), func(_, _ []byte) error {
+		return kv.Scan(view, kv.PrefixRange([]byte("k")), func(_, _ []byte) error {
 			visitedCount++
 			return nil
 		})

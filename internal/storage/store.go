@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 // Store is the applied state of one replica. Apply and Ingest must not overlap;
@@ -48,8 +49,8 @@ type Store struct {
 // iterator reads, unless isApplying is set.
 type storeState struct {
 	applied position
-	// caches is nil during a change that they do not track, and new afterwards.
-	caches *readCaches
+	// rows is nil during a change that it does not track, and new afterwards.
+	rows   *rowcache.Partition
 	filter memtableFilter
 	// isApplying means that the database may already be past applied.
 	isApplying bool
@@ -92,13 +93,13 @@ func (s *Store) open() (err error) {
 	return nil
 }
 
-// loadState reads the applied position and starts with empty caches. The
+// loadState reads the applied position and starts with an empty row cache. The
 // memtables must be empty.
 func (s *Store) loadState() error {
 	applied, err := s.readApplied(&pebble.IterOptions{})
 	if err == nil {
 		s.sizeUntilFlush = s.drawFlushThreshold()
-		s.state.Store(&storeState{applied: applied, caches: s.engine.newReadCaches(), filter: memtableFilter{}.rotate(s.sizeUntilFlush)})
+		s.state.Store(&storeState{applied: applied, rows: s.engine.rows.NewPartition(), filter: memtableFilter{}.rotate(s.sizeUntilFlush)})
 	}
 	return err
 }

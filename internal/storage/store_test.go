@@ -41,7 +41,7 @@ func TestViewsAreAtomicAndFreshDuringApply(t *testing.T) {
 				return err
 			}
 		}
-		return kv.Scan(pageReader{snapshot}, testKeys, checkValue)
+		return kv.Scan(snapshot, testKeys, checkValue)
 	}
 	writing, finishWriting := context.WithCancel(t.Context())
 	var readers errgroup.Group
@@ -192,7 +192,8 @@ func TestCacheSizeBoundsTheBlocksAndMemtablesOfAllStores(t *testing.T) {
 		memtables := store.db.Metrics().MemTable
 		memtableSize += memtables.Size + memtables.ZombieSize
 	}
-	const expectedSize = cacheSize - cacheSize/rowCacheDivisor
+	// Each shard of the cache may exceed its share by one block.
+	const expectedSize = cacheSize - cacheSize/rowCacheDivisor + 1<<20
 	require.Less(t, uint64(engine.blocks.Size())+memtableSize, uint64(expectedSize))
 	require.Greater(t, engine.blocks.Size(), int64(cacheSize/8), "memtables must leave room for blocks")
 }

@@ -35,7 +35,7 @@ func BenchmarkScanBehindTombstones(b *testing.B) {
 
 	for _, unit := range []string{"first-ms", "second-ms"} {
 		startTime := time.Now()
-		require.NoError(b, kv.Scan(pageReader{openView(b, store)}, testKeys, func(_, _ []byte) error { return kv.ErrStopScan }))
+		require.NoError(b, kv.Scan(openView(b, store), testKeys, func(_, _ []byte) error { return kv.ErrStopScan }))
 		b.ReportMetric(time.Since(startTime).Seconds()*1000, unit)
 	}
 	b.ReportMetric(0, "ns/op")

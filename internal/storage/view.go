@@ -21,8 +21,8 @@ type View struct {
 	// pacer is nil unless the view is for background work.
 	pacer  *scheduling.Pacer
 	budget scanBudget
-	// appliedIndex is the version of the view in caches, unless that is nil.
-	caches       *readCaches
+	// appliedIndex is the version of the view in rows, unless that is nil.
+	rows         *rowcache.Partition
 	appliedIndex uint64
 	// filter, unless it is nil, covers the memtables of iterator. tableIterator
 	// is a clone without those memtables, or nil until it is needed.
@@ -42,9 +42,9 @@ func (s *Store) NewView() *View {
 		view.ingestionEpoch = rand.Uint64()
 	}
 	if before == after && !before.isApplying {
-		view.caches, view.appliedIndex = before.caches, before.applied.index
-	} else if applied, err := view.readApplied(); err == nil && before.caches == after.caches {
-		view.caches, view.appliedIndex = before.caches, applied.index
+		view.rows, view.appliedIndex = before.rows, before.applied.index
+	} else if applied, err := view.readApplied(); err == nil && before.rows == after.rows {
+		view.rows, view.appliedIndex = before.rows, applied.index
 	}
 	if before.filter == after.filter {
 		view.filter = &before.filter
@@ -62,15 +62,15 @@ func (s *Store) newUncachedView(options *pebble.IterOptions) *View {
 
 // Get implements kv.Reader.
 func (v *View) Get(key []byte) ([]byte, bool, error) {
-	if v.caches == nil || v.err != nil {
+	if v.rows == nil || v.err != nil {
 		return v.getUncached(key)
 	}
-	if row, isCached := v.caches.rows.Get(key, v.appliedIndex); isCached {
+	if row, isCached := v.rows.Get(key, v.appliedIndex); isCached {
 		return row.Value, row.Exists, nil
 	}
 	value, found, err := v.getUncached(key)
 	if err == nil {
-		v.caches.rows.Fill(key, v.appliedIndex, rowcache.Row{Value: value, Exists: found})
+		v.rows.Fill(key, v.appliedIndex, rowcache.Row{Value: value, Exists: found})
 	}
 	return value, found, err
 }
@@ -123,14 +123,6 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 		return &pacedIterator{Iterator: iterator, pacer: v.pacer}, nil
 	}
 	return iterator, nil
-}
-
-// NewPageIterator implements kv.PageReader.
-func (v *View) NewPageIterator(bounds kv.Range) (kv.Iterator, error) {
-	if v.caches == nil || v.err != nil {
-		return v.NewIterator(bounds)
-	}
-	return v.caches.ranges.NewIterator(v, v.appliedIndex, bounds), nil
 }
 
 // Close releases the view. Reads have already reported any error.

@@ -20,21 +20,6 @@ type Reader interface {
 	NewIterator(bounds Range) (Iterator, error)
 }
 
-// PageReader is a Reader with a cache for short scans.
-type PageReader interface {
-	Reader
-	NewPageIterator(bounds Range) (Iterator, error)
-}
-
-// NewPageIterator is like reader.NewIterator, for a scan that reads about one
-// page of a listing and is likely to be repeated. It uses the cache of a PageReader.
-func NewPageIterator(reader Reader, bounds Range) (Iterator, error) {
-	if pages, hasCache := reader.(PageReader); hasCache {
-		return pages.NewPageIterator(bounds)
-	}
-	return reader.NewIterator(bounds)
-}
-
 // Iterator scans a Range forward. Key and Value are valid until the next
 // positioning call.
 type Iterator interface {

@@ -15,8 +15,7 @@ type BucketExport struct{ bucket bucketReader }
 // OpenExport returns the export of a bucket that exists in view.
 func OpenExport(view kv.Reader, routingKey routing.Key, account, name string) (*BucketExport, error) {
 	export := &BucketExport{}
-	// The wrapper hides the cache of a kv.PageReader, which is meant for short scans.
-	return export, export.bucket.open(struct{ kv.Reader }{view}, routingKey, account, name)
+	return export, export.bucket.open(view, routingKey, account, name)
 }
 
 // CountVersions returns the number of versions and delete markers.

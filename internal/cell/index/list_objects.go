@@ -52,7 +52,7 @@ func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *
 
 func (b *bucketReader) iterateCurrent(prefix string) (kv.Iterator, error) {
 	end := encodeCurrentKey(b.routingKey, prefix+afterUTF8)
-	return kv.NewPageIterator(b.reader, kv.Range{Start: end[:len(end)-len(afterUTF8)], End: end})
+	return b.reader.NewIterator(kv.Range{Start: end[:len(end)-len(afterUTF8)], End: end})
 }
 
 // objectCursor iterates over current versions.

@@ -76,7 +76,7 @@ func (b *bucketReader) newVersionCursor(query listing, versionIDMarker string) (
 	if c.current, err = b.iterateCurrent(query.prefix); err != nil {
 		return nil, err
 	}
-	if c.history, err = kv.NewPageIterator(b.reader, encodeShiftedRange(historyKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8)); err != nil {
+	if c.history, err = b.reader.NewIterator(encodeShiftedRange(historyKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8)); err != nil {
 		return nil, errors.Join(err, c.current.Close())
 	}
 	return c, nil

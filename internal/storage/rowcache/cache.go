@@ -36,8 +36,6 @@ func New(size int64) *Cache {
 	indexSize := shardSize / indexDivisor &^ (setSize - 1)
 	ringSize := shardSize - indexSize
 	indexes, rings := memory[:indexSize*shardCount], memory[indexSize*shardCount:]
-	// Only the indexes: all rings would touch their next huge page at about the same time.
-	AdviseHugePages(&indexes[0], len(indexes))
 	for i := range c.shards {
 		c.shards[i].setMemory(indexes[i*indexSize:][:indexSize], rings[i*ringSize:][:ringSize])
 	}
