@@ -48,7 +48,7 @@ its leaderships before it exits.`,
 				return withExitCode(exitUsage, err)
 			}
 			config.CacheSizeBytes = budget.CacheBytes
-			go budget.LimitHeap(command.Context())
+			go budget.TuneGarbageCollector(command.Context())
 			return runNode(command.Context(), env, config)
 		},
 	}
@@ -88,7 +88,6 @@ func runNode(ctx context.Context, env *environment, config node.Config) error {
 	if err := config.Validate(); err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	go resources.TuneGarbageCollector(ctx)
 	config.Load = resources.StartLoadMonitor(ctx)
 	running, err := startNodeAfterPredecessor(ctx, config)
 	if err != nil {

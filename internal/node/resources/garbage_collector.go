@@ -28,6 +28,12 @@ const (
 // overload, and holds the block cache in a build without cgo. The tuner keeps
 // the headroom constant in bytes instead. See journal/garbage-collector.md.
 func TuneGarbageCollector(ctx context.Context) {
+	MemoryBudget{HeapBytes: GetMemoryBytes()}.TuneGarbageCollector(ctx)
+}
+
+// TuneGarbageCollector is like the function, but also shrinks the headroom as the live heap
+// nears b.HeapBytes. The runtime's own memory limit would take half of the CPU there.
+func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -35,7 +41,8 @@ func TuneGarbageCollector(ctx context.Context) {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for currentPercent := 0; ctx.Err() == nil; concurrent.Sleep(ctx, tuningInterval) {
 		metrics.Read(liveHeap)
-		if percent := chooseGCPercent(int64(liveHeap[0].Value.Uint64()), headroomBytes); percent != currentPercent {
+		liveBytes := int64(liveHeap[0].Value.Uint64())
+		if percent := chooseGCPercent(liveBytes, min(headroomBytes, b.HeapBytes-liveBytes)); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}

@@ -2,16 +2,9 @@ package resources
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"os"
-	"runtime/debug"
-	"runtime/metrics"
-	"strconv"
 
 	"github.com/dustin/go-humanize"
-
-	"github.com/vokara/cellindex/internal/base/concurrent"
 )
 
 const (
@@ -20,8 +13,6 @@ const (
 	// The heap gets heapEighths eighths of a budget, and at least minHeapBytes.
 	heapEighths  = 3
 	minHeapBytes = 48 << 20
-	// limitStepCount rounds the heap's limit, because each change stops the world.
-	limitStepCount = 32
 )
 
 // MemoryBudget divides the memory of a node's process.
@@ -56,32 +47,3 @@ func divideMemory(memoryBytes, totalBytes, cacheBytes int64) (MemoryBudget, erro
 }
 
 func formatBytes(size int64) string { return humanize.IBytes(uint64(size)) }
-
-// LimitHeap keeps the Go runtime within what the C allocator's resident memory leaves
-// of the budget, until ctx ends. It does nothing if the environment sets GOMEMLIMIT.
-func (b MemoryBudget) LimitHeap(ctx context.Context) {
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return
-	}
-	for currentLimit := int64(0); ctx.Err() == nil; concurrent.Sleep(ctx, tuningInterval) {
-		if limit := b.chooseHeapLimit(measureExternalBytes()); limit != currentLimit {
-			debug.SetMemoryLimit(limit)
-			currentLimit = limit
-		}
-	}
-}
-
-// chooseHeapLimit has a floor, because a limit near the live heap makes the collector run continuously.
-func (b MemoryBudget) chooseHeapLimit(externalBytes int64) int64 {
-	totalBytes := b.CacheBytes + b.HeapBytes
-	stepBytes := totalBytes / limitStepCount
-	return max((totalBytes-externalBytes)/stepBytes*stepBytes, b.HeapBytes/2)
-}
-
-// measureExternalBytes returns the resident memory that the Go runtime does not manage, or 0 if that is unknown.
-func measureExternalBytes() int64 {
-	kibibytes, _ := strconv.ParseInt(readField(os.DirFS("/"), "proc/self/status", "RssAnon:"), 10, 64)
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(samples)
-	return max(kibibytes<<10-int64(samples[0].Value.Uint64()-samples[1].Value.Uint64()), 0)
-}

@@ -28,10 +28,3 @@ func TestDivideMemory(t *testing.T) {
 		}
 	}
 }
-
-func TestHeapLimitIsWhatTheCachesLeave(t *testing.T) {
-	budget := MemoryBudget{1280 << 20, 768 << 20}
-	for externalBytes, expected := range map[int64]int64{0: 2 << 30, 1281 << 20: 704 << 20, 3 << 30: 384 << 20} {
-		require.Equal(t, expected, budget.chooseHeapLimit(externalBytes), "externalBytes=%d", externalBytes)
-	}
-}
