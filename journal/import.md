@@ -1,0 +1,34 @@
+# Importing buckets as tables
+
+## Problem
+
+PUTs loaded 7,000 objects/s per node core, so 2.4 billion objects on 48 cores would take two hours. They also cannot keep version IDs or times.
+The target was 100,000 objects/s per core, with three replicas written.
+
+## Decisions
+
+| Question | Kept | Rejected |
+|---|---|---|
+| Who encodes tables | The leader, from sorted versions | The client. It would save most of the nodes' CPU, but makes the stored format an API, and lets a caller write rows that no request can |
+| Who sorts | The command, by an external merge sort. It has then seen every line before it changes anything | The cell: overlapping tables need compactions. A temporary Pebble store in the command: it retries forever on a full disk |
+| Unit of progress | A stream of 64 KiB messages that commits as one log entry, up to 1,000 buckets | One large unary request, which a node must buffer before it can refuse it |
+| Where progress is stored | One row under the bucket's routing key, so it moves with the bucket | The cell's ownership state: an abandoned import would block `cell remove` |
+| Another system's version IDs | A row from key and ID to the sequence. IDs that an index has assigned need none | Scanning the key's history, which is unbounded |
+| File header | None; the first version carries the versioning state | A header or a count, which `grep`, `sort` and `split` would break |
+
+Hiding an incomplete import looked free, because its bucket record does not exist. It was not: GET and LIST skip that record for recently read names,
+since a current version used to imply its bucket. An import into a name that had existed would have been readable. The name cache is now valid only between
+two ingestions of its store.
+
+## Results
+
+Exploratory, on a machine with a load average of 40: 10 million objects of `standard` into 3 nodes with one processor each and 8 cells, two runs.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Objects/s per node core | 145,000 | 134,000 |
+| CPU per object, all replicas | 5.1 µs | 4.3 µs |
+| Bytes written per object and replica | 89 | 87 |
+
+The stores held 85 bytes per object, so nearly nothing was compacted. A node spent 37% of its CPU on validating and encoding rows, 28% on receiving and
+decoding versions, and 8% on writing and fetching files.
