@@ -48,7 +48,9 @@ func newAutomationCommand(env *environment) *cobra.Command {
 				if err != nil {
 					return newUsageError("DURATION", arguments[0], "a value such as 90s or 10m")
 				}
-				return updateAutomation(command.Context(), env, &cellindexv1.Automation{RepairDelay: durationpb.New(delay)})
+				return updateAutomation(
+					command.Context(), env, &cellindexv1.Automation{RepairDelay: durationpb.New(delay)},
+				)
 			},
 		})
 }

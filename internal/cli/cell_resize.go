@@ -36,7 +36,11 @@ func newCellRemoveCommand(env *environment) *cobra.Command {
 		Example: "  cellindex cell remove cell-017",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, cells []string) error {
-			return options.runOperation(command.Context(), env, &cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_REMOVE_CELLS, Cells: cells})
+			return options.runOperation(
+				command.Context(),
+				env,
+				&cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_REMOVE_CELLS, Cells: cells},
+			)
 		},
 	}
 	options.addWithdrawalFlags(command.Flags())

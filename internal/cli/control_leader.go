@@ -52,31 +52,55 @@ func (e *environment) withControl(ctx context.Context, use func(*controlConnecti
 // Invoke makes a controlConnection usable with generated gRPC clients. It first
 // finds a leader with a read-only call, so errControlUnavailable implies that
 // the request was never sent. Its signature is gRPC's.
-func (c *controlConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	if err := c.callLeader(ctx, controlSearchTimeout, time.Second, func(ctx context.Context, connection *grpc.ClientConn) error {
-		_, err := cellindexv1.NewAdminServiceClient(connection).ListOperations(ctx, &cellindexv1.ListOperationsRequest{})
-		return err
-	}); status.Code(err) != codes.OK && status.Code(err) != codes.PermissionDenied {
+func (c *controlConnection) Invoke(
+	ctx context.Context, method string, request, response any, options ...grpc.CallOption,
+) error {
+	if err := c.callLeader(
+		ctx,
+		controlSearchTimeout,
+		time.Second,
+		func(ctx context.Context, connection *grpc.ClientConn) error {
+			_, err := cellindexv1.NewAdminServiceClient(
+				connection,
+			).ListOperations(
+				ctx,
+				&cellindexv1.ListOperationsRequest{},
+			)
+			return err
+		},
+	); status.Code(err) != codes.OK &&
+		status.Code(err) != codes.PermissionDenied {
 		return errors.Join(fmt.Errorf("%w: %w", errControlUnavailable, simplifyRPCError(err)), c.client.RefreshMap(ctx))
 	}
-	return simplifyRPCError(c.callLeader(ctx, c.callTimeout, c.callTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
-		return connection.Invoke(ctx, method, request, response, options...)
-	}))
+	return simplifyRPCError(
+		c.callLeader(ctx, c.callTimeout, c.callTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+			return connection.Invoke(ctx, method, request, response, options...)
+		}),
+	)
 }
 
 // NewStream completes grpc.ClientConnInterface.
-func (c *controlConnection) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+func (c *controlConnection) NewStream(
+	context.Context, *grpc.StreamDesc, string, ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	return nil, errors.ErrUnsupported
 }
 
-func (c *controlConnection) callLeader(ctx context.Context, timeout, attemptTimeout time.Duration, call func(context.Context, *grpc.ClientConn) error) error {
+func (c *controlConnection) callLeader(
+	ctx context.Context, timeout, attemptTimeout time.Duration, call func(context.Context, *grpc.ClientConn) error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	target := peer.TargetIn(c.client.Map(), routing.ControlCell)
 	target.AttemptTimeout = attemptTimeout
-	_, err := peer.CallLeader(ctx, c.caller, target, func(ctx context.Context, connection *grpc.ClientConn) (struct{}, error) {
-		return struct{}{}, call(ctx, connection)
-	})
+	_, err := peer.CallLeader(
+		ctx,
+		c.caller,
+		target,
+		func(ctx context.Context, connection *grpc.ClientConn) (struct{}, error) {
+			return struct{}{}, call(ctx, connection)
+		},
+	)
 	return err
 }
 

@@ -43,7 +43,9 @@ region ID. Its backup is disabled and its garbage is paused.`,
 			defer cancel()
 			region, err := initializeRegion(ctx, env, request)
 			if ctx.Err() == context.DeadlineExceeded && err != nil {
-				return withExitCode(exitWaitTimeout, fmt.Errorf("the region does not serve after %s: %w", waitTimeout, err))
+				return withExitCode(
+					exitWaitTimeout, fmt.Errorf("the region does not serve after %s: %w", waitTimeout, err),
+				)
 			}
 			if status.Code(err) == codes.FailedPrecondition {
 				return withExitCode(exitRefused, err)
@@ -59,15 +61,25 @@ region ID. Its backup is disabled and its garbage is paused.`,
 			if region.Created {
 				verb = "Created"
 			}
-			return printResult(env, region, printLine(fmt.Sprintf("%s region %s with %d cells on %d nodes", verb, region.RegionId, region.CellCount, region.NodeCount)))
+			return printResult(
+				env,
+				region,
+				printLine(
+					fmt.Sprintf("%s region %s with %d cells on %d nodes",
+						verb, region.RegionId, region.CellCount, region.NodeCount),
+				),
+			)
 		},
 	}
 	flags := command.Flags()
 	flags.Uint32Var(&request.CellCount, "cells", 0, "Number of data cells")
 	flags.Uint32Var(&request.ReplicaCount, "replicas", 3, "Replicas per cell: 3 or 5")
-	flags.Uint32Var(&request.ShardsPerAccount, "shards-per-account", 2, "Number of cells over which an account's buckets are spread; permanent")
-	flags.DurationVar((*time.Duration)(&request.GarbageGracePeriodNanoseconds), "garbage-grace-period", time.Hour, "Time before the location of a deleted object may be freed")
-	flags.DurationVar(&waitTimeout, "wait-timeout", 5*time.Minute, "Maximum time to wait for the nodes and cells; 2h with --from-backup")
+	flags.Uint32Var(&request.ShardsPerAccount, "shards-per-account", 2,
+		"Number of cells over which an account's buckets are spread; permanent")
+	flags.DurationVar((*time.Duration)(&request.GarbageGracePeriodNanoseconds), "garbage-grace-period", time.Hour,
+		"Time before the location of a deleted object may be freed")
+	flags.DurationVar(&waitTimeout, "wait-timeout", 5*time.Minute,
+		"Maximum time to wait for the nodes and cells; 2h with --from-backup")
 	flags.StringVar(&request.BackupUrl, "from-backup", "", "Start from the end of the backup at `URL`")
 	addBackupRegionFlag(command, &request.BackupRegionId)
 	command.MarkFlagsOneRequired("cells", "from-backup")
@@ -77,18 +89,27 @@ region ID. Its backup is disabled and its garbage is paused.`,
 	return command
 }
 
-func initializeRegion(ctx context.Context, env *environment, request *cellindexv1.InitializeRegionRequest) (*cellindexv1.InitializeRegionResponse, error) {
+func initializeRegion(
+	ctx context.Context, env *environment, request *cellindexv1.InitializeRegionRequest,
+) (*cellindexv1.InitializeRegionResponse, error) {
 	pool := env.newPool()
 	defer pool.Close()
 	connection, err := pool.Get(request.Addresses[0])
 	if err != nil {
 		return nil, err
 	}
-	response, err := cellindexv1.NewBootstrapServiceClient(connection).InitializeRegion(ctx, request, grpc.WaitForReady(true))
+	response, err := cellindexv1.NewBootstrapServiceClient(
+		connection,
+	).InitializeRegion(
+		ctx,
+		request,
+		grpc.WaitForReady(true),
+	)
 	for ; err == nil; concurrent.Sleep(ctx, servingPollInterval) {
 		var region *cellindexv1.RegionStatus
 		region, err = cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})
-		if err == nil && region.Control.GetServing() && countIf(region.Cells, (*cellindexv1.CellStatus).GetServing) == len(region.Cells) {
+		if err == nil && region.Control.GetServing() &&
+			countIf(region.Cells, (*cellindexv1.CellStatus).GetServing) == len(region.Cells) {
 			return response, nil
 		}
 	}

@@ -26,7 +26,9 @@ nodes.`,
 	command.Flags().BoolVar(&options.dryRun, "dry-run", false, "Run the safety check without reserving")
 	command.Flags().StringVar(&options.id, "id", "", "`ID` of the reservation, with which the command can be repeated")
 	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
-		return options.runOperation(ctx, env, &cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_MAINTENANCE, Selector: selector})
+		return options.runOperation(
+			ctx, env, &cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_MAINTENANCE, Selector: selector},
+		)
 	})
 }
 

@@ -43,10 +43,13 @@ func newEvacuationCommand(env *environment, kind cellindexv1.Operation_Kind, com
 	var options operationOptions
 	var cancel bool
 	options.addWithdrawalFlags(command.Flags())
-	command.Flags().BoolVar(&cancel, "cancel", false, "Stop the operation for these nodes, and let them receive replicas again")
+	command.Flags().BoolVar(&cancel, "cancel", false,
+		"Stop the operation for these nodes, and let them receive replicas again")
 	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
 		if cancel {
-			_, err := releaseNodes(ctx, env, &cellindexv1.ReleaseNodesRequest{Kind: kind, Selector: selector, DryRun: options.dryRun})
+			_, err := releaseNodes(
+				ctx, env, &cellindexv1.ReleaseNodesRequest{Kind: kind, Selector: selector, DryRun: options.dryRun},
+			)
 			return err
 		}
 		return options.runOperation(ctx, env, &cellindexv1.StartOperationRequest{Kind: kind, Selector: selector})

@@ -18,12 +18,15 @@ import (
 const nodeSelectionUsage = " (NODE... | --rack RACK | --nodes-file FILE)"
 
 // selectNodes adds the flags that select nodes to command, and makes it call run.
-func selectNodes(env *environment, command *cobra.Command, run func(context.Context, *cellindexv1.NodeSelector) error) *cobra.Command {
+func selectNodes(
+	env *environment, command *cobra.Command, run func(context.Context, *cellindexv1.NodeSelector) error,
+) *cobra.Command {
 	var racks []string
 	var listPath string
 	command.Use += nodeSelectionUsage
 	command.Flags().StringSliceVar(&racks, "rack", nil, "Select every node in `RACK`")
-	command.Flags().StringVar(&listPath, "nodes-file", "", "Select the nodes that `FILE` names, one per line; # starts a comment")
+	command.Flags().StringVar(&listPath, "nodes-file", "",
+		"Select the nodes that `FILE` names, one per line; # starts a comment")
 	restrictToCommandLine(command, "rack", "nodes-file")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		selector := &cellindexv1.NodeSelector{Nodes: splitNames(strings.Join(arguments, " ")), Racks: racks}
@@ -63,7 +66,9 @@ func readNodeList(ctx context.Context, env *environment, path string) ([]string,
 }
 
 // releaseNodes takes the selected nodes out of their operations of kind.
-func releaseNodes(ctx context.Context, env *environment, request *cellindexv1.ReleaseNodesRequest) (released *cellindexv1.NodeSelector, err error) {
+func releaseNodes(
+	ctx context.Context, env *environment, request *cellindexv1.ReleaseNodesRequest,
+) (released *cellindexv1.NodeSelector, err error) {
 	err = env.withControl(ctx, func(control *controlConnection) error {
 		released, err = control.admin().ReleaseNodes(ctx, request)
 		if grpcstatus.Code(err) == codes.FailedPrecondition {
@@ -75,7 +80,13 @@ func releaseNodes(ctx context.Context, env *environment, request *cellindexv1.Re
 		if request.DryRun {
 			verb = "Would release"
 		}
-		return printResult(env, released, printLine(fmt.Sprintf("%s from %s: %s", verb, status.FormatEnum(request.Kind), strings.Join(released.Nodes, " "))))
+		return printResult(
+			env,
+			released,
+			printLine(
+				fmt.Sprintf("%s from %s: %s", verb, status.FormatEnum(request.Kind), strings.Join(released.Nodes, " ")),
+			),
+		)
 	})
 	return released, err
 }

@@ -26,7 +26,12 @@ const (
 // meaning of a command, or of its exit code.
 var (
 	// configurableCommands are the long-running processes, whose flags are all settings.
-	configurableCommands = []string{"cellindex node start", "cellindex router start", "cellindex dev", "cellindex bench"}
+	configurableCommands = []string{
+		"cellindex node start",
+		"cellindex router start",
+		"cellindex dev",
+		"cellindex bench",
+	}
 	// sharedSettings are settings in each command that has them, like the global flags.
 	sharedSettings = []string{
 		"wait-timeout", "ca-dir", "validity", "cells", "replicas", "shards-per-account", "garbage-grace-period",
@@ -85,7 +90,8 @@ func applySettings(command *cobra.Command) error {
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
 		value := settings[key]
 		if key == configFlag || !definesFlag(command.Root(), key, isAnyFlag) {
-			return fmt.Errorf("%s: line %d: unknown key %q, expected a flag name such as data-dir", path, value.Line, key)
+			return fmt.Errorf("%s: line %d: unknown key %q, expected a flag name such as data-dir",
+				path, value.Line, key)
 		}
 		// A key that belongs to another command is skipped, so that one file
 		// can serve a node and the commands that inspect it.

@@ -52,7 +52,8 @@ func TestSettingsErrorsNameTheirCause(t *testing.T) {
 
 func TestOnlyTheCommandLineConfirmsARecovery(t *testing.T) {
 	t.Setenv("CELLINDEX_DISCARD", "node-1,node-2")
-	for _, command := range []*cobra.Command{newCellRecoverCommand(&environment{}), newCellRecreateCommand(&environment{})} {
+	env := &environment{}
+	for _, command := range []*cobra.Command{newCellRecoverCommand(env), newCellRecreateCommand(env)} {
 		require.NoError(t, applySettings(command))
 		require.False(t, command.Flags().Changed("discard"), command.Name())
 	}

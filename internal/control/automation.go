@@ -20,7 +20,9 @@ const (
 )
 
 // UpdateAutomation implements cellindexv1.AdminServiceServer.
-func (c *Controller) UpdateAutomation(ctx context.Context, request *cellindexv1.Automation) (*cellindexv1.Automation, error) {
+func (c *Controller) UpdateAutomation(
+	ctx context.Context, request *cellindexv1.Automation,
+) (*cellindexv1.Automation, error) {
 	if delay := request.RepairDelay; delay != nil {
 		if actual := delay.AsDuration(); actual < minRepairDelay || actual > maxRepairDelay {
 			return nil, grpcstatus.Errorf(codes.InvalidArgument,

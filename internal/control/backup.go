@@ -15,7 +15,9 @@ import (
 func encodeBackup(state *peerpb.ControlState) ([]byte, error) {
 	backup := state.CloneVT()
 	backup.Revision, backup.Moves, backup.PendingCells = 0, nil, nil
-	backup.Operations = slices.DeleteFunc(backup.Operations, func(operation *cellindexv1.Operation) bool { return !isRunning(operation) })
+	backup.Operations = slices.DeleteFunc(
+		backup.Operations, func(operation *cellindexv1.Operation) bool { return !isRunning(operation) },
+	)
 	for _, operation := range backup.Operations {
 		operation.DoneCount = 0
 	}
@@ -40,7 +42,8 @@ func restoreBackup(routingMap *routing.Map) (*peerpb.ControlState, error) {
 			id, err := routing.ParseCellID(name)
 			return err != nil || routingMap.CellNodes(id) == nil
 		})
-		if operation.TotalCount = uint32(len(operation.Cells)); operation.TotalCount == 0 {
+		operation.TotalCount = uint32(len(operation.Cells))
+		if operation.TotalCount == 0 {
 			operation.State = cellindexv1.Operation_CANCELED
 		}
 	}

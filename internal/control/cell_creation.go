@@ -32,7 +32,9 @@ func (r *region) recordCellSettings(ctx context.Context) error {
 // newCellEffects returns the contents of a data cell that owns no span.
 func (r *region) newCellEffects(id routing.CellID) (kv.Batch, error) {
 	if r.state.GarbageGracePeriod == nil {
-		return nil, errors.New("the garbage grace period is unknown, because no data cell has served since the control cell was rebuilt")
+		return nil, errors.New(
+			"the garbage grace period is unknown, because no data cell has served since the control cell was rebuilt",
+		)
 	}
 	effects, err := cell.InitialEffects(id, time.Duration(*r.state.GarbageGracePeriod))
 	if retention := r.findRetention(); err == nil && retention != nil {
@@ -55,16 +57,31 @@ func (r *region) createReplicasFrom(
 	var members []*peerpb.Member
 	for _, name := range cell.Nodes {
 		node, _ := r.routingMap.Node(name)
-		nodes, members = append(nodes, node), append(members, &peerpb.Member{Node: name, Rack: node.Rack, Address: node.Address})
+		nodes, members = append(
+			nodes, node,
+		), append(
+			members,
+			&peerpb.Member{Node: name, Rack: node.Rack, Address: node.Address},
+		)
 	}
-	request := &peerpb.BootstrapReplicaRequest{RegionId: r.routingMap.RegionID(), Cell: replica.NewDescriptor(cell.ID, members...), InitialEffects: effects}
+	request := &peerpb.BootstrapReplicaRequest{
+		RegionId:       r.routingMap.RegionID(),
+		Cell:           replica.NewDescriptor(cell.ID, members...),
+		InitialEffects: effects,
+	}
 	request.Cell.Incarnation, request.StagedStore = incarnation, stagedStore
 	request.Cell.ProtocolVersion = request.Cell.FindCommonProtocol(func(node string) uint32 {
 		return r.reports[node].GetProtocolVersion()
 	})
-	created := peer.CallAll(ctx, r.Pool, nodes, joinTimeout, func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.BootstrapReplicaResponse, error) {
-		return peerpb.NewNodeServiceClient(connection).BootstrapReplica(ctx, request)
-	})
+	created := peer.CallAll(
+		ctx,
+		r.Pool,
+		nodes,
+		joinTimeout,
+		func(ctx context.Context, _ routing.Node, conn *grpc.ClientConn) (*peerpb.BootstrapReplicaResponse, error) {
+			return peerpb.NewNodeServiceClient(conn).BootstrapReplica(ctx, request)
+		},
+	)
 	if len(created) < len(nodes) {
 		return fmt.Errorf("create %s: %d of the nodes %v have created their replica", cell.ID, len(created), cell.Nodes)
 	}

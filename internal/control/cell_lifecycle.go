@@ -27,7 +27,9 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 			acceptingNodes = append(acceptingNodes, node.Name)
 		}
 	}
-	isPlaceable := func(pending *cellindexv1.RoutingCell) bool { return len(subtract(pending.Nodes, acceptingNodes)) == 0 }
+	isPlaceable := func(pending *cellindexv1.RoutingCell) bool {
+		return len(subtract(pending.Nodes, acceptingNodes)) == 0
+	}
 	if err := r.replanPendingCells(ctx, isPlaceable); err != nil {
 		return err
 	}
@@ -122,8 +124,14 @@ func (r *resizer) deleteRemovedCells(ctx context.Context) error {
 		}
 	}
 	nodes := slices.DeleteFunc(r.routingMap.Nodes(), func(node routing.Node) bool { return requests[node.Name] == nil })
-	peer.CallAll(ctx, r.Pool, nodes, orderTimeout, func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.DeleteCellResponse, error) {
-		return peerpb.NewNodeServiceClient(connection).DeleteCell(ctx, requests[node.Name])
-	})
+	peer.CallAll(
+		ctx,
+		r.Pool,
+		nodes,
+		orderTimeout,
+		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.DeleteCellResponse, error) {
+			return peerpb.NewNodeServiceClient(connection).DeleteCell(ctx, requests[node.Name])
+		},
+	)
 	return nil
 }

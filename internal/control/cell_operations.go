@@ -85,8 +85,16 @@ func (r *resizer) startCellRemoval(
 		}
 		operation.Cells = union(operation.Cells, []string{cell.Status.Id})
 	}
-	if removedCount, limit := len(operation.Cells), len(r.routingMap.DataCells())-1; removedCount < 1 || removedCount > limit {
-		return newRefusal(fmt.Sprintf("request names %d cells, expected 1 to %d, since one cell must remain", removedCount, limit), nil)
+	if removedCount, limit := len(
+		operation.Cells,
+	), len(
+		r.routingMap.DataCells(),
+	)-1; removedCount < 1 ||
+		removedCount > limit {
+		return newRefusal(
+			fmt.Sprintf("request names %d cells, expected 1 to %d, since one cell must remain", removedCount, limit),
+			nil,
+		)
 	}
 	cells := r.newPlanner().dataLayout.Cells()
 	operation.ExposureBefore = placement.MeasureExposure(r.routingMap, cells)
@@ -145,7 +153,9 @@ func (r *resizer) advanceCellOperations(ctx context.Context) error {
 		planMove, isDone, leavingCells = (*balancer.SpanPlanner).PlanEvacuation, (*balancer.SpanPlanner).IsEmpty, cells
 	}
 
-	planner := balancer.NewSpanPlanner(r.routingMap, leavingCells, func(id routing.CellID) bool { return r.canMoveSpans(r.findCell(id)) })
+	planner := balancer.NewSpanPlanner(
+		r.routingMap, leavingCells, func(id routing.CellID) bool { return r.canMoveSpans(r.findCell(id)) },
+	)
 	slotCount, doneCount := r.mover.countFreeMoveSlots(), 0
 	for _, id := range cells {
 		if isDone(planner, id) && r.canMoveSpans(r.findCell(id)) {
@@ -154,7 +164,14 @@ func (r *resizer) advanceCellOperations(ctx context.Context) error {
 			continue
 		} else if move, found := planMove(planner, id); found {
 			slotCount--
-			err := r.mover.startMove(ctx, &cellindexv1.Move{Span: move.Span.Proto(), Destination: move.Destination.String(), Reason: operation.Id})
+			err := r.mover.startMove(
+				ctx,
+				&cellindexv1.Move{
+					Span:        move.Span.Proto(),
+					Destination: move.Destination.String(),
+					Reason:      operation.Id,
+				},
+			)
 			if errors.Is(err, errNotLeading) {
 				return err
 			} else if err != nil {

@@ -70,7 +70,9 @@ func (c *Controller) lead(ctx context.Context, log replicatedLog) error {
 }
 
 // runCommand runs command on the leader, between rounds and on fresh reports.
-func runCommand[Response any](ctx context.Context, c *Controller, command func(context.Context, *leader) (*Response, error)) (response *Response, err error) {
+func runCommand[Response any](
+	ctx context.Context, c *Controller, command func(context.Context, *leader) (*Response, error),
+) (response *Response, err error) {
 	current := c.leader.Load()
 	if current == nil {
 		return nil, newNotLeaderError()

@@ -24,7 +24,11 @@ type copyBudget struct {
 
 func (r *region) newCopyBudget() *copyBudget {
 	nodeCount := r.routingMap.NodeCount()
-	budget := &copyBudget{limit: max(minCopyLimit, nodeCount/nodesPerCopy), sendCounts: map[string]int{}, receiveCounts: map[string]int{}}
+	budget := &copyBudget{
+		limit:         max(minCopyLimit, nodeCount/nodesPerCopy),
+		sendCounts:    map[string]int{},
+		receiveCounts: map[string]int{},
+	}
 	if float64(len(r.failures.unreachableSince)+len(r.failures.fullSince)) > massFailureFraction*float64(nodeCount) {
 		budget.limit = massFailureCopyLimit
 	}

@@ -38,11 +38,15 @@ func TestDrainIsRefusedWithoutEnoughRacks(t *testing.T) {
 
 func TestDrainIsRefusedWithoutEnoughDiskSpace(t *testing.T) {
 	// Each of the 3 nodes of a rack holds 2 data replicas. node-01 also has one of the control cell.
-	runInRegion(t, topology{nodeCount: 9, rackCount: 3, cellCount: 6, replicasPerDisk: 6}, func(t *testing.T, r *testRegion) {
-		r.requireAccepted(drain, "node-04")
-		message, _ := r.requireRefused(drain, "node-07")
-		require.Contains(t, message, "1 have less than 1 bytes free")
-	})
+	runInRegion(
+		t,
+		topology{nodeCount: 9, rackCount: 3, cellCount: 6, replicasPerDisk: 6},
+		func(t *testing.T, r *testRegion) {
+			r.requireAccepted(drain, "node-04")
+			message, _ := r.requireRefused(drain, "node-07")
+			require.Contains(t, message, "1 have less than 1 bytes free")
+		},
+	)
 }
 
 func TestDryRunListsMovesAndChangesNothing(t *testing.T) {

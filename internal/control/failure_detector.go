@@ -65,7 +65,9 @@ func isReplicating(cell *status.Cell, member *cellindexv1.CellReplicaStatus) boo
 
 // hasFailed reports whether member should be replaced. A replica of a cell that
 // does not serve never should, because it may be needed for a majority.
-func (d *failureDetector) hasFailed(cell *status.Cell, member *cellindexv1.CellReplicaStatus, repairDelay time.Duration) bool {
+func (d *failureDetector) hasFailed(
+	cell *status.Cell, member *cellindexv1.CellReplicaStatus, repairDelay time.Duration,
+) bool {
 	if fullSince, isFull := d.fullSince[member.Node]; isFull {
 		return cell.Status.Serving && time.Since(fullSince) >= repairDelay
 	}

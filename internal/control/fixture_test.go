@@ -100,9 +100,15 @@ func runInRegion(t *testing.T, shape topology, test func(*testing.T, *testRegion
 		r := &testRegion{topology: shape, t: t, network: faultnet.New(1, 0), stopLeader: func() {}}
 		r.Fleet = controltest.NewFleet(controltest.Config{
 			Listen: func(name string) (*transport.Server, error) {
-				return transport.Listen(transport.ServerConfig{Network: r.network.NewEndpoint(name), Address: name + ":1"})
+				return transport.Listen(
+					transport.ServerConfig{Network: r.network.NewEndpoint(name), Address: name + ":1"},
+				)
 			},
-			CopyDuration: cmp.Or(shape.copyDuration, testCopyDuration), ReplicaBytes: 1, DiskBytes: uint64(cmp.Or(shape.replicasPerDisk, 1000)),
+			CopyDuration: cmp.Or(
+				shape.copyDuration, testCopyDuration,
+			),
+			ReplicaBytes: 1,
+			DiskBytes:    uint64(cmp.Or(shape.replicasPerDisk, 1000)),
 		})
 		defer r.Close()
 		defer func() { r.stopLeader() }()
@@ -118,12 +124,20 @@ func (r *testRegion) newRoutingMap() *routing.Map {
 	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
 	require.NoError(r.t, err)
 	config := routing.MapConfig{
-		RegionID: "test-region", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher, Routes: routing.InitialRoutes(r.cellCount),
+		RegionID: "test-region",
+		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
+		Hasher:   hasher,
+		Routes:   routing.InitialRoutes(r.cellCount),
 	}
 	var nodes []placement.Node
 	for index := range r.nodeCount {
 		node := r.addRunningNode(formatNodeName(index), fmt.Sprint("rack-", index%r.rackCount+1))
-		config.Nodes, nodes = append(config.Nodes, node), append(nodes, placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true})
+		config.Nodes, nodes = append(
+			config.Nodes, node,
+		), append(
+			nodes,
+			placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true},
+		)
 	}
 	config.Cells = []routing.Cell{{ID: routing.ControlCell, Nodes: r.ListNodeNames()[:r.replicaCount]}}
 	cells, err := placement.PlaceRegion(nodes, r.cellCount, r.replicaCount)
@@ -168,7 +182,13 @@ func (r *testRegion) bootstrapLeader() {
 func (r *testRegion) replaceLeader() {
 	r.stopLeader()
 	pool := transport.NewPool(transport.Dialer{Network: r.network.NewEndpoint("leader")})
-	controller, log := New(Config{Maps: mapstore.Open(mapstore.Config{}), Pool: pool, Logger: slog.New(slog.NewTextHandler(r.t.Output(), nil))}), r.log
+	controller, log := New(
+		Config{
+			Maps:   mapstore.Open(mapstore.Config{}),
+			Pool:   pool,
+			Logger: slog.New(slog.NewTextHandler(r.t.Output(), nil)),
+		},
+	), r.log
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { r.t.Log("leader stopped:", controller.lead(ctx, log)) })
@@ -200,14 +220,18 @@ func (r *testRegion) requireAccepted(kind cellindexv1.Operation_Kind, nodes ...s
 	return operation
 }
 
-func (r *testRegion) requireRefused(kind cellindexv1.Operation_Kind, nodes ...string) (message string, refusal *cellindexv1.Refusal) {
+func (r *testRegion) requireRefused(
+	kind cellindexv1.Operation_Kind, nodes ...string,
+) (message string, refusal *cellindexv1.Refusal) {
 	r.t.Helper()
 	request := r.newRequest(kind, nodes...)
 	_, err := r.controller.StartOperation(r.t.Context(), request)
 	return grpcstatus.Convert(err).Message(), r.requireRefusalWithoutEffect(request, err)
 }
 
-func (r *testRegion) requireRefusalWithoutEffect(request *cellindexv1.StartOperationRequest, err error) *cellindexv1.Refusal {
+func (r *testRegion) requireRefusalWithoutEffect(
+	request *cellindexv1.StartOperationRequest, err error,
+) *cellindexv1.Refusal {
 	r.t.Helper()
 	require.Equal(r.t, codes.FailedPrecondition, grpcstatus.Code(err), "result of %v: %v", request, err)
 	require.Nil(r.t, r.findOperation(request.Id))
@@ -219,7 +243,9 @@ func (r *testRegion) requireRefusalWithoutEffect(request *cellindexv1.StartOpera
 
 func (r *testRegion) releaseNodes(kind cellindexv1.Operation_Kind, nodes ...string) {
 	r.t.Helper()
-	_, err := r.controller.ReleaseNodes(r.t.Context(), &cellindexv1.ReleaseNodesRequest{Kind: kind, Selector: &cellindexv1.NodeSelector{Nodes: nodes}})
+	_, err := r.controller.ReleaseNodes(
+		r.t.Context(), &cellindexv1.ReleaseNodesRequest{Kind: kind, Selector: &cellindexv1.NodeSelector{Nodes: nodes}},
+	)
 	require.NoError(r.t, err)
 }
 
@@ -268,7 +294,10 @@ func (r *testRegion) waitUntil(description string, condition func() bool) {
 
 func (r *testRegion) waitForSuccess(operation *cellindexv1.Operation) {
 	r.t.Helper()
-	r.waitUntil(operation.Id+" has succeeded", func() bool { return r.findOperation(operation.Id).State == cellindexv1.Operation_SUCCEEDED })
+	r.waitUntil(
+		operation.Id+" has succeeded",
+		func() bool { return r.findOperation(operation.Id).State == cellindexv1.Operation_SUCCEEDED },
+	)
 	require.Zero(r.t, r.countReplicas(operation.Nodes...))
 }
 
@@ -282,7 +311,8 @@ func (r *testRegion) requireRackRule() {
 	for _, cell := range r.ListCells() {
 		voters, countsByRack := cell.ListVoters(), map[string]int{}
 		for _, voter := range voters {
-			if countsByRack[voter.Rack]++; countsByRack[voter.Rack] > max(1, len(voters)/2) {
+			countsByRack[voter.Rack]++
+			if countsByRack[voter.Rack] > max(1, len(voters)/2) {
 				r.t.Fatalf("%s holds a majority of %v", voter.Rack, cell.CellDescriptor)
 			}
 		}

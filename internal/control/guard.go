@@ -38,7 +38,10 @@ func (r reservations) explainUnavailable(replica *cellindexv1.CellReplicaStatus)
 // listUnavailableVoters describes the unavailable voters of cell that are not on the sorted ignoredNodes.
 func (r reservations) listUnavailableVoters(cell *status.Cell, ignoredNodes ...string) (descriptions []string) {
 	for _, replica := range cell.Status.Replicas {
-		if cause := r.explainUnavailable(replica); replica.Voter && cause != "" && !containsSorted(ignoredNodes, replica.Node) {
+		if cause := r.explainUnavailable(
+			replica,
+		); replica.Voter && cause != "" &&
+			!containsSorted(ignoredNodes, replica.Node) {
 			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", replica.Node, cause))
 		}
 	}
@@ -49,7 +52,9 @@ func (r reservations) describeHealth(cell *status.Cell) placement.CellHealth {
 	health := placement.CellHealth{ID: cell.ID}
 	for _, replica := range cell.Status.Replicas {
 		if replica.Voter {
-			health.Voters = append(health.Voters, placement.Voter{Node: replica.Node, Healthy: r.explainUnavailable(replica) == ""})
+			health.Voters = append(
+				health.Voters, placement.Voter{Node: replica.Node, Healthy: r.explainUnavailable(replica) == ""},
+			)
 		}
 	}
 	return health
@@ -86,7 +91,8 @@ func (g *guard) checkMajorities(operation *cellindexv1.Operation) error {
 	reserved := g.listReservations()
 	var checkedCells []placement.CellHealth
 	for _, cell := range g.cells {
-		if operation.Kind != cellindexv1.Operation_DRAIN || !cell.Status.Serving || len(reserved.listUnavailableVoters(cell, operation.Nodes...)) > 0 {
+		if operation.Kind != cellindexv1.Operation_DRAIN || !cell.Status.Serving ||
+			len(reserved.listUnavailableVoters(cell, operation.Nodes...)) > 0 {
 			checkedCells = append(checkedCells, reserved.describeHealth(cell))
 		}
 	}
@@ -116,7 +122,9 @@ func (g *guard) checkStop(checkedCells []placement.CellHealth, nodes []string, r
 		}
 		refusal.Cells = append(refusal.Cells, detail)
 	}
-	return newRefusal(fmt.Sprintf("%d of %d cells would be left without a majority", len(violations), len(g.cells)), refusal)
+	return newRefusal(
+		fmt.Sprintf("%d of %d cells would be left without a majority", len(violations), len(g.cells)), refusal,
+	)
 }
 
 // retryWhileTransient repeats a failed check on new reports while a reachable voter
@@ -124,7 +132,8 @@ func (g *guard) checkStop(checkedCells []placement.CellHealth, nodes []string, r
 // of a millisecond can make a cell look leaderless.
 func (g *guard) retryWhileTransient(ctx context.Context, check func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
-		if err := check(); err == nil || attemptCount == maxCheckAttemptCount || !slices.ContainsFunc(g.cells, g.hasRecoveringVoter) {
+		if err := check(); err == nil || attemptCount == maxCheckAttemptCount ||
+			!slices.ContainsFunc(g.cells, g.hasRecoveringVoter) {
 			return err
 		}
 		concurrent.Sleep(ctx, checkRetryDelay)
@@ -146,7 +155,9 @@ func newRefusal(message string, detail *cellindexv1.Refusal) error {
 }
 
 // PlanMaintenance implements cellindexv1.AdminServiceServer.
-func (c *Controller) PlanMaintenance(ctx context.Context, _ *cellindexv1.PlanMaintenanceRequest) (*cellindexv1.MaintenancePlan, error) {
+func (c *Controller) PlanMaintenance(
+	ctx context.Context, _ *cellindexv1.PlanMaintenanceRequest,
+) (*cellindexv1.MaintenancePlan, error) {
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (plan *cellindexv1.MaintenancePlan, err error) {
 		err = l.guard.retryWhileTransient(ctx, func() (err error) {
 			plan, err = l.guard.planWaves()

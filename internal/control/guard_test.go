@@ -33,8 +33,13 @@ func TestRefusalNamesCellsVotersAndSafeSubset(t *testing.T) {
 
 func TestUnknownNameFailsTheWholeRequest(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
-		for _, selector := range []*cellindexv1.NodeSelector{{Nodes: []string{"node-01", "node-99"}}, {Nodes: []string{"node-01"}, Racks: []string{"rack-9"}}} {
-			_, err := r.controller.StartOperation(t.Context(), &cellindexv1.StartOperationRequest{Id: "id", Kind: maintenance, Selector: selector})
+		for _, selector := range []*cellindexv1.NodeSelector{
+			{Nodes: []string{"node-01", "node-99"}},
+			{Nodes: []string{"node-01"}, Racks: []string{"rack-9"}},
+		} {
+			_, err := r.controller.StartOperation(
+				t.Context(), &cellindexv1.StartOperationRequest{Id: "id", Kind: maintenance, Selector: selector},
+			)
 			require.Equal(t, codes.NotFound, grpcstatus.Code(err))
 		}
 		require.Empty(t, r.listCells(hasPermits))
@@ -104,7 +109,11 @@ func TestPermitsOfUncommittedOperationAreReleased(t *testing.T) {
 
 func TestPendingCellIsNotCreatedOnReservedOrFailedNodes(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 18, rackCount: 6, cellCount: 1}, func(t *testing.T, r *testRegion) {
-		request := &cellindexv1.StartOperationRequest{Id: "addition", Kind: cellindexv1.Operation_ADD_CELLS, CellCount: 1}
+		request := &cellindexv1.StartOperationRequest{
+			Id:        "addition",
+			Kind:      cellindexv1.Operation_ADD_CELLS,
+			CellCount: 1,
+		}
 		_, err := r.controller.StartOperation(t.Context(), request)
 		require.NoError(t, err)
 		published, err := r.controller.loadSnapshot()

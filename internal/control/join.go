@@ -51,13 +51,16 @@ func isListed(routingMap *routing.Map, node routing.Node) bool {
 	return listed == node
 }
 
-func (c *Controller) register(ctx context.Context, self routing.Node, routingMap *routing.Map, joinAddresses []string) (err error) {
+func (c *Controller) register(
+	ctx context.Context, self routing.Node, routingMap *routing.Map, joinAddresses []string,
+) (err error) {
 	request := &peerpb.RegisterNodeRequest{
 		Node:  &cellindexv1.RoutingNode{Name: self.Name, Rack: self.Rack, Address: self.Address},
 		IsNew: routingMap == nil,
 	}
 	// The control cell may have moved since the node stored its map.
-	if routingMap, err = c.fetchNewerMap(ctx, routingMap, joinAddresses); routingMap == nil {
+	routingMap, err = c.fetchNewerMap(ctx, routingMap, joinAddresses)
+	if routingMap == nil {
 		return err
 	}
 	// A listed node that has lost its disk needs no control cell to return.
@@ -68,15 +71,22 @@ func (c *Controller) register(ctx context.Context, self routing.Node, routingMap
 	defer cancel()
 	target := peer.TargetIn(routingMap, routing.ControlCell)
 	target.AttemptTimeout = joinTimeout
-	_, err = peer.CallLeader(ctx, peer.NewCaller(c.config.Pool), target, func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.RegisterNodeResponse, error) {
-		return peerpb.NewControlServiceClient(connection).RegisterNode(ctx, request)
-	})
+	_, err = peer.CallLeader(
+		ctx,
+		peer.NewCaller(c.config.Pool),
+		target,
+		func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.RegisterNodeResponse, error) {
+			return peerpb.NewControlServiceClient(connection).RegisterNode(ctx, request)
+		},
+	)
 	return err
 }
 
 // fetchNewerMap returns the first map at addresses that is newer than known, or
 // else known, which may be nil.
-func (c *Controller) fetchNewerMap(ctx context.Context, known *routing.Map, addresses []string) (_ *routing.Map, err error) {
+func (c *Controller) fetchNewerMap(
+	ctx context.Context, known *routing.Map, addresses []string,
+) (_ *routing.Map, err error) {
 	fetched := mapstore.Open(mapstore.Config{})
 	if known != nil {
 		err = fetched.Set(known)

@@ -17,7 +17,9 @@ import (
 )
 
 func newRegistration(node routing.Node) *peerpb.RegisterNodeRequest {
-	return &peerpb.RegisterNodeRequest{Node: &cellindexv1.RoutingNode{Name: node.Name, Rack: node.Rack, Address: node.Address}}
+	return &peerpb.RegisterNodeRequest{
+		Node: &cellindexv1.RoutingNode{Name: node.Name, Rack: node.Rack, Address: node.Address},
+	}
 }
 
 func (r *testRegion) register(request *peerpb.RegisterNodeRequest) error {

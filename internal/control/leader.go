@@ -120,7 +120,9 @@ func (l *leader) run(ctx context.Context) (err error) {
 
 // submit passes call to the goroutine of l through queue, and waits for the result.
 // Once accepted, a call completes even if ctx ends.
-func submit[Call submission | registration](ctx context.Context, l *leader, queue chan<- Call, call Call, result <-chan error) error {
+func submit[Call submission | registration](
+	ctx context.Context, l *leader, queue chan<- Call, call Call, result <-chan error,
+) error {
 	select {
 	case queue <- call:
 		if err := <-result; !errors.Is(err, errNotLeading) {

@@ -86,7 +86,12 @@ func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
 		work := b.costs.GetCellWork(cell.ID)
 		work.Leader += idleLeaderWork + incomingWork[cell.Status.Id].Leader
 		work.Voter += incomingWork[cell.Status.Id].Voter
-		next := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Voters: cell.Status.Voters, Work: work}
+		next := placement.CellLeadership{
+			ID:     cell.ID,
+			Leader: cell.Status.Leader,
+			Voters: cell.Status.Voters,
+			Work:   work,
+		}
 		if !b.transferredCells.isDelayed(cell.ID) && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
 			next.Candidates = b.listCandidates(cell, reserved, minLeaderUptime)
 		}

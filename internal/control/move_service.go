@@ -26,17 +26,24 @@ type MoveService struct {
 }
 
 // MoveBucket implements cellindexv1.MoveServiceServer.
-func (s MoveService) MoveBucket(ctx context.Context, request *cellindexv1.MoveBucketRequest) (*cellindexv1.Move, error) {
+func (s MoveService) MoveBucket(
+	ctx context.Context, request *cellindexv1.MoveBucketRequest,
+) (*cellindexv1.Move, error) {
 	if request.Account == "" || request.Bucket == "" {
-		return nil, grpcstatus.Errorf(codes.InvalidArgument, "account is %q and bucket is %q, expected both to be set", request.Account, request.Bucket)
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "account is %q and bucket is %q, expected both to be set",
+			request.Account, request.Bucket)
 	}
 	if request.BytesPerSecond < 0 {
-		return nil, grpcstatus.Errorf(codes.InvalidArgument, "bytes_per_second is %d, expected at least 0", request.BytesPerSecond)
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "bytes_per_second is %d, expected at least 0",
+			request.BytesPerSecond)
 	}
 	return runCommand(ctx, s.Controller, func(ctx context.Context, l *leader) (*cellindexv1.Move, error) {
 		span := routing.SingleKeySpan(l.routingMap.Hasher().Key(request.Account, request.Bucket))
 		requested, _ := routing.ParseCellID(request.Destination)
-		if running := findRunningMove(l.state.Moves, span); running != nil && (request.Destination == "" || requested.String() == running.Destination) {
+		if running := findRunningMove(
+			l.state.Moves, span,
+		); running != nil &&
+			(request.Destination == "" || requested.String() == running.Destination) {
 			return running, nil
 		}
 		if count := l.mover.countRunningMoves(); count >= max(minRunningMoveLimit, l.routingMap.NodeCount()) {
@@ -66,7 +73,9 @@ func (s MoveService) ListMoves(context.Context, *cellindexv1.ListMovesRequest) (
 }
 
 // CancelMove implements cellindexv1.MoveServiceServer.
-func (s MoveService) CancelMove(ctx context.Context, request *cellindexv1.CancelMoveRequest) (*cellindexv1.Move, error) {
+func (s MoveService) CancelMove(
+	ctx context.Context, request *cellindexv1.CancelMoveRequest,
+) (*cellindexv1.Move, error) {
 	return runCommand(ctx, s.Controller, func(ctx context.Context, l *leader) (*cellindexv1.Move, error) {
 		err := l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 			if move := findMove(state.Moves, request.Id); move != nil && isMoveRunning(move) {

@@ -34,9 +34,14 @@ func (m *mover) startMove(ctx context.Context, move *cellindexv1.Move) error {
 	if err != nil {
 		return err
 	}
-	size, err := callDataCell(ctx, m.region, order.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
-		return source.MeasureSpan(ctx, order.Proto())
-	})
+	size, err := callDataCell(
+		ctx,
+		m.region,
+		order.Source,
+		func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
+			return source.MeasureSpan(ctx, order.Proto())
+		},
+	)
 	if err != nil {
 		return err
 	}
@@ -64,7 +69,9 @@ func (m *mover) planMove(message *cellindexv1.Span) (ownership.Move, error) {
 		return ownership.Move{}, err
 	}
 	if running := findRunningMove(m.state.Moves, span); running != nil {
-		return ownership.Move{}, newRefusal(fmt.Sprintf("%s to %s must finish first", running.Id, running.Destination), nil)
+		return ownership.Move{}, newRefusal(
+			fmt.Sprintf("%s to %s must finish first", running.Id, running.Destination), nil,
+		)
 	}
 	order := ownership.Move{ID: newMoveID(), Span: span, Source: m.routingMap.Lookup(span.First).Cell}
 	for route := range m.routingMap.RoutesIn(span) {
@@ -89,9 +96,13 @@ func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes 
 		}
 		return destination.ID, m.checkDestination(destination, source, diskBytes)
 	}
-	candidates := slices.DeleteFunc(slices.Clone(m.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source })
+	candidates := slices.DeleteFunc(
+		slices.Clone(m.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source },
+	)
 	slices.SortStableFunc(candidates, func(a, b *status.Cell) int {
-		return cmp.Or(countUnhealthyVoters(a)-countUnhealthyVoters(b), cmp.Compare(m.estimateUsage(a), m.estimateUsage(b)))
+		return cmp.Or(
+			countUnhealthyVoters(a)-countUnhealthyVoters(b), cmp.Compare(m.estimateUsage(a), m.estimateUsage(b)),
+		)
 	})
 	var firstRefusal error
 	for _, candidate := range candidates {
@@ -130,7 +141,8 @@ func (m *mover) checkDestination(cell *status.Cell, source routing.CellID, diskB
 		return newRefusal(err.Error(), nil)
 	}
 	for _, operation := range m.state.Operations {
-		if isRunning(operation) && operation.Kind == cellindexv1.Operation_REMOVE_CELLS && slices.Contains(operation.Cells, cell.Status.Id) {
+		if isRunning(operation) && operation.Kind == cellindexv1.Operation_REMOVE_CELLS &&
+			slices.Contains(operation.Cells, cell.Status.Id) {
 			return newRefusal(fmt.Sprintf("%s is removing %s", operation.Id, cell.ID), nil)
 		}
 	}
@@ -176,7 +188,12 @@ func callDataCell[Response any](
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	return peer.CallLeader(ctx, r.caller, r.findTarget(r.findCell(id)), func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
-		return call(ctx, peerpb.NewTransferServiceClient(connection))
-	})
+	return peer.CallLeader(
+		ctx,
+		r.caller,
+		r.findTarget(r.findCell(id)),
+		func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
+			return call(ctx, peerpb.NewTransferServiceClient(connection))
+		},
+	)
 }

@@ -94,9 +94,16 @@ func (m *mover) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]ro
 	if source := m.findCell(order.Source); err != nil || source == nil || !source.Status.Serving {
 		return nil, err
 	}
-	transfer, err := callDataCell(ctx, m.region, order.Source, func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
-		return source.ReconcileMove(ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto(), CancelReason: move.CancelReason})
-	})
+	transfer, err := callDataCell(
+		ctx,
+		m.region,
+		order.Source,
+		func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
+			return source.ReconcileMove(
+				ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto(), CancelReason: move.CancelReason},
+			)
+		},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +115,9 @@ func (m *mover) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]ro
 	case peerpb.TransferStatus_CANCELED:
 		move.State, move.CancelReason = cellindexv1.Move_CANCELED, transfer.CancelReason
 	default:
-		move.State, move.CopiedRecordCount = cellindexv1.Move_COPYING, cmp.Or(transfer.CopiedKeyCount, move.CopiedRecordCount)
+		move.State, move.CopiedRecordCount = cellindexv1.Move_COPYING, cmp.Or(
+			transfer.CopiedKeyCount, move.CopiedRecordCount,
+		)
 		if transfer.Phase != ownership.Copying {
 			move.State = cellindexv1.Move_CUTTING_OVER
 		}

@@ -22,14 +22,21 @@ import (
 func newMoveLeader(t *testing.T) *leader {
 	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
 	require.NoError(t, err)
-	config := routing.MapConfig{RegionID: "test", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher, Routes: routing.InitialRoutes(3)}
+	config := routing.MapConfig{
+		RegionID: "test",
+		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
+		Hasher:   hasher,
+		Routes:   routing.InitialRoutes(3),
+	}
 	l := newLeader(Config{}, nil)
 	l.reports = status.Reports{}
 	for id := range routing.CellID(4) {
 		node := fmt.Sprintf("node-%d", id)
 		config.Nodes = append(config.Nodes, routing.Node{Name: node, Rack: node, Address: node + ":1"})
 		config.Cells = append(config.Cells, routing.Cell{ID: id, Nodes: []string{node}})
-		l.reports[node] = &peerpb.NodeReport{Disk: &peerpb.DiskReport{TotalBytes: 100 << 30, ReserveBytes: 1 << 30, AvailableBytes: uint64(id+1) << 30}}
+		l.reports[node] = &peerpb.NodeReport{
+			Disk: &peerpb.DiskReport{TotalBytes: 100 << 30, ReserveBytes: 1 << 30, AvailableBytes: uint64(id+1) << 30},
+		}
 		l.cells = append(l.cells, &status.Cell{ID: id, Status: &cellindexv1.CellStatus{
 			Id: id.String(), Serving: true, Voters: []string{node}, CallsPerSecond: 1000 * float64(id),
 		}})
@@ -80,14 +87,24 @@ func TestMoveBetweenCellsWithDifferentFormatsIsRefused(t *testing.T) {
 
 func TestReportedMoveReplacesItsRecoveredPlaceholder(t *testing.T) {
 	l := newMoveLeader(t)
-	expected := ownership.Move{ID: "move-a", Span: routing.SingleKeySpan(routing.Key{1}), Source: 1, Destination: 2, Epoch: 2}
-	announced, err := l.routingMap.Apply(routing.Change{SetRoutes: l.mover.listMoveRoutes(expected, cellindexv1.Move_ANNOUNCING)})
+	expected := ownership.Move{
+		ID:          "move-a",
+		Span:        routing.SingleKeySpan(routing.Key{1}),
+		Source:      1,
+		Destination: 2,
+		Epoch:       2,
+	}
+	announced, err := l.routingMap.Apply(
+		routing.Change{SetRoutes: l.mover.listMoveRoutes(expected, cellindexv1.Move_ANNOUNCING)},
+	)
 	require.NoError(t, err)
 	moves := recoverMoves(announced)
 	require.Len(t, moves, 1)
 	require.NotEmpty(t, moves[0].CancelReason)
 
-	l.findCell(1).Leader = &peerpb.ReplicaReport{Cell: &peerpb.CellReport{OutgoingMoves: []*peerpb.OutgoingMove{{Move: expected.Proto()}}}}
+	l.findCell(1).Leader = &peerpb.ReplicaReport{
+		Cell: &peerpb.CellReport{OutgoingMoves: []*peerpb.OutgoingMove{{Move: expected.Proto()}}},
+	}
 	moves = adoptReportedMoves(moves, l.cells)
 	require.Len(t, moves, 1)
 	require.Empty(t, moves[0].CancelReason)
@@ -99,7 +116,13 @@ func TestReportedMoveReplacesItsRecoveredPlaceholder(t *testing.T) {
 func TestForgetOldMovesKeepsRunningAndRecentlyEndedOnes(t *testing.T) {
 	moves := []*cellindexv1.Move{{State: cellindexv1.Move_COPYING}}
 	for age := range 2 * maxEndedMoveCount {
-		moves = append(moves, &cellindexv1.Move{State: cellindexv1.Move_SUCCEEDED, EndTime: timestamppb.New(time.Unix(int64(1000-age), 0))})
+		moves = append(
+			moves,
+			&cellindexv1.Move{
+				State:   cellindexv1.Move_SUCCEEDED,
+				EndTime: timestamppb.New(time.Unix(int64(1000-age), 0)),
+			},
+		)
 	}
 	expected := append([]*cellindexv1.Move(nil), moves[:1+maxEndedMoveCount]...)
 	require.Equal(t, expected, forgetOldMoves(moves))
@@ -117,7 +140,12 @@ func TestMapAdoptsALaterOwnerUnlessItsMoveIsAnnounced(t *testing.T) {
 	announcement := routing.Route{Span: announced, Cell: 1, Epoch: 1, MoveDestination: 2}
 	routingMap, err := l.routingMap.Apply(routing.Change{SetRoutes: []routing.Route{announcement}})
 	require.NoError(t, err)
-	l.reportOwnership(&ownership.State{Cell: 2, Records: []ownership.Record{{Span: announced, Cell: 2, Epoch: 2}, {Span: unannounced, Cell: 2, Epoch: 3}}})
+	l.reportOwnership(
+		&ownership.State{
+			Cell:    2,
+			Records: []ownership.Record{{Span: announced, Cell: 2, Epoch: 2}, {Span: unannounced, Cell: 2, Epoch: 3}},
+		},
+	)
 
 	actual, err := adoptNewerRoutes(routingMap, l.cells)
 	require.NoError(t, err)

@@ -52,7 +52,9 @@ func (o *observation) listDataCells() []*status.Cell { return o.cells[1:] }
 
 // findCell returns nil for a cell that was not in the map at the last observation.
 func (o *observation) findCell(id routing.CellID) *status.Cell {
-	index, found := slices.BinarySearchFunc(o.cells, id, func(cell *status.Cell, id routing.CellID) int { return cmp.Compare(cell.ID, id) })
+	index, found := slices.BinarySearchFunc(
+		o.cells, id, func(cell *status.Cell, id routing.CellID) int { return cmp.Compare(cell.ID, id) },
+	)
 	if !found {
 		return nil
 	}
@@ -78,7 +80,8 @@ func findDisputingCells(cells []*status.Cell) map[routing.CellID]bool {
 	disputing := map[routing.CellID]bool{}
 	for _, cell := range cells {
 		for _, dispute := range cell.Leader.GetCell().GetDisputes() {
-			disputing[cell.ID], disputing[routing.CellID(dispute.Peer)], disputing[routing.CellID(dispute.NextPeer)] = true, true, true
+			disputing[cell.ID] = true
+			disputing[routing.CellID(dispute.Peer)], disputing[routing.CellID(dispute.NextPeer)] = true, true
 		}
 	}
 	return disputing

@@ -33,13 +33,20 @@ func (r *region) sendOrders(ctx context.Context, orders []order) error {
 	calls.SetLimit(maxConcurrentOrders)
 	for _, next := range orders {
 		request := next.request
-		request.RegionId, request.CellId, request.ControlEpoch = r.routingMap.RegionID(), uint32(next.cell.ID), r.controlEpoch()
+		request.RegionId, request.CellId, request.ControlEpoch = r.routingMap.RegionID(), uint32(
+			next.cell.ID,
+		), r.controlEpoch()
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 			defer cancel()
-			_, err := peer.CallLeader(ctx, r.caller, r.findTarget(next.cell), func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.CellDescriptor, error) {
-				return peerpb.NewNodeServiceClient(connection).ChangeCell(ctx, request)
-			})
+			_, err := peer.CallLeader(
+				ctx,
+				r.caller,
+				r.findTarget(next.cell),
+				func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.CellDescriptor, error) {
+					return peerpb.NewNodeServiceClient(connection).ChangeCell(ctx, request)
+				},
+			)
 			return err
 		})
 	}
@@ -62,7 +69,9 @@ func (r *region) fenceCells(ctx context.Context) error {
 	var orders []order
 	for _, cell := range r.cells {
 		if r.controlEpoch() > max(cell.Descriptor.GetControlEpoch(), 1) && cell.Status.Serving {
-			fence := &peerpb.ChangeCellRequest_FenceControlEpoch_{FenceControlEpoch: &peerpb.ChangeCellRequest_FenceControlEpoch{}}
+			fence := &peerpb.ChangeCellRequest_FenceControlEpoch_{
+				FenceControlEpoch: &peerpb.ChangeCellRequest_FenceControlEpoch{},
+			}
 			orders = append(orders, order{cell, &peerpb.ChangeCellRequest{Change: fence}})
 		}
 	}
@@ -96,7 +105,8 @@ func newReleaseOrder(cell *status.Cell, operationID string) order {
 
 func newTransferOrder(cell *status.Cell, node string) order {
 	voters := cell.Descriptor.ListVoters()
-	replicaID := voters[slices.IndexFunc(voters, func(voter *peerpb.Member) bool { return voter.Node == node })].ReplicaId
+	index := slices.IndexFunc(voters, func(voter *peerpb.Member) bool { return voter.Node == node })
+	replicaID := voters[index].ReplicaId
 	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_TransferLeadership_{
 		TransferLeadership: &peerpb.ChangeCellRequest_TransferLeadership{ReplicaId: replicaID},
 	}}}

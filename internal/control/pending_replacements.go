@@ -30,7 +30,9 @@ func (r *replacer) listPendingReplacements(reserved reservations) (pending []pen
 	return pending
 }
 
-func (r *replacer) findPendingReplacement(cell *status.Cell, reserved reservations) (next pendingReplacement, found bool) {
+func (r *replacer) findPendingReplacement(
+	cell *status.Cell, reserved reservations,
+) (next pendingReplacement, found bool) {
 	// Learners count, or every round of their copy would add another one.
 	if len(listFinalNodes(cell)) < int(r.state.ReplicaCount) {
 		return pendingReplacement{cell: cell}, true
@@ -40,7 +42,8 @@ func (r *replacer) findPendingReplacement(cell *status.Cell, reserved reservatio
 		if member.Id == cell.Descriptor.GetReplacement().GetNewReplicaId() {
 			continue
 		}
-		if !containsSorted(r.state.ExcludedNodes, member.Node) && !r.failures.hasFailed(cell, member, r.state.Automation.RepairDelay.AsDuration()) {
+		if !containsSorted(r.state.ExcludedNodes, member.Node) &&
+			!r.failures.hasFailed(cell, member, r.state.Automation.RepairDelay.AsDuration()) {
 			continue
 		}
 		if reserved.explainUnavailable(member) != "" {

@@ -63,13 +63,19 @@ func (g *guard) acquirePermits(ctx context.Context, operation *cellindexv1.Opera
 	requested := newReservations(operation)
 	for _, cell := range g.cells {
 		for _, permit := range requested.listPermits(cell) {
-			grants, releases = append(grants, newGrantOrder(cell, permit)), append(releases, newReleaseOrder(cell, operation.Id))
+			grants, releases = append(
+				grants, newGrantOrder(cell, permit),
+			), append(
+				releases,
+				newReleaseOrder(cell, operation.Id),
+			)
 		}
 	}
 	err := g.sendOrders(ctx, grants)
 	if err != nil {
 		if releaseErr := g.sendOrders(ctx, releases); releaseErr != nil {
-			g.Logger.Warn("a refused operation's permits remain until the next round", "operation", operation.Id, "error", releaseErr)
+			g.Logger.Warn("a refused operation's permits remain until the next round",
+				"operation", operation.Id, "error", releaseErr)
 		}
 	}
 	return err

@@ -72,7 +72,8 @@ func listFinalNodes(cell *status.Cell) (nodes []string) {
 }
 
 func describePlacement(cell *status.Cell, reserved reservations, work placement.Work) placement.Cell {
-	isStable := cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 && !hasMoves(cell)
+	isStable := cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 &&
+		!hasMoves(cell)
 	return placement.Cell{
 		ID:              cell.ID,
 		Nodes:           listFinalNodes(cell),

@@ -30,10 +30,26 @@ func checkGuardProperty(t *testing.T, seedCount uint64) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			shape := topology{rackCount: 3 + random.IntN(4), nodeCount: 9 + random.IntN(8), cellCount: 2 + random.IntN(8), replicaCount: 3 + 2*random.IntN(2)}
+			shape := topology{
+				rackCount:    3 + random.IntN(4),
+				nodeCount:    9 + random.IntN(8),
+				cellCount:    2 + random.IntN(8),
+				replicaCount: 3 + 2*random.IntN(2),
+			}
 			runInRegion(t, shape, func(_ *testing.T, r *testRegion) {
-				run := &propertyRun{testRegion: r, random: random, acceptedNodes: map[cellindexv1.Operation_Kind][]string{}}
-				steps := []func(){run.sendConcurrentRequests, run.sendConcurrentRequests, run.releaseSomeNodes, run.failSomeNodes, run.startAllNodes, r.replaceLeader}
+				run := &propertyRun{
+					testRegion:    r,
+					random:        random,
+					acceptedNodes: map[cellindexv1.Operation_Kind][]string{},
+				}
+				steps := []func(){
+					run.sendConcurrentRequests,
+					run.sendConcurrentRequests,
+					run.releaseSomeNodes,
+					run.failSomeNodes,
+					run.startAllNodes,
+					r.replaceLeader,
+				}
 				for range propertyStepCount {
 					steps[random.IntN(len(steps))]()
 					time.Sleep(time.Duration(random.Int64N(int64(2 * minRoundInterval))))
@@ -98,7 +114,9 @@ func (p *propertyRun) sendConcurrentRequests() {
 				p.requireMajoritiesWithout(nodes)
 			}
 		case codes.NotFound:
-			require.NotEqual(p.t, nodes, subtract(nodes, p.acceptedNodes[removal]), "only a removed node may be unknown")
+			require.NotEqual(
+				p.t, nodes, subtract(nodes, p.acceptedNodes[removal]), "only a removed node may be unknown",
+			)
 		default:
 			require.Subset(p.t, nodes, p.requireRefusalWithoutEffect(request, errs[i]).SafeNodes)
 		}
@@ -109,8 +127,18 @@ func (p *propertyRun) requireMajoritiesWithout(nodes []string) {
 	stoppable := union(p.acceptedNodes[maintenance], p.acceptedNodes[removal])
 	for _, cell := range p.ListCells() {
 		if voters := listVoterNodes(cell); len(subtract(voters, nodes)) < len(voters) {
-			remaining := slices.DeleteFunc(subtract(voters, stoppable), func(node string) bool { return !p.DescribeNode(node).Running })
-			require.Greater(p.t, len(remaining), len(voters)/2, "cell %d has voters %v, and %v may be stopped", cell.CellId, voters, stoppable)
+			remaining := slices.DeleteFunc(
+				subtract(voters, stoppable), func(node string) bool { return !p.DescribeNode(node).Running },
+			)
+			require.Greater(
+				p.t,
+				len(remaining),
+				len(voters)/2,
+				"cell %d has voters %v, and %v may be stopped",
+				cell.CellId,
+				voters,
+				stoppable,
+			)
 		}
 	}
 }
@@ -131,7 +159,8 @@ func (p *propertyRun) requireConvergence() {
 	p.waitUntil("no operation, permit or learner remains", func() bool {
 		response, err := p.controller.ListOperations(p.t.Context(), nil)
 		require.NoError(p.t, err)
-		return !slices.ContainsFunc(response.Operations, isRunning) && len(p.listCells(hasPermits))+len(p.listCells(hasLearner)) == 0
+		return !slices.ContainsFunc(response.Operations, isRunning) &&
+			len(p.listCells(hasPermits))+len(p.listCells(hasLearner)) == 0
 	})
 	require.Zero(p.t, p.countReplicas(union(p.acceptedNodes[drain], p.acceptedNodes[removal])...))
 	p.requireFullCells()

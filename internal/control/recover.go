@@ -14,7 +14,9 @@ import (
 
 // RecoverControl implements cellindexv1.AdminServiceServer. It derives a new
 // control cell from the nodes' maps and the cells' own state.
-func (c *Controller) RecoverControl(ctx context.Context, request *cellindexv1.RecoverControlRequest) (*cellindexv1.ControlRecovery, error) {
+func (c *Controller) RecoverControl(
+	ctx context.Context, request *cellindexv1.RecoverControlRequest,
+) (*cellindexv1.ControlRecovery, error) {
 	c.recoveryMutex.Lock()
 	defer c.recoveryMutex.Unlock()
 	// The future leader has no log yet, so it only observes and plans.
@@ -69,12 +71,17 @@ func (r *region) describeRecovery(controlEpoch uint64, voters []string) *cellind
 func (r *region) checkRecovery() error {
 	controlCell, intactCount := r.findCell(routing.ControlCell), 0
 	for _, name := range controlCell.Status.Voters {
-		if report := controlCell.Replicas[name]; report != nil && report.State <= peerpb.ReplicaReport_RUNNING && report.Incarnation >= r.controlEpoch() {
+		if report := controlCell.Replicas[name]; report != nil && report.State <= peerpb.ReplicaReport_RUNNING &&
+			report.Incarnation >= r.controlEpoch() {
 			intactCount++
 		}
 	}
 	if voterCount := len(controlCell.Status.Voters); intactCount > voterCount/2 {
-		return newRefusal(fmt.Sprintf("%d of the control cell's %d voters are intact, so it recovers by itself", intactCount, voterCount), nil)
+		return newRefusal(
+			fmt.Sprintf("%d of the control cell's %d voters are intact, so it recovers by itself",
+				intactCount, voterCount),
+			nil,
+		)
 	}
 	// Two sides of a partition must not both create a control cell.
 	otherCount, reachableCount := len(r.routingMap.Nodes())-len(controlCell.Status.Voters), 0
@@ -84,7 +91,10 @@ func (r *region) checkRecovery() error {
 		}
 	}
 	if otherCount > 0 && reachableCount <= otherCount/2 {
-		return newRefusal(fmt.Sprintf("%d of the %d other nodes are reachable, expected more than half", reachableCount, otherCount), nil)
+		return newRefusal(
+			fmt.Sprintf("%d of the %d other nodes are reachable, expected more than half", reachableCount, otherCount),
+			nil,
+		)
 	}
 	return nil
 }
@@ -115,7 +125,11 @@ func importPermits(state *peerpb.ControlState, permits []*peerpb.Permit) {
 	for _, permit := range permits {
 		operation := findOperation(state.Operations, permit.OperationId)
 		if operation == nil {
-			operation = &cellindexv1.Operation{Id: permit.OperationId, Kind: cellindexv1.Operation_MAINTENANCE, State: cellindexv1.Operation_RUNNING}
+			operation = &cellindexv1.Operation{
+				Id:    permit.OperationId,
+				Kind:  cellindexv1.Operation_MAINTENANCE,
+				State: cellindexv1.Operation_RUNNING,
+			}
 			addOperation(state, operation)
 		}
 		operation.Nodes = union(operation.Nodes, permit.Nodes)
@@ -138,11 +152,16 @@ func (r *region) recoverMap() (*routing.Map, error) {
 		return nil, err
 	}
 	config := routing.MapConfig{
-		RegionID:      routingMap.RegionID(),
-		Version:       routing.Version{ControlEpoch: max(r.controlEpoch(), r.findCell(routing.ControlCell).Status.Incarnation) + 1, Sequence: 1},
-		Hasher:        routingMap.Hasher(),
-		Nodes:         routingMap.Nodes(),
-		Cells:         append(routingMap.DataCells(), routing.Cell{ID: routing.ControlCell, Nodes: planner.controlCell.Nodes}),
+		RegionID: routingMap.RegionID(),
+		Version: routing.Version{
+			ControlEpoch: max(r.controlEpoch(), r.findCell(routing.ControlCell).Status.Incarnation) + 1,
+			Sequence:     1,
+		},
+		Hasher: routingMap.Hasher(),
+		Nodes:  routingMap.Nodes(),
+		Cells: append(
+			routingMap.DataCells(), routing.Cell{ID: routing.ControlCell, Nodes: planner.controlCell.Nodes},
+		),
 		Routes:        slices.Collect(routingMap.Routes()),
 		ControlBackup: routingMap.ControlBackup(),
 	}

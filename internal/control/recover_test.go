@@ -11,34 +11,38 @@ import (
 )
 
 func TestRecoveredControlCellFencesCellsAndImportsPermits(t *testing.T) {
-	runInRegion(t, topology{nodeCount: 15, rackCount: 5, cellCount: 3, replicaCount: 5}, func(t *testing.T, r *testRegion) {
-		request := &cellindexv1.RecoverControlRequest{}
-		_, err := r.controller.RecoverControl(t.Context(), request)
-		require.ErrorContains(t, err, "5 of the control cell's 5 voters are intact")
-		expected := r.requireAccepted(maintenance, "node-15")
+	runInRegion(
+		t,
+		topology{nodeCount: 15, rackCount: 5, cellCount: 3, replicaCount: 5},
+		func(t *testing.T, r *testRegion) {
+			request := &cellindexv1.RecoverControlRequest{}
+			_, err := r.controller.RecoverControl(t.Context(), request)
+			require.ErrorContains(t, err, "5 of the control cell's 5 voters are intact")
+			expected := r.requireAccepted(maintenance, "node-15")
 
-		minority := r.ListNodeNames("rack-1", "rack-2", "rack-3")
-		r.StopNodes(minority...)
-		_, err = r.controller.RecoverControl(t.Context(), request)
-		require.ErrorContains(t, err, "4 of the 10 other nodes are reachable")
+			minority := r.ListNodeNames("rack-1", "rack-2", "rack-3")
+			r.StopNodes(minority...)
+			_, err = r.controller.RecoverControl(t.Context(), request)
+			require.ErrorContains(t, err, "4 of the 10 other nodes are reachable")
 
-		r.startNodes(minority[MinReplicaCount:]...)
-		var recovery *cellindexv1.ControlRecovery
-		r.waitUntil("a dry run finds the reservation", func() bool {
-			recovery, _ = r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{DryRun: true})
-			return recovery.GetReservationCount() == 1
-		})
-		recovery, err = r.controller.RecoverControl(t.Context(), request)
-		require.NoError(t, err)
-		require.EqualValues(t, 2, recovery.ControlEpoch)
+			r.startNodes(minority[MinReplicaCount:]...)
+			var recovery *cellindexv1.ControlRecovery
+			r.waitUntil("a dry run finds the reservation", func() bool {
+				recovery, _ = r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{DryRun: true})
+				return recovery.GetReservationCount() == 1
+			})
+			recovery, err = r.controller.RecoverControl(t.Context(), request)
+			require.NoError(t, err)
+			require.EqualValues(t, 2, recovery.ControlEpoch)
 
-		r.bootstrapLeader()
-		require.Equal(t, expected.Nodes, r.findOperation(expected.Id).GetNodes())
-		r.waitUntilEmpty(minority[:MinReplicaCount]...)
-		require.Empty(t, r.listCells(func(cell controltest.CellState) bool { return cell.ControlEpoch != 2 }))
-		require.Len(t, r.listFirstCellVoters(), 5)
-		require.Len(t, r.ListCells()[0].ListVoters(), 5)
-	})
+			r.bootstrapLeader()
+			require.Equal(t, expected.Nodes, r.findOperation(expected.Id).GetNodes())
+			r.waitUntilEmpty(minority[:MinReplicaCount]...)
+			require.Empty(t, r.listCells(func(cell controltest.CellState) bool { return cell.ControlEpoch != 2 }))
+			require.Len(t, r.listFirstCellVoters(), 5)
+			require.Len(t, r.ListCells()[0].ListVoters(), 5)
+		},
+	)
 }
 
 func TestRecoveredControlCellKeepsSettingsAndDrains(t *testing.T) {

@@ -32,7 +32,8 @@ func newRegion(config Config, log replicatedLog) *region {
 // would otherwise undo as unknown.
 func (r *region) observe(ctx context.Context) error {
 	if newest := r.Maps.Current(); newest != nil && newest.Version().ControlEpoch > r.controlEpoch() {
-		return fmt.Errorf("%w: its epoch is %d, and the newest is %d", errSuperseded, r.controlEpoch(), newest.Version().ControlEpoch)
+		return fmt.Errorf("%w: its epoch is %d, and the newest is %d",
+			errSuperseded, r.controlEpoch(), newest.Version().ControlEpoch)
 	}
 	r.observation = newObservation(r.routingMap, status.CollectReports(ctx, r.Pool, r.routingMap))
 	r.failures.update(r.cells, r.reports, r.listReservations())

@@ -27,10 +27,13 @@ type registration struct {
 }
 
 // RegisterNode implements peerpb.ControlServiceServer.
-func (c *Controller) RegisterNode(ctx context.Context, request *peerpb.RegisterNodeRequest) (*peerpb.RegisterNodeResponse, error) {
+func (c *Controller) RegisterNode(
+	ctx context.Context, request *peerpb.RegisterNodeRequest,
+) (*peerpb.RegisterNodeResponse, error) {
 	node := routing.Node{Name: request.Node.GetName(), Rack: request.Node.GetRack(), Address: request.Node.GetAddress()}
 	if node.Name == "" || node.Rack == "" || node.Address == "" {
-		return nil, grpcstatus.Errorf(codes.InvalidArgument, "node has name %q, rack %q and address %q, expected all three", node.Name, node.Rack, node.Address)
+		return nil, grpcstatus.Errorf(codes.InvalidArgument,
+			"node has name %q, rack %q and address %q, expected all three", node.Name, node.Rack, node.Address)
 	}
 	current := c.leader.Load()
 	if current == nil {
@@ -109,11 +112,14 @@ func checkRegistration(r *region, call registration) error {
 	changesRack := found && !routing.IsSameRack(listed.Rack, node.Rack)
 	switch {
 	case !call.isNew && containsSorted(r.state.RemovedNodes, node.Name):
-		return grpcstatus.Errorf(codes.FailedPrecondition, "%s was removed from the region: empty its data directory to join again", node.Name)
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"%s was removed from the region: empty its data directory to join again", node.Name)
 	case found && listed.Address != node.Address && r.reports[node.Name].GetAddress() == listed.Address:
-		return grpcstatus.Errorf(codes.AlreadyExists, "another node named %s is running at %s", node.Name, listed.Address)
+		return grpcstatus.Errorf(codes.AlreadyExists, "another node named %s is running at %s",
+			node.Name, listed.Address)
 	case changesRack && r.countReplicas([]string{node.Name}) > 0:
-		return grpcstatus.Errorf(codes.FailedPrecondition, "rack of %s is %q, expected %q: drain the node before changing its rack", node.Name, node.Rack, listed.Rack)
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"rack of %s is %q, expected %q: drain the node before changing its rack", node.Name, node.Rack, listed.Rack)
 	}
 	return nil
 }

@@ -43,7 +43,9 @@ func (r *region) recordOwners(ctx context.Context) error {
 	if err != nil || corrected == r.routingMap {
 		return err
 	}
-	return r.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) { *change = corrected.Diff(r.routingMap) })
+	return r.update(
+		ctx, func(_ *peerpb.ControlState, change *routing.Change) { *change = corrected.Diff(r.routingMap) },
+	)
 }
 
 // adoptNewerRoutes applies the activations that routingMap has missed. The higher
@@ -57,7 +59,9 @@ func adoptNewerRoutes(routingMap *routing.Map, cells []*status.Cell) (*routing.M
 		var change routing.Change
 		for route := range routingMap.RoutesIn(claim.Span) {
 			if route.Epoch < claim.Epoch && route.MoveDestination != claim.Cell {
-				change.SetRoutes = append(change.SetRoutes, routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch})
+				change.SetRoutes = append(
+					change.SetRoutes, routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch},
+				)
 			}
 		}
 		if _, isInMap := routingMap.Cell(claim.Cell); isInMap && !change.IsEmpty() {
@@ -105,8 +109,14 @@ func pushMap(ctx context.Context, config Config, routingMap *routing.Map, report
 			outdated = append(outdated, node)
 		}
 	}
-	peer.CallAll(ctx, config.Pool, outdated, orderTimeout, func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.PushRoutingMapResponse, error) {
-		return peerpb.NewNodeServiceClient(connection).PushRoutingMap(ctx, config.Maps.UpdateFor(getVersion(node)))
-	})
+	peer.CallAll(
+		ctx,
+		config.Pool,
+		outdated,
+		orderTimeout,
+		func(ctx context.Context, node routing.Node, conn *grpc.ClientConn) (*peerpb.PushRoutingMapResponse, error) {
+			return peerpb.NewNodeServiceClient(conn).PushRoutingMap(ctx, config.Maps.UpdateFor(getVersion(node)))
+		},
+	)
 	return nil
 }

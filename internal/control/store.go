@@ -100,7 +100,9 @@ func (s *store) load(ctx context.Context) error {
 	return s.log.Execute(ctx, func(transaction kv.Transaction) (err error) {
 		s.state = &peerpb.ControlState{}
 		base := &cellindexv1.RoutingMap{}
-		if err := errors.Join(readRecord(transaction, stateKey, s.state), readRecord(transaction, baseMapKey, base)); err != nil {
+		if err := errors.Join(
+			readRecord(transaction, stateKey, s.state), readRecord(transaction, baseMapKey, base),
+		); err != nil {
 			return err
 		}
 		if s.routingMap, err = routing.ParseMap(base); err != nil {
@@ -108,7 +110,8 @@ func (s *store) load(ctx context.Context) error {
 		}
 		return kv.Scan(transaction, kv.PrefixRange(deltaKeyPrefix), func(_, value []byte) (err error) {
 			delta := &cellindexv1.RoutingMapDelta{}
-			if err = delta.UnmarshalVT(value); err == nil {
+			err = delta.UnmarshalVT(value)
+			if err == nil {
 				s.routingMap, err = s.routingMap.ApplyDelta(delta)
 			}
 			return err

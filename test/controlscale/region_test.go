@@ -57,12 +57,19 @@ func newRegion(t *testing.T) *region {
 	r := &region{t: t, directory: t.TempDir(), authority: authority, machines: map[string]*machine{}}
 	r.Fleet = controltest.NewFleet(controltest.Config{
 		Listen: func(name string) (*transport.Server, error) {
-			return transport.Listen(transport.ServerConfig{Address: r.machines[name].Address, TLS: r.machines[name].credentials.ServerConfig("h2")})
+			return transport.Listen(
+				transport.ServerConfig{
+					Address: r.machines[name].Address,
+					TLS:     r.machines[name].credentials.ServerConfig("h2"),
+				},
+			)
 		},
 		CopyDuration: copyDuration, ReplicaBytes: 10 << 30, DiskBytes: 1 << 40,
 	})
 	r.issueCredentials("operator", security.RoleOperator)
-	r.pool = transport.NewPool(transport.Dialer{TLS: r.issueCredentials("observer", security.RoleNode, "127.0.0.1").ClientConfig})
+	r.pool = transport.NewPool(
+		transport.Dialer{TLS: r.issueCredentials("observer", security.RoleNode, "127.0.0.1").ClientConfig},
+	)
 	t.Cleanup(r.pool.Close)
 	t.Cleanup(r.stopAll)
 	for index := range control.MinReplicaCount {
@@ -77,7 +84,11 @@ func (r *region) getCertsDirectory(name string) string {
 }
 
 func (r *region) issueCredentials(name string, role security.Role, hosts ...string) *security.Credentials {
-	request := security.CertificateRequest{Identity: security.Identity{Name: name, Role: role}, Hosts: hosts, Validity: 24 * time.Hour}
+	request := security.CertificateRequest{
+		Identity: security.Identity{Name: name, Role: role},
+		Hosts:    hosts,
+		Validity: 24 * time.Hour,
+	}
 	require.NoError(r.t, security.IssueToDirectory(r.getCertsDirectory(name), r.authority, request))
 	credentials, err := security.LoadCredentials(r.getCertsDirectory(name))
 	require.NoError(r.t, err)
@@ -93,7 +104,11 @@ func (r *region) addMachine(name string) *machine {
 	require.NoError(r.t, err)
 	defer listener.Close()
 	r.machines[name] = &machine{
-		Node:        routing.Node{Name: name, Rack: fmt.Sprint("rack-", index%rackCount+1), Address: listener.Addr().String()},
+		Node: routing.Node{
+			Name:    name,
+			Rack:    fmt.Sprint("rack-", index%rackCount+1),
+			Address: listener.Addr().String(),
+		},
 		credentials: r.issueCredentials(name, security.RoleNode, host),
 		stop:        func() {},
 	}
@@ -112,9 +127,28 @@ func (r *region) addDataNodes(count int) (names []string) {
 }
 
 func (r *region) startControlNode(node *machine) {
-	command := exec.Command(devtest.GetBinary(r.t), "node", "start", "--control-only", "--name", node.Name, "--rack", node.Rack,
-		"--listen", node.Address, "--http-listen", "127.0.0.1:0", "--data-dir", filepath.Join(r.directory, node.Name),
-		"--certs-dir", r.getCertsDirectory(node.Name), "--cache-size", "64MiB", "--log-level", "warn")
+	command := exec.Command(
+		devtest.GetBinary(r.t),
+		"node",
+		"start",
+		"--control-only",
+		"--name",
+		node.Name,
+		"--rack",
+		node.Rack,
+		"--listen",
+		node.Address,
+		"--http-listen",
+		"127.0.0.1:0",
+		"--data-dir",
+		filepath.Join(r.directory, node.Name),
+		"--certs-dir",
+		r.getCertsDirectory(node.Name),
+		"--cache-size",
+		"64MiB",
+		"--log-level",
+		"warn",
+	)
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1"), r.t.Output()
 	require.NoError(r.t, command.Start())
 	node.pid = command.Process.Pid
@@ -136,7 +170,11 @@ func (r *region) stopAll() {
 
 func (r *region) runCLI(arguments ...string) (output string, err error) {
 	command := exec.CommandContext(r.t.Context(), devtest.GetBinary(r.t), arguments...)
-	command.Env = append(os.Environ(), "CELLINDEX_ENDPOINTS="+r.controlNodes[0].Address, "CELLINDEX_CERTS_DIR="+r.getCertsDirectory("operator"))
+	command.Env = append(
+		os.Environ(),
+		"CELLINDEX_ENDPOINTS="+r.controlNodes[0].Address,
+		"CELLINDEX_CERTS_DIR="+r.getCertsDirectory("operator"),
+	)
 	combined, err := command.CombinedOutput()
 	return string(combined), err
 }
@@ -152,7 +190,12 @@ func (r *region) fetchReport(node *machine) *peerpb.NodeReport {
 	require.NoError(r.t, err)
 	var report *peerpb.NodeReport
 	r.waitUntil(node.Name+" answers", func() bool {
-		report, err = peerpb.NewNodeServiceClient(connection).GetNodeReport(r.t.Context(), &peerpb.GetNodeReportRequest{})
+		report, err = peerpb.NewNodeServiceClient(
+			connection,
+		).GetNodeReport(
+			r.t.Context(),
+			&peerpb.GetNodeReportRequest{},
+		)
 		return err == nil
 	})
 	return report
@@ -191,11 +234,26 @@ func (r *region) sendHeartbeats(ctx context.Context, regionID string, node *mach
 			return
 		}
 		claim.Generation++
-		sender := &peerpb.GossipState{RegionId: regionID, Node: node.Name, Address: node.Address, RoutingMapVersion: knownVersion.Proto()}
+		sender := &peerpb.GossipState{
+			RegionId:          regionID,
+			Node:              node.Name,
+			Address:           node.Address,
+			RoutingMapVersion: knownVersion.Proto(),
+		}
 		roundContext, cancel := context.WithTimeout(ctx, time.Second)
-		response, _ := peerpb.NewGossipServiceClient(connection).Exchange(roundContext, &peerpb.GossipRequest{Sender: sender, Recipient: recipient.Name, Claim: claim})
+		response, _ := peerpb.NewGossipServiceClient(
+			connection,
+		).Exchange(
+			roundContext,
+			&peerpb.GossipRequest{Sender: sender, Recipient: recipient.Name, Claim: claim},
+		)
 		if routing.ParseVersion(response.GetRecipient().GetRoutingMapVersion()).Compare(knownVersion) > 0 {
-			_, _ = cellindexv1.NewRoutingServiceClient(connection).GetRoutingMap(roundContext, &cellindexv1.GetRoutingMapRequest{KnownVersion: knownVersion.Proto()})
+			_, _ = cellindexv1.NewRoutingServiceClient(
+				connection,
+			).GetRoutingMap(
+				roundContext,
+				&cellindexv1.GetRoutingMapRequest{KnownVersion: knownVersion.Proto()},
+			)
 		}
 		concurrent.Sleep(roundContext, time.Second)
 		cancel()

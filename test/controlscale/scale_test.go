@@ -111,9 +111,20 @@ func (r *region) measurePhase(name string, run func()) {
 		cpuSeconds = max(cpuSeconds, r.fetchReport(node).Process.CpuSeconds-startCPUSeconds[node.Name])
 		peakMemoryKiB = max(peakMemoryKiB, r.readPeakMemoryKiB(node))
 	}
-	r.t.Logf("%s: %.1f s, %.2f cores, peak memory %d MiB, %d reports of %d MiB, %d KiB of maps pushed (%d full), %d copies, %d leader transfers",
-		name, seconds, cpuSeconds/seconds, peakMemoryKiB>>10, after.ReportCount-before.ReportCount, (after.ReportBytes-before.ReportBytes)>>20,
-		(after.MapBytes-before.MapBytes)>>10, after.FullMapCount-before.FullMapCount, after.CopyCount-before.CopyCount, after.TransferCount-before.TransferCount)
+	r.t.Logf(
+		"%s: %.1f s, %.2f cores, peak memory %d MiB, %d reports of %d MiB, "+
+			"%d KiB of maps pushed (%d full), %d copies, %d leader transfers",
+		name,
+		seconds,
+		cpuSeconds/seconds,
+		peakMemoryKiB>>10,
+		after.ReportCount-before.ReportCount,
+		(after.ReportBytes-before.ReportBytes)>>20,
+		(after.MapBytes-before.MapBytes)>>10,
+		after.FullMapCount-before.FullMapCount,
+		after.CopyCount-before.CopyCount,
+		after.TransferCount-before.TransferCount,
+	)
 }
 
 // readPeakMemoryKiB avoids the node's report, because getrusage includes the
@@ -146,7 +157,9 @@ func (r *region) waitForNewestMap(nodes []string) {
 	for _, controlNode := range r.controlNodes {
 		expected := routing.ParseVersion(r.fetchReport(controlNode).RoutingMapVersion)
 		r.waitUntil("every node has map "+expected.String(), func() bool {
-			return !slices.ContainsFunc(nodes, func(name string) bool { return r.DescribeNode(name).MapVersion.Compare(expected) < 0 })
+			return !slices.ContainsFunc(
+				nodes, func(name string) bool { return r.DescribeNode(name).MapVersion.Compare(expected) < 0 },
+			)
 		})
 	}
 }
@@ -160,11 +173,19 @@ func (r *region) registerConcurrently(nodes []string) {
 	}
 	var calls errgroup.Group
 	for _, name := range nodes {
-		request := &peerpb.RegisterNodeRequest{IsNew: true, Node: &cellindexv1.RoutingNode{Name: name, Rack: r.machines[name].Rack, Address: r.machines[name].Address}}
+		request := &peerpb.RegisterNodeRequest{
+			IsNew: true,
+			Node:  &cellindexv1.RoutingNode{Name: name, Rack: r.machines[name].Rack, Address: r.machines[name].Address},
+		}
 		calls.Go(func() error {
-			_, err := peer.CallLeader(ctx, peer.NewCaller(r.pool), target, func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.RegisterNodeResponse, error) {
-				return peerpb.NewControlServiceClient(connection).RegisterNode(ctx, request)
-			})
+			_, err := peer.CallLeader(
+				ctx,
+				peer.NewCaller(r.pool),
+				target,
+				func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.RegisterNodeResponse, error) {
+					return peerpb.NewControlServiceClient(connection).RegisterNode(ctx, request)
+				},
+			)
 			return err
 		})
 	}

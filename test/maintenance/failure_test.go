@@ -39,7 +39,9 @@ func TestLosingEveryNodeOfOneCellStopsNoOtherCell(t *testing.T) {
 	lostCell := s.initial.Cells[0]
 	s.kill(lostCell.Voters...)
 	s.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
-		return !slices.ContainsFunc(status.Cells, func(cell *cellindexv1.CellStatus) bool { return cell.Serving == (cell.Id == lostCell.Id) })
+		return !slices.ContainsFunc(
+			status.Cells, func(cell *cellindexv1.CellStatus) bool { return cell.Serving == (cell.Id == lostCell.Id) },
+		)
 	})
 	s.start(lostCell.Voters...)
 	s.load.RequireProgress()
@@ -51,7 +53,7 @@ func TestLosingEveryNodeOfOneCellStopsNoOtherCell(t *testing.T) {
 }
 
 func TestDrainResumesAfterCrashes(t *testing.T) {
-	for name, chooseVictims := range map[string]func(*cellindexv1.RegionStatus) []string{
+	for name, chooseCrashedNodes := range map[string]func(*cellindexv1.RegionStatus) []string{
 		"control leader": func(status *cellindexv1.RegionStatus) []string { return []string{status.Control.Leader} },
 		"all nodes": func(status *cellindexv1.RegionStatus) (names []string) {
 			for _, node := range status.Nodes {
@@ -66,11 +68,13 @@ func TestDrainResumesAfterCrashes(t *testing.T) {
 			s.RequireCLI(append([]string{"node", "drain", "--no-wait"}, nodes...)...)
 			// Many cells are at different steps at once, and each crash comes later in a round.
 			for crashIndex := range 5 {
-				status := s.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Control.GetServing() })
+				status := s.WaitUntil(
+					func(status *cellindexv1.RegionStatus) bool { return status.Control.GetServing() },
+				)
 				time.Sleep(time.Duration(crashIndex) * 150 * time.Millisecond)
-				victims := chooseVictims(status)
-				s.kill(victims...)
-				s.start(victims...)
+				crashedNodes := chooseCrashedNodes(status)
+				s.kill(crashedNodes...)
+				s.start(crashedNodes...)
 			}
 			s.waitUntilEvacuated(nodes)
 			s.load.RequireProgress()
@@ -137,7 +141,13 @@ func TestNodesJoinAndReturnOnAnotherAddress(t *testing.T) {
 }
 
 func TestCellOfFiveReplicasCanSpareTwo(t *testing.T) {
-	region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{NodeCount: 9, RackCount: 3, CellCount: 1}, InitArguments: []string{"--replicas", "5"}})
+	region := devtest.Start(
+		t,
+		devcluster.Config{
+			Layout:        devcluster.Layout{NodeCount: 9, RackCount: 3, CellCount: 1},
+			InitArguments: []string{"--replicas", "5"},
+		},
+	)
 	voters := region.WaitUntil(devcluster.IsFullyReplicated).Cells[0].Voters
 	load := verifytest.StartLoad(t, region)
 	region.RequireCLI("maintenance", "begin", voters[0], voters[1])

@@ -105,7 +105,8 @@ func (s *scenario) waitUntilEvacuated(nodes []string) {
 		isEvacuated := devcluster.IsFullyReplicated(status)
 		for _, cell := range status.Cells {
 			require.GreaterOrEqual(s.t, len(cell.Voters), replicaCount, cell.Id)
-			isEvacuated = isEvacuated && !slices.ContainsFunc(cell.Voters, func(voter string) bool { return slices.Contains(nodes, voter) })
+			isEvacuated = isEvacuated &&
+				!slices.ContainsFunc(cell.Voters, func(voter string) bool { return slices.Contains(nodes, voter) })
 		}
 		return isEvacuated
 	})

@@ -72,13 +72,20 @@ func TestBucketMovesConverge(t *testing.T) {
 		bucketCount := rapid.IntRange(1, 20).Draw(t, "bucketCount")
 		for i := range bucketCount {
 			cell := &cells[rapid.IntRange(0, 3).Draw(t, "cell")]
-			usage := Usage{float64(rapid.IntRange(0, 1500).Draw(t, "rate")), 1e6 * float64(rapid.IntRange(0, 120).Draw(t, "size"))}
+			usage := Usage{
+				float64(rapid.IntRange(0, 1500).Draw(t, "rate")),
+				1e6 * float64(rapid.IntRange(0, 120).Draw(t, "size")),
+			}
 			*cell = newCell(cell.ID, append(cell.Buckets, Bucket{Name: fmt.Sprint(i), Usage: usage})...)
 		}
 		for moveCount, i := 0, 0; i < len(cells); i++ {
 			if move, found := PlanBucketMove(cells[i], cells); found {
-				cells[i] = newCell(cells[i].ID, slices.DeleteFunc(cells[i].Buckets, func(bucket Bucket) bool { return bucket == move.Bucket })...)
-				cells[move.Destination] = newCell(move.Destination, append(cells[move.Destination].Buckets, move.Bucket)...)
+				cells[i] = newCell(
+					cells[i].ID,
+					slices.DeleteFunc(cells[i].Buckets, func(bucket Bucket) bool { return bucket == move.Bucket })...)
+				cells[move.Destination] = newCell(
+					move.Destination,
+					append(cells[move.Destination].Buckets, move.Bucket)...)
 				moveCount, i = moveCount+1, -1
 				require.LessOrEqual(t, moveCount, 3*bucketCount)
 			}
@@ -89,7 +96,12 @@ func TestBucketMovesConverge(t *testing.T) {
 func newMap(t *testing.T, filledCount, cellCount int) *routing.Map {
 	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
 	require.NoError(t, err)
-	config := routing.MapConfig{RegionID: "region", Hasher: hasher, Nodes: []routing.Node{{Name: "node", Address: "a:1"}}, Routes: routing.InitialRoutes(filledCount)}
+	config := routing.MapConfig{
+		RegionID: "region",
+		Hasher:   hasher,
+		Nodes:    []routing.Node{{Name: "node", Address: "a:1"}},
+		Routes:   routing.InitialRoutes(filledCount),
+	}
 	for id := range routing.CellID(cellCount) {
 		config.Cells = append(config.Cells, routing.Cell{ID: id + 1, Nodes: []string{"node"}})
 	}
@@ -99,7 +111,12 @@ func newMap(t *testing.T, filledCount, cellCount int) *routing.Map {
 }
 
 // applyUntilDone applies rounds of moves for cells, and returns the final planner and the number of moves.
-func applyUntilDone(t *testing.T, routingMap *routing.Map, cells, leavingCells []routing.CellID, plan func(*SpanPlanner, routing.CellID) (SpanMove, bool)) (*SpanPlanner, int) {
+func applyUntilDone(
+	t *testing.T,
+	routingMap *routing.Map,
+	cells, leavingCells []routing.CellID,
+	plan func(*SpanPlanner, routing.CellID) (SpanMove, bool),
+) (*SpanPlanner, int) {
 	for moveCount := 0; ; {
 		planner := NewSpanPlanner(routingMap, leavingCells, func(routing.CellID) bool { return true })
 		var change routing.Change
@@ -119,7 +136,9 @@ func applyUntilDone(t *testing.T, routingMap *routing.Map, cells, leavingCells [
 }
 
 func TestSpanPlannerFillsNewCells(t *testing.T) {
-	for _, test := range []struct{ before, after, maxMoveCount int }{{64, 128, 64}, {128, 129, 4}, {1, 16, 20}, {3, 5, 6}} {
+	for _, test := range []struct{ before, after, maxMoveCount int }{
+		{64, 128, 64}, {128, 129, 4}, {1, 16, 20}, {3, 5, 6},
+	} {
 		var added []routing.CellID
 		for id := test.before + 1; id <= test.after; id++ {
 			added = append(added, routing.CellID(id))

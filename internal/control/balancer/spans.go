@@ -40,7 +40,9 @@ type SpanPlanner struct {
 
 // NewSpanPlanner plans on routingMap. It moves nothing to or from a cell for
 // which isAvailable is false, and nothing to one of leavingCells.
-func NewSpanPlanner(routingMap *routing.Map, leavingCells []routing.CellID, isAvailable func(routing.CellID) bool) *SpanPlanner {
+func NewSpanPlanner(
+	routingMap *routing.Map, leavingCells []routing.CellID, isAvailable func(routing.CellID) bool,
+) *SpanPlanner {
 	planner := &SpanPlanner{shares: map[routing.CellID]*cellShare{}}
 	for _, cell := range routingMap.DataCells() {
 		planner.shares[cell.ID] = &cellShare{id: cell.ID, isMoving: !isAvailable(cell.ID)}
@@ -79,7 +81,9 @@ func (p *SpanPlanner) PlanFill(id routing.CellID) (SpanMove, bool) {
 	if source.fraction <= p.evenFraction {
 		return SpanMove{}, false
 	}
-	return planMove(source, destination, min(p.evenFraction-destination.fraction, (source.fraction-destination.fraction)/2)), true
+	return planMove(
+		source, destination, min(p.evenFraction-destination.fraction, (source.fraction-destination.fraction)/2),
+	), true
 }
 
 // PlanEvacuation returns the next move out of a leaving cell, if one can start.
@@ -89,7 +93,9 @@ func (p *SpanPlanner) PlanEvacuation(id routing.CellID) (SpanMove, bool) {
 		return SpanMove{}, false
 	}
 	destination := slices.MinFunc(partners, compareShares)
-	return planMove(source, destination, max(p.evenFraction-destination.fraction, minPieceFraction*p.evenFraction)), true
+	return planMove(
+		source, destination, max(p.evenFraction-destination.fraction, minPieceFraction*p.evenFraction),
+	), true
 }
 
 func (p *SpanPlanner) listIdleCells() []*cellShare {

@@ -45,7 +45,9 @@ type initialNode struct {
 }
 
 // InitializeRegion implements cellindexv1.BootstrapServiceServer.
-func (s *Service) InitializeRegion(ctx context.Context, request *cellindexv1.InitializeRegionRequest) (*cellindexv1.InitializeRegionResponse, error) {
+func (s *Service) InitializeRegion(
+	ctx context.Context, request *cellindexv1.InitializeRegionRequest,
+) (*cellindexv1.InitializeRegionResponse, error) {
 	if err := ValidateRequest(request); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -82,7 +84,13 @@ func (s *Service) contactNodes(ctx context.Context, addresses []string) ([]initi
 		if node.connection, err = s.Pool.Get(addresses[i]); err != nil {
 			return err
 		}
-		if node.report, err = peerpb.NewNodeServiceClient(node.connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{}, grpc.WaitForReady(true)); err != nil {
+		if node.report, err = peerpb.NewNodeServiceClient(
+			node.connection,
+		).GetNodeReport(
+			ctx,
+			&peerpb.GetNodeReportRequest{},
+			grpc.WaitForReady(true),
+		); err != nil {
 			return fmt.Errorf("no node answers at %s: %s", addresses[i], status.Convert(err).Message())
 		}
 		return nil
@@ -110,7 +118,9 @@ func listReports(nodes []initialNode) []*peerpb.NodeReport {
 	return reports
 }
 
-func createCells(ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode) (*routing.Map, error) {
+func createCells(
+	ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
+) (*routing.Map, error) {
 	var plan *regionPlan
 	var err error
 	if request.BackupUrl == "" {
@@ -121,7 +131,9 @@ func createCells(ctx context.Context, request *cellindexv1.InitializeRegionReque
 	if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node initialNode) bool { return plan.replicasByNode[node.report.Name] == nil })
+	nodes = slices.DeleteFunc(
+		slices.Clone(nodes), func(node initialNode) bool { return plan.replicasByNode[node.report.Name] == nil },
+	)
 	createReplicas := func(ctx context.Context, i int) error {
 		name := nodes[i].report.Name
 		for _, replica := range plan.replicasByNode[name] {

@@ -39,11 +39,15 @@ func (n *fakeNode) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) 
 	return n.report.CloneVT(), nil
 }
 
-func (n *fakeNode) PushRoutingMap(_ context.Context, update *cellindexv1.RoutingMapUpdate) (*peerpb.PushRoutingMapResponse, error) {
+func (n *fakeNode) PushRoutingMap(
+	_ context.Context, update *cellindexv1.RoutingMapUpdate,
+) (*peerpb.PushRoutingMapResponse, error) {
 	return &peerpb.PushRoutingMapResponse{}, n.maps.Apply(update)
 }
 
-func (n *fakeNode) BootstrapReplica(_ context.Context, request *peerpb.BootstrapReplicaRequest) (*peerpb.BootstrapReplicaResponse, error) {
+func (n *fakeNode) BootstrapReplica(
+	_ context.Context, request *peerpb.BootstrapReplicaRequest,
+) (*peerpb.BootstrapReplicaResponse, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.failure == nil && n.replicas[request.Cell.CellId] == nil {
@@ -77,8 +81,15 @@ func (r *testRegion) startEmptyNode(index int, failure error) {
 	require.NoError(r.t, err)
 	r.t.Cleanup(server.Stop)
 	r.nodes[index] = &fakeNode{
-		maps: mapstore.Open(mapstore.Config{}), server: server, failure: failure,
-		report: &peerpb.NodeReport{Name: name, Rack: name, Address: name}, replicas: map[uint32]*peerpb.BootstrapReplicaRequest{},
+		maps:    mapstore.Open(mapstore.Config{}),
+		server:  server,
+		failure: failure,
+		report: &peerpb.NodeReport{
+			Name:    name,
+			Rack:    name,
+			Address: name,
+		},
+		replicas: map[uint32]*peerpb.BootstrapReplicaRequest{},
 	}
 	peerpb.RegisterNodeServiceServer(server.GRPC(), r.nodes[index])
 	cellindexv1.RegisterRoutingServiceServer(server.GRPC(), r.nodes[index].maps)

@@ -27,9 +27,11 @@ func ValidateRequest(request *cellindexv1.InitializeRegionRequest) error {
 	case request.ReplicaCount != 3 && request.ReplicaCount != 5:
 		return fmt.Errorf("replica count is %d, expected 3 or 5", request.ReplicaCount)
 	case request.ShardsPerAccount < 1 || request.ShardsPerAccount > routing.MaxShardsPerAccount:
-		return fmt.Errorf("shards per account is %d, expected 1 to %d", request.ShardsPerAccount, routing.MaxShardsPerAccount)
+		return fmt.Errorf("shards per account is %d, expected 1 to %d",
+			request.ShardsPerAccount, routing.MaxShardsPerAccount)
 	case request.GarbageGracePeriodNanoseconds < 0:
-		return fmt.Errorf("garbage grace period is %s, expected at least 0s", time.Duration(request.GarbageGracePeriodNanoseconds))
+		return fmt.Errorf("garbage grace period is %s, expected at least 0s",
+			time.Duration(request.GarbageGracePeriodNanoseconds))
 	}
 	return nil
 }
@@ -67,8 +69,14 @@ func newRegionPlan(
 		for _, node := range routingMap.CellNodes(planned.ID) {
 			members = append(members, &peerpb.Member{Node: node.Name, Rack: node.Rack, Address: node.Address})
 		}
-		order := &peerpb.BootstrapReplicaRequest{RegionId: routingMap.RegionID(), Cell: replica.NewDescriptor(planned.ID, members...), InitialEffects: effectsByCell[planned.ID]}
-		order.Cell.ProtocolVersion = order.Cell.FindCommonProtocol(func(node string) uint32 { return versionByNode[node] })
+		order := &peerpb.BootstrapReplicaRequest{
+			RegionId:       routingMap.RegionID(),
+			Cell:           replica.NewDescriptor(planned.ID, members...),
+			InitialEffects: effectsByCell[planned.ID],
+		}
+		order.Cell.ProtocolVersion = order.Cell.FindCommonProtocol(
+			func(node string) uint32 { return versionByNode[node] },
+		)
 		for _, name := range planned.Nodes {
 			plan.replicasByNode[name] = append(plan.replicasByNode[name], order)
 		}
@@ -76,11 +84,17 @@ func newRegionPlan(
 	return plan
 }
 
-func newRoutingMap(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport) (_ *routing.Map, err error) {
-	config := routing.MapConfig{Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Routes: routing.InitialRoutes(int(request.CellCount))}
+func newRoutingMap(
+	request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport,
+) (_ *routing.Map, err error) {
+	config := routing.MapConfig{
+		Version: routing.Version{ControlEpoch: 1, Sequence: 1},
+		Routes:  routing.InitialRoutes(int(request.CellCount)),
+	}
 	for i, node := range nodes {
 		if i > 0 && nodes[i-1].Name == node.Name {
-			return nil, fmt.Errorf("the nodes at %s and %s are both named %q", nodes[i-1].Address, node.Address, node.Name)
+			return nil, fmt.Errorf("the nodes at %s and %s are both named %q",
+				nodes[i-1].Address, node.Address, node.Name)
 		}
 		config.Nodes = append(config.Nodes, routing.Node{Name: node.Name, Rack: node.Rack, Address: node.Address})
 	}
@@ -101,7 +115,8 @@ func newRoutingMap(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb
 // with a fingerprint of the parameters, so a call with other parameters is refused.
 func chooseRegionID(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport) (string, error) {
 	fingerprint := sha256.New()
-	fmt.Fprintln(fingerprint, request.CellCount, request.ReplicaCount, request.ShardsPerAccount, request.GarbageGracePeriodNanoseconds)
+	fmt.Fprintln(fingerprint, request.CellCount, request.ReplicaCount, request.ShardsPerAccount,
+		request.GarbageGracePeriodNanoseconds)
 	fmt.Fprint(fingerprint, request.BackupUrl)
 	for _, node := range nodes {
 		fmt.Fprintln(fingerprint, node.Name, node.Rack, node.Address, node.ControlOnly)
@@ -112,19 +127,31 @@ func chooseRegionID(request *cellindexv1.InitializeRegionRequest, nodes []*peerp
 			return node.RegionId, nil
 		}
 		if node.RegionId != "" {
-			return "", fmt.Errorf("an interrupted init with other nodes or parameters has used %s: repeat that command, or empty the data directories", node.Name)
+			return "", fmt.Errorf(
+				"an interrupted init with other nodes or parameters has used %s: "+
+					"repeat that command, or empty the data directories",
+				node.Name,
+			)
 		}
 	}
 	return strings.ToLower(rand.Text()) + suffix, nil
 }
 
-func newInitialEffects(request *cellindexv1.InitializeRegionRequest, routingMap *routing.Map) (_ map[routing.CellID]kv.Batch, err error) {
-	effectsByCell, garbageGracePeriod := map[routing.CellID]kv.Batch{}, time.Duration(request.GarbageGracePeriodNanoseconds)
+func newInitialEffects(
+	request *cellindexv1.InitializeRegionRequest, routingMap *routing.Map,
+) (_ map[routing.CellID]kv.Batch, err error) {
+	effectsByCell, garbageGracePeriod := map[routing.CellID]kv.Batch{}, time.Duration(
+		request.GarbageGracePeriodNanoseconds,
+	)
 	for route := range routingMap.Routes() {
-		if effectsByCell[route.Cell], err = cell.InitialEffects(route.Cell, garbageGracePeriod, route.Span); err != nil {
+		if effectsByCell[route.Cell], err = cell.InitialEffects(
+			route.Cell, garbageGracePeriod, route.Span,
+		); err != nil {
 			return nil, err
 		}
 	}
-	effectsByCell[routing.ControlCell], err = control.InitialEffects(routingMap, int(request.ReplicaCount), garbageGracePeriod)
+	effectsByCell[routing.ControlCell], err = control.InitialEffects(
+		routingMap, int(request.ReplicaCount), garbageGracePeriod,
+	)
 	return effectsByCell, err
 }

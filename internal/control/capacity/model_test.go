@@ -47,7 +47,10 @@ func TestListingsCostMoreThanTheSameNumberOfGets(t *testing.T) {
 func TestSaturationNeedsSustainedUtilizationOrCallDelay(t *testing.T) {
 	reports := newReports("host-%d:1", 3)
 	reports["node-0"].Machine.Utilization, reports["node-1"].Machine.Utilization = 0.8, 0.95
-	cell := &status.Cell{Status: &cellindexv1.CellStatus{}, Leader: &peerpb.ReplicaReport{Status: &peerpb.ReplicaStatus{}}}
+	cell := &status.Cell{
+		Status: &cellindexv1.CellStatus{},
+		Leader: &peerpb.ReplicaReport{Status: &peerpb.ReplicaStatus{}},
+	}
 	for index, delay := range []time.Duration{10 * time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond} {
 		member := &cellindexv1.CellReplicaStatus{Id: uint64(index), Node: fmt.Sprint("node-", index)}
 		progress := &peerpb.MemberProgress{ReplicaId: member.Id, CallDelayNanoseconds: int64(delay)}

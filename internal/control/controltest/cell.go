@@ -69,12 +69,14 @@ func (c *cell) electLeaderLocked() {
 
 func (c *cell) canPromoteLocked(member *peerpb.Member) bool {
 	namesMember := func(permit *peerpb.Permit) bool { return slices.Contains(permit.Nodes, member.Node) }
-	return !member.IsVoter() && !c.isStoppedLocked(member) && !time.Now().Before(c.caughtUpAt) && !slices.ContainsFunc(c.descriptor.Permits, namesMember)
+	return !member.IsVoter() && !c.isStoppedLocked(member) && !time.Now().Before(c.caughtUpAt) &&
+		!slices.ContainsFunc(c.descriptor.Permits, namesMember)
 }
 
 func (c *cell) applyOrderLocked(request *peerpb.ChangeCellRequest) error {
 	if request.ControlEpoch < c.descriptor.ControlEpoch {
-		return status.Errorf(codes.PermissionDenied, "control epoch is %d, expected at least %d", request.ControlEpoch, c.descriptor.ControlEpoch)
+		return status.Errorf(codes.PermissionDenied, "control epoch is %d, expected at least %d",
+			request.ControlEpoch, c.descriptor.ControlEpoch)
 	}
 	next := c.descriptor.CloneVT()
 	next.Version, next.ControlEpoch = next.Version+1, request.ControlEpoch
@@ -128,9 +130,13 @@ func addLearner(descriptor *peerpb.CellDescriptor, change *peerpb.ChangeCellRequ
 }
 
 func removeMember(descriptor *peerpb.CellDescriptor, replicaID uint64) {
-	descriptor.Members = slices.DeleteFunc(descriptor.Members, func(member *peerpb.Member) bool { return member.ReplicaId == replicaID })
+	descriptor.Members = slices.DeleteFunc(
+		descriptor.Members, func(member *peerpb.Member) bool { return member.ReplicaId == replicaID },
+	)
 }
 
 func removePermit(descriptor *peerpb.CellDescriptor, operationID string) {
-	descriptor.Permits = slices.DeleteFunc(descriptor.Permits, func(permit *peerpb.Permit) bool { return permit.OperationId == operationID })
+	descriptor.Permits = slices.DeleteFunc(
+		descriptor.Permits, func(permit *peerpb.Permit) bool { return permit.OperationId == operationID },
+	)
 }

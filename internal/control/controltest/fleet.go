@@ -116,7 +116,12 @@ func (f *Fleet) DescribeNode(name string) NodeState {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	found := f.nodes[name]
-	return NodeState{Node: found.self, Running: found.server != nil, MapVersion: found.mapVersion, ReplicaCount: len(found.cells)}
+	return NodeState{
+		Node:         found.self,
+		Running:      found.server != nil,
+		MapVersion:   found.mapVersion,
+		ReplicaCount: len(found.cells),
+	}
 }
 
 // CellState is the true state of a cell. Its contents must not be modified.
@@ -135,7 +140,9 @@ func (f *Fleet) ListCells() (states []CellState) {
 	for _, id := range slices.Sorted(maps.Keys(f.cells)) {
 		listed := f.cells[id]
 		listed.advanceLocked()
-		states = append(states, CellState{listed.descriptor, listed.findLeaderLocked().GetNode(), listed.initialEffects})
+		states = append(
+			states, CellState{listed.descriptor, listed.findLeaderLocked().GetNode(), listed.initialEffects},
+		)
 	}
 	return states
 }

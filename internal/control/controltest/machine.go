@@ -63,7 +63,9 @@ func (n *node) getDemandLocked() float64 {
 		}
 		cores += hosted.callsPerSecond * callSeconds
 	}
-	return n.machine.ExternalUtilization + math.Pow(cores/(n.machine.CoreCount*n.machine.CoreSpeed), 1-n.machine.Concavity)
+	return n.machine.ExternalUtilization + math.Pow(
+		cores/(n.machine.CoreCount*n.machine.CoreSpeed), 1-n.machine.Concavity,
+	)
 }
 
 func (n *node) reportMachineLocked() *peerpb.MachineReport {

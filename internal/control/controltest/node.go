@@ -54,8 +54,11 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		Rack:              n.self.Rack,
 		Address:           n.self.Address,
 		RoutingMapVersion: n.encodeMapVersionLocked(),
-		Disk:              &peerpb.DiskReport{TotalBytes: config.DiskBytes, AvailableBytes: config.DiskBytes - min(config.DiskBytes, uint64(len(n.cells))*config.ReplicaBytes)},
-		Process:           &peerpb.ProcessReport{UptimeSeconds: uint64(time.Since(n.startTime).Seconds())},
+		Disk: &peerpb.DiskReport{
+			TotalBytes:     config.DiskBytes,
+			AvailableBytes: config.DiskBytes - min(config.DiskBytes, uint64(len(n.cells))*config.ReplicaBytes),
+		},
+		Process: &peerpb.ProcessReport{UptimeSeconds: uint64(time.Since(n.startTime).Seconds())},
 	}
 	report.Disk.Full, report.Machine = n.machine.IsDiskFull, n.reportMachineLocked()
 	for _, id := range slices.Sorted(maps.Keys(n.cells)) {
@@ -77,7 +80,9 @@ func (n *node) encodeMapVersionLocked() *cellindexv1.RoutingMapVersion {
 }
 
 // PushRoutingMap keeps only the version of the map.
-func (n *node) PushRoutingMap(_ context.Context, update *cellindexv1.RoutingMapUpdate) (*peerpb.PushRoutingMapResponse, error) {
+func (n *node) PushRoutingMap(
+	_ context.Context, update *cellindexv1.RoutingMapUpdate,
+) (*peerpb.PushRoutingMapResponse, error) {
 	size := update.SizeVT()
 	n.fleet.mutex.Lock()
 	defer n.fleet.mutex.Unlock()
@@ -91,13 +96,16 @@ func (n *node) PushRoutingMap(_ context.Context, update *cellindexv1.RoutingMapU
 		case 0:
 			n.mapVersion = routing.ParseVersion(delta.Version)
 		case 1:
-			return nil, status.Errorf(codes.FailedPrecondition, "delta applies to version %s, expected %s", base, n.mapVersion)
+			return nil, status.Errorf(codes.FailedPrecondition, "delta applies to version %s, expected %s",
+				base, n.mapVersion)
 		}
 	}
 	return &peerpb.PushRoutingMapResponse{Version: n.encodeMapVersionLocked()}, nil
 }
 
-func (n *node) BootstrapReplica(_ context.Context, request *peerpb.BootstrapReplicaRequest) (*peerpb.BootstrapReplicaResponse, error) {
+func (n *node) BootstrapReplica(
+	_ context.Context, request *peerpb.BootstrapReplicaRequest,
+) (*peerpb.BootstrapReplicaResponse, error) {
 	n.fleet.CreateCell(request.Cell, request.InitialEffects)
 	return &peerpb.BootstrapReplicaResponse{}, nil
 }
@@ -111,7 +119,9 @@ func (n *node) ChangeCell(_ context.Context, request *peerpb.ChangeCellRequest) 
 	}
 	target.advanceLocked()
 	if leader := target.findLeaderLocked().GetNode(); leader != n.self.Name {
-		notLeader := cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, n.self.Name+" does not lead "+target.id.String())
+		notLeader := cellindexv1.NewError(
+			cellindexv1.Error_NOT_LEADER, n.self.Name+" does not lead "+target.id.String(),
+		)
 		notLeader.Leader = leader
 		return nil, notLeader
 	}

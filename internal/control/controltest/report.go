@@ -23,7 +23,8 @@ func (c *cell) reportReplicaLocked(nodeName string) *peerpb.ReplicaReport {
 		return nil
 	}
 	report := newFollowerReport(c.descriptor, self.ReplicaId)
-	report.DiskBytes, report.Status.Term, report.Status.LeaderReplicaId = c.fleet.config.ReplicaBytes, c.term, c.leaderID
+	report.DiskBytes = c.fleet.config.ReplicaBytes
+	report.Status.Term, report.Status.LeaderReplicaId = c.term, c.leaderID
 	if report.ReplicaId != c.leaderID {
 		return report
 	}
@@ -41,9 +42,16 @@ func (c *cell) reportReplicaLocked(nodeName string) *peerpb.ReplicaReport {
 
 func newFollowerReport(descriptor *peerpb.CellDescriptor, replicaID uint64) *peerpb.ReplicaReport {
 	return &peerpb.ReplicaReport{
-		CellId: descriptor.CellId, Incarnation: descriptor.Incarnation, ReplicaId: replicaID, State: peerpb.ReplicaReport_RUNNING,
+		CellId:      descriptor.CellId,
+		Incarnation: descriptor.Incarnation,
+		ReplicaId:   replicaID,
+		State:       peerpb.ReplicaReport_RUNNING,
 		Status: &peerpb.ReplicaStatus{
-			Cell: descriptor, ReplicaId: replicaID, LastIndex: counterValue, CommitIndex: counterValue, AppliedIndex: counterValue,
+			Cell:         descriptor,
+			ReplicaId:    replicaID,
+			LastIndex:    counterValue,
+			CommitIndex:  counterValue,
+			AppliedIndex: counterValue,
 			Counters: &peerpb.ReplicaCounters{
 				CommandsProposed: counterValue, EntriesProposed: counterValue, LogSyncs: counterValue,
 				LogSyncNanoseconds: counterValue, MessagesSent: counterValue, ReadRounds: counterValue,
@@ -55,12 +63,20 @@ func newFollowerReport(descriptor *peerpb.CellDescriptor, replicaID uint64) *pee
 
 // addUsage adds what only a leader reports.
 func addUsage(report *peerpb.CellReport, callsPerSecond float64) {
-	bucket := &peerpb.BucketSize{RoutingKey: routing.MaxKey[:], Account: "account-1234567", Name: "bucket-12345678", ObjectCount: 1 << 20, RecordCount: 1 << 20}
+	bucket := &peerpb.BucketSize{
+		RoutingKey:  routing.MaxKey[:],
+		Account:     "account-1234567",
+		Name:        "bucket-12345678",
+		ObjectCount: 1 << 20,
+		RecordCount: 1 << 20,
+	}
 	report.IsLeader = true
 	report.Load = &peerpb.CellLoad{
 		ReadsPerSecond:  callsPerSecond * (1 - writeFraction),
 		WritesPerSecond: callsPerSecond * writeFraction,
-		BusiestBuckets:  slices.Repeat([]*peerpb.BucketLoad{{Bucket: bucket, ReadsPerSecond: 1, WritesPerSecond: 1}}, listedBucketCount),
+		BusiestBuckets: slices.Repeat(
+			[]*peerpb.BucketLoad{{Bucket: bucket, ReadsPerSecond: 1, WritesPerSecond: 1}}, listedBucketCount,
+		),
 	}
 	report.Contents = &peerpb.CellContents{
 		ObjectCount: recordCount, RecordCount: recordCount,

@@ -89,7 +89,8 @@ func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []st
 	for _, node := range slices.SortedStableFunc(slices.Values(nodes), compareRacks) {
 		order = append(order, node.Name)
 	}
-	if waves, blocked = index.partition(order); len(waves) == 0 {
+	waves, blocked = index.partition(order)
+	if len(waves) == 0 {
 		return nil, blocked
 	}
 	// Partitioning again, with the nodes of each wave adjacent, never adds a wave.
@@ -101,14 +102,18 @@ func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []st
 	for _, wave := range waves {
 		slices.Sort(wave)
 	}
-	slices.SortFunc(waves, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a[0], b[0])) })
+	slices.SortFunc(
+		waves, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a[0], b[0])) },
+	)
 	return index.extractCanary(waves), blocked
 }
 
 // extractCanary starts waves with the node that has the most replicas. A node without
 // data would pass whatever is wrong with the new build.
 func (x voteIndex) extractCanary(waves [][]string) [][]string {
-	canary := slices.MaxFunc(slices.Concat(waves...), func(a, b string) int { return x.dataCounts[a] - x.dataCounts[b] })
+	canary := slices.MaxFunc(
+		slices.Concat(waves...), func(a, b string) int { return x.dataCounts[a] - x.dataCounts[b] },
+	)
 	result := [][]string{{canary}}
 	for _, wave := range waves {
 		others := slices.DeleteFunc(wave, func(node string) bool { return node == canary })

@@ -81,7 +81,9 @@ func TestLayout_ReplaceCountsPlannedReplicasAgainstFreeSpace(t *testing.T) {
 	nodes := newNodes(4, 3)
 	nodes[3].FreeBytes = 150
 	members := []string{"node-0", "node-1", "node-2"}
-	layout := NewLayout(nodes, []Cell{{ID: 1, Nodes: members, SizeBytes: 100}, {ID: 2, Nodes: members, SizeBytes: 100}}, 3)
+	layout := NewLayout(
+		nodes, []Cell{{ID: 1, Nodes: members, SizeBytes: 100}, {ID: 2, Nodes: members, SizeBytes: 100}}, 3,
+	)
 
 	actual, err := layout.Replace(1, "node-0")
 	require.NoError(t, err)

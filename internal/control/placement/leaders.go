@@ -121,7 +121,9 @@ func (p *leaderPlanner) findTarget(cell *CellLeadership, loadLimit float64) (tar
 
 func (p *leaderPlanner) transferLeader(cell *CellLeadership, target string) {
 	p.workByNode[cell.Leader] -= cell.Work.Leader
-	p.ledCells[cell.Leader] = slices.DeleteFunc(p.ledCells[cell.Leader], func(led *CellLeadership) bool { return led == cell })
+	p.ledCells[cell.Leader] = slices.DeleteFunc(
+		p.ledCells[cell.Leader], func(led *CellLeadership) bool { return led == cell },
+	)
 	p.assignLeader(cell, target)
 }
 
