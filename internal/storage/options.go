@@ -43,7 +43,8 @@ func (s *Store) newOptions() *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble counts each sublevel twice.
 		CompactionConcurrencyRange:  func() (usual, withBacklog int) { return 1, 2 },
-		LBaseMaxBytes:               128 << 20,
+		// Each compaction of L0 rewrites the base level, so small memtables need a small one.
+		LBaseMaxBytes: min(16*int64(s.memtableSize), 128<<20),
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
 			FlushEnd: func(info pebble.FlushInfo) {

@@ -22,8 +22,8 @@ const (
 )
 
 // warmup brings the tables with which a node starts into the page cache, which is
-// empty after a power loss. It skips a store that does not fit, because fetching
-// more than the requested block of such a store would only waste bandwidth.
+// empty after a power loss. It does nothing unless all stores fit: calls then keep
+// needing the disk, and fetching more than they request would only delay them.
 type warmup struct {
 	fs vfs.FS
 
@@ -47,9 +47,13 @@ func (w *warmup) addStore(directory string) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if storeSize <= w.remainingSize {
-		w.remainingSize -= storeSize
-		maps.Copy(w.tables, tables)
+	w.remainingSize -= storeSize
+	maps.Copy(w.tables, tables)
+	if w.remainingSize < 0 {
+		for _, table := range w.tables {
+			table.cancelFetches()
+		}
+		clear(w.tables)
 	}
 }
 
@@ -93,6 +97,12 @@ type coldTable struct {
 
 func newColdTable(path string, size int64) *coldTable {
 	return &coldTable{path: path, isFetched: make([]atomic.Bool, (size+warmupChunkSize-1)/warmupChunkSize)}
+}
+
+func (t *coldTable) cancelFetches() {
+	for chunk := range t.isFetched {
+		t.isFetched[chunk].Store(true)
+	}
 }
 
 func (t *coldTable) prepareRead(file vfs.File, offset int64) {
