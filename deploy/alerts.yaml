@@ -1,31 +1,103 @@
-# Prometheus alert rules for nodes that are scraped as the job "cellindex".
-# docs/runbook.md says what to do about each alert.
+# Prometheus alert rules for the jobs of prometheus.yaml. docs/runbook.md says what to do about each alert.
 groups:
-  - name: cellindex
+  # These follow the problems of "cellindex status". The label "subject" names the cell, node, rack or account.
+  - name: cellindex-region
+    interval: 5s
     rules:
-      # The first term remembers a cell whose nodes are all down and so report nothing.
-      - alert: CellindexCellUnavailable
+      # A node that is cut off sees every cell as down, so only those that reach the most nodes count.
+      - record: cellindex:problem
         expr: |
-          max by (job, cell) (
-            (last_over_time(cellindex_replica_running{cell!="control"}[1h]) and on (job, instance) up == 0)
-            or cellindex_replica_running{cell!="control"}
-          ) unless on (job, cell) cellindex_replica_leading == 1
+          max without (instance) (
+            cellindex_region_problem and on (job, instance) (
+              cellindex_region_reachable_nodes
+                == ignoring (instance) group_left () max without (instance) (cellindex_region_reachable_nodes)))
+      - alert: CellindexRegionNotObserved
+        expr: absent(cellindex_region_health)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No target of the job cellindex-region answers, so the state of the region is unknown."
+      - alert: CellindexCellUnavailable
+        expr: cellindex:problem{code=~"cell_unavailable|span_disputed"}
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Calls to buckets of {{ $labels.subject }} fail."
+      - alert: CellindexCellRefusesWrites
+        expr: cellindex:problem{code="cell_refuses_writes"}
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.subject }} refuses writes, because its majority depends on a full disk."
+      - alert: CellindexCallsFailing
+        expr: cellindex:problem{code="calls_failing"}
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.cell }} has no leader, so calls to its buckets fail."
+          summary: "Over 1% of the calls to {{ $labels.subject }} fail."
+      - alert: CellindexCallsSlow
+        expr: cellindex:problem{code="calls_slow"}
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The median GET or PUT of {{ $labels.subject }} takes over 100 ms."
+      - alert: CellindexAccountOverloading
+        expr: cellindex:problem{code="account_overloading"}
+        for: 5s
+        labels: {severity: ticket}
+        annotations:
+          summary: "Account {{ $labels.subject }} overloads a cell, and its calls are refused."
+      - alert: CellindexUnreachableByClients
+        expr: cellindex:problem{code=~"rack_unreachable_by_clients|node_unreachable_by_clients"}
+        for: 0s
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clients cannot reach {{ $labels.subject }}, although other nodes can."
+      - alert: CellindexAddressMismatch
+        expr: cellindex:problem{code="node_address_mismatch"}
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} advertises an address that the region has not accepted."
+      - alert: CellindexNodeSlow
+        expr: cellindex:problem{code="node_slow"}
+        for: 10s
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} is much slower than its peers."
+      - alert: CellindexDiskFull
+        expr: cellindex:problem{code="disk_full"}
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.subject }} has less free space than its disk reserve."
+      - alert: CellindexBackupLagging
+        expr: cellindex:problem{code="backup_lagging"}
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The backup of {{ $labels.subject }} is over a minute behind."
+      - alert: CellindexRackDown
+        expr: cellindex:problem{code="rack_unreachable"}
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No node of {{ $labels.subject }} answers."
+      - alert: CellindexNodeDown
+        expr: cellindex:problem{code="node_unreachable"}
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} does not answer."
       - alert: CellindexControlCellUnavailable
-        expr: absent(cellindex_replica_leading{cell="control"} == 1)
+        expr: cellindex:problem{code="control_unavailable"}
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "The control cell has no leader. Calls succeed, but nothing is repaired."
-      - alert: CellindexNodeDown
-        expr: up{job="cellindex"} == 0
-        for: 5m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} does not answer."
+
+  - name: cellindex-processes
+    rules:
       - alert: CellindexReplicaNotRunning
         expr: cellindex_replica_running == 0
         for: 10m
@@ -44,33 +116,27 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has less than 20% of its disk free."
-      - alert: CellindexDiskFull
-        expr: cellindex_node_disk_full == 1
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.instance }} has less free space than its disk reserve."
       - alert: CellindexSlowDisk
         expr: sum by (instance) (rate(cellindex_replica_log_sync_seconds_total[5m])) / sum by (instance) (rate(cellindex_replica_log_syncs_total[5m])) > 0.02
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "Log syncs on {{ $labels.instance }} take over 20 ms on average."
-      - alert: CellindexOverloaded
-        expr: rate(cellindex_cell_refused_calls_total[5m]) > 1
-        for: 5m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.cell }} refuses calls because of overload."
       - alert: CellindexGarbageNotCollected
-        expr: cellindex_cell_oldest_garbage_age_seconds > 86400
+        expr: cellindex_cell_oldest_garbage_age_seconds - cellindex_cell_garbage_delay_seconds > 86400
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.cell }} holds garbage records that are over a day old."
+          summary: "{{ $labels.cell }} holds garbage records that have been due for over a day."
       - alert: CellindexCertificateExpiring
         expr: cellindex_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+      - alert: CellindexAuthorityExpiring
+        expr: min(cellindex_authority_expiry_timestamp_seconds) - time() < 90 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate authority expires within 90 days, which would stop every cell at once."

@@ -3,20 +3,15 @@ rule_files: [alerts.yaml]
 tests:
   - interval: 1m
     input_series:
-      # cell-001 has a leader, cell-002 has none, and every node of cell-003 is down.
-      - {series: 'up{job="cellindex", instance="a"}', values: 1x20}
-      - {series: 'up{job="cellindex", instance="b"}', values: 1 0x19}
-      - {series: 'cellindex_replica_running{job="cellindex", instance="a", cell="cell-001"}', values: 1x20}
-      - {series: 'cellindex_replica_leading{job="cellindex", instance="a", cell="cell-001"}', values: 1x20}
-      - {series: 'cellindex_replica_running{job="cellindex", instance="a", cell="cell-002"}', values: 1x20}
-      - {series: 'cellindex_replica_leading{job="cellindex", instance="a", cell="cell-002"}', values: 0x20}
-      - {series: 'cellindex_replica_running{job="cellindex", instance="b", cell="cell-003"}', values: 1 stale}
-      - {series: 'cellindex_replica_leading{job="cellindex", instance="b", cell="cell-003"}', values: 1 stale}
+      # Only cell-002 is down. b is cut off from the other nodes, so it also reports cell-001.
+      - {series: 'cellindex_region_reachable_nodes{job="region", instance="a"}', values: 8x5}
+      - {series: 'cellindex_region_reachable_nodes{job="region", instance="b"}', values: 1x5}
+      - {series: 'cellindex_region_problem{job="region", instance="a", code="cell_unavailable", subject="cell-002"}', values: 1x5}
+      - {series: 'cellindex_region_problem{job="region", instance="b", code="cell_unavailable", subject="cell-001"}', values: 1x5}
+      - {series: 'cellindex_region_problem{job="region", instance="b", code="cell_unavailable", subject="cell-002"}', values: 1x5}
     alert_rule_test:
-      - eval_time: 15m
+      - eval_time: 3m
         alertname: CellindexCellUnavailable
         exp_alerts:
-          - exp_labels: {severity: page, job: cellindex, cell: cell-002}
-            exp_annotations: {summary: "cell-002 has no leader, so calls to its buckets fail."}
-          - exp_labels: {severity: page, job: cellindex, cell: cell-003}
-            exp_annotations: {summary: "cell-003 has no leader, so calls to its buckets fail."}
+          - exp_labels: {severity: page, job: region, code: cell_unavailable, subject: cell-002}
+            exp_annotations: {summary: "Calls to buckets of cell-002 fail."}

@@ -25,6 +25,7 @@ func (c *Cell) Report() *peerpb.CellReport {
 	if leader == nil {
 		return report
 	}
+	report.RefusesWrites = c.config.IsDiskFull()
 	report.IsLeader, report.Load, report.Contents = true, leader.load.latest.Load(), leader.contents.Load()
 	leader.retention.addToReport(report, c.config.WallClock())
 	leader.applied.Load().AddToReport(report)

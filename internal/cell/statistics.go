@@ -31,7 +31,7 @@ func (l *Leader) runStatistics() {
 		calls := callCounts{reads: current.reads - previous.reads, writes: current.writes - previous.writes}
 		err := l.measureLoad(calls, now.Sub(previousTime))
 		previousTime, previous = now, current
-		if scanTime := time.Now(); err == nil && !scanTime.Before(nextScanTime) {
+		if scanTime := time.Now(); err == nil && (!scanTime.Before(nextScanTime) || !l.hasCurrentContents()) {
 			err = l.scanContents()
 			nextScanTime = scanTime.Add(scanPauseFactor * time.Since(scanTime))
 		}
@@ -79,8 +79,13 @@ func (l *Leader) measureLoad(calls callCounts, interval time.Duration) error {
 	return nil
 }
 
+func (l *Leader) hasCurrentContents() bool {
+	return l.contents.Load().CoversRoutes(l.applied.Load().ListOwnedRoutes())
+}
+
 func (l *Leader) scanContents() error {
-	contents, state := &peerpb.CellContents{}, l.applied.Load()
+	state := l.applied.Load()
+	contents := &peerpb.CellContents{Routes: state.ListOwnedRoutes()}
 	for _, record := range state.Records {
 		if record.Cell != state.Cell {
 			continue

@@ -2,7 +2,7 @@ package cli
 
 import (
 	"fmt"
-	"slices"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,13 +13,19 @@ import (
 
 func newAccountLocateCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
-		Use:   "locate ACCOUNT",
-		Short: "Show the cells that serve an account, and their health",
+		Use:   "locate ACCOUNT[/BUCKET]",
+		Short: "Show the cells that serve an account, their latency and their problems",
 		Long: `Show every cell that holds, or would receive, a bucket of ACCOUNT, including the
-cells of moved buckets. It works while the control cell or those cells are down.`,
+cells of moved buckets: their health, the latency and failures that their clients
+report, the problems that affect them, and the account's rate limits. It works
+while the control cell or those cells are down.`,
 		Example: "  cellindex account locate acme",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			account, bucket, err := parseAccountOrBucket(arguments[0])
+			if err != nil {
+				return err
+			}
 			regionClient, err := env.newClient(command.Context())
 			if err != nil {
 				return err
@@ -29,21 +35,31 @@ cells of moved buckets. It works while the control cell or those cells are down.
 			if err != nil {
 				return err
 			}
-			routingMap, servesAccount := regionClient.Map(), map[string]bool{}
-			for _, span := range routingMap.Hasher().AccountSpans(arguments[0]) {
-				for route := range routingMap.RoutesIn(span) {
-					servesAccount[route.Cell.String()] = true
-				}
-			}
-			result := &cellindexv1.AccountLocation{
-				Cells: slices.DeleteFunc(region.Cells, func(cell *cellindexv1.CellStatus) bool { return !servesAccount[cell.Id] }),
-			}
-			rows := table{{"CELL", "HEALTH", "HEALTHY VOTERS", "LEADER", "VOTERS"}}
-			for _, cell := range result.Cells {
-				rows.addRow(cell.Id, status.FormatHealth(cell.Health),
-					fmt.Sprintf("%d of %d", cell.HealthyVoterCount, len(cell.Voters)), cell.Leader, strings.Join(cell.Voters, ","))
-			}
-			return printResult(env, result, rows.print)
+			location := status.LocateAccount(regionClient.Map(), region, account, bucket)
+			return printResult(env, location, func(output io.Writer) error { return printLocation(output, location) })
 		},
 	}
+}
+
+func parseAccountOrBucket(argument string) (account, bucket string, err error) {
+	account, bucket, hasBucket := strings.Cut(argument, "/")
+	if account == "" || hasBucket && bucket == "" {
+		return "", "", newUsageError("the argument", argument, "ACCOUNT or ACCOUNT/BUCKET")
+	}
+	return account, bucket, nil
+}
+
+func printLocation(output io.Writer, location *cellindexv1.AccountLocation) error {
+	cells := table{{"CELL", "HEALTH", "HEALTHY VOTERS", "LEADER", "VOTERS"}}
+	calls := table{{"CELL", "METHOD", "CALLS/S", "P50", "P99", "FAILED"}}
+	for _, cell := range location.Cells {
+		cells.addRow(cell.Id, status.FormatHealth(cell.Health),
+			fmt.Sprintf("%d of %d", cell.HealthyVoterCount, len(cell.Voters)), cell.Leader, strings.Join(cell.Voters, ","))
+		for _, summary := range cell.Calls {
+			text := status.FormatCalls(summary)
+			calls.addRow(cell.Id, summary.Method, text.Rate, text.P50, text.P99, text.Failures)
+		}
+	}
+	return printSections(output,
+		omitEmptyTables(cells, tabulateProblems(location.Problems, false), calls, tabulateRateLimits(location.RateLimits)))
 }

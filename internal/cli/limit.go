@@ -54,9 +54,9 @@ Each cell counts separately: a bucket is in one cell, and an account in those th
 }
 
 func setRateLimit(ctx context.Context, env *environment, scope string, callsPerSecond uint32) error {
-	account, bucket, hasBucket := strings.Cut(scope, "/")
-	if account == "" || hasBucket && bucket == "" {
-		return newUsageError("the argument", scope, "ACCOUNT or ACCOUNT/BUCKET")
+	account, bucket, err := parseAccountOrBucket(scope)
+	if err != nil {
+		return err
 	}
 	return env.withControl(ctx, func(control *controlConnection) error {
 		limit := &cellindexv1.RateLimit{Account: account, Bucket: bucket, CallsPerSecond: callsPerSecond}

@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -93,7 +93,7 @@ func (o *operationOptions) runOperation(ctx context.Context, env *environment, r
 				if operation, err = fetchOperation(ctx, control, request.Id); err != nil {
 					return "", false, err
 				}
-				return describeProgress(operation), operation.State == cellindexv1.Operation_SUCCEEDED, nil
+				return status.DescribeOperation(operation).Detail, operation.State == cellindexv1.Operation_SUCCEEDED, nil
 			})
 			if err != nil {
 				return err
@@ -118,26 +118,14 @@ func fetchOperation(ctx context.Context, control *controlConnection, id string) 
 	return nil, fmt.Errorf("the control cell no longer lists %s", id)
 }
 
-func describeProgress(operation *cellindexv1.Operation) string {
-	switch {
-	case operation.State == cellindexv1.Operation_PLANNED:
-		return "safe; nothing was changed"
-	case operation.Kind != cellindexv1.Operation_MAINTENANCE:
-		return strings.Join(append([]string{fmt.Sprintf("%d of %d done", operation.DoneCount, operation.TotalCount)}, operation.Obstacles...), "; ")
-	case operation.State == cellindexv1.Operation_RUNNING:
-		return "nodes may be stopped"
-	}
-	return "released"
+func buildOperationTable(operations ...*cellindexv1.Operation) table {
+	return tabulateActivities(&cellindexv1.ListOperationsResponse{Operations: operations})
 }
 
-func buildOperationTable(operations ...*cellindexv1.Operation) table {
-	rows := table{{"OPERATION", "STATE", "PROGRESS", "SUBJECTS"}}
-	for _, operation := range operations {
-		subjects := strings.Join(slices.Concat(operation.Nodes, operation.Cells), " ")
-		if operation.Bucket != "" {
-			subjects += " for " + operation.Account + "/" + operation.Bucket
-		}
-		rows.addRow(operation.Id, status.FormatEnum(operation.State), describeProgress(operation), subjects)
+func tabulateActivities(response *cellindexv1.ListOperationsResponse) table {
+	rows := table{{"OPERATION", "STATE", "PROGRESS", "SUBJECTS", "STARTED"}}
+	for _, activity := range status.ListActivities(response) {
+		rows.addRow(activity.ID, activity.State, activity.Detail, activity.Subject, humanize.Time(activity.StartTime))
 	}
 	return rows
 }
@@ -203,7 +191,7 @@ empty are deleted.`,
 func newOperationListCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
-		Short:   "List running and recent drains, removals, reservations and cell changes",
+		Short:   "List running and recent drains, removals, reservations, cell changes, moves and repairs",
 		Example: "  cellindex operation list",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -214,7 +202,7 @@ func newOperationListCommand(env *environment) *cobra.Command {
 				}
 				return printResult(env, response, func(output io.Writer) error {
 					fmt.Fprintf(output, "%s %d cells await repair.\n\n", describeAutomation(response.Automation), response.PendingRepairCount)
-					return buildOperationTable(response.Operations...).print(output)
+					return tabulateActivities(response).print(output)
 				})
 			})
 		},

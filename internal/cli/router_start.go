@@ -8,9 +8,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/client/clientmetrics"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/router"
+	"github.com/vokara/cellindex/internal/rpc/processmetrics"
 )
 
 func newRouterStartCommand(env *environment) *cobra.Command {
@@ -29,7 +31,8 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			}
 			go resources.TuneGarbageCollector(command.Context())
 			config := env.clientConfig()
-			config.MapCacheFile = mapCacheFile
+			callMetrics := clientmetrics.NewCollector()
+			config.MapCacheFile, config.ObserveCall = mapCacheFile, callMetrics.ObserveCall
 			region := connectWithRetries(command.Context(), config)
 			if region == nil {
 				return nil
@@ -40,7 +43,12 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 				return err
 			}
 			env.logger.Info("router is serving", "address", listener.Addr().String())
-			return router.Serve(command.Context(), listener, router.Config{Execute: region.Do, Credentials: env.credentials, Logger: env.logger})
+			return router.Serve(command.Context(), listener, router.Config{
+				Execute:     region.Do,
+				Credentials: env.credentials,
+				Logger:      env.logger,
+				Metrics:     processmetrics.NewHandler(getBuildVersion(), env.credentials, callMetrics),
+			})
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:7000", "`HOST:PORT` to serve on")

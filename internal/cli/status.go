@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,12 +17,8 @@ import (
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
-const (
-	// Without --all, the output has at most maxProblemsPerCode problems of a
-	// kind, and lists cells and nodes only up to maxDefaultRowCount.
-	maxProblemsPerCode = 5
-	maxDefaultRowCount = 16
-)
+// Without --all, the output lists cells and nodes only up to maxDefaultRowCount.
+const maxDefaultRowCount = 16
 
 func newStatusCommand(env *environment) *cobra.Command {
 	var showAll bool
@@ -48,10 +45,9 @@ obtains a status; scripts should read "health" from the JSON output.`,
 
 func printStatus(output io.Writer, region *cellindexv1.RegionStatus, showAll bool) error {
 	sections := []table{{{formatHeadline(region)}}}
-	if len(region.Problems) > 0 {
-		sections = append(sections, tabulateProblems(region.Problems, showAll))
-	}
+	sections = append(sections, omitEmptyTables(tabulateProblems(region.Problems, showAll))...)
 	sections = append(sections, tabulateSummary(region))
+	sections = append(sections, omitEmptyTables(tabulateCalls(region.Calls), tabulateRateLimits(region.RateLimits))...)
 	if showAll || max(len(region.Cells), len(region.Nodes)) <= maxDefaultRowCount {
 		sections = append(sections, tabulateCells(region), tabulateNodes(region.Nodes))
 	} else {
@@ -67,24 +63,36 @@ func formatHeadline(region *cellindexv1.RegionStatus) string {
 	if region.AffectedAccountFraction > 0 {
 		headline += fmt.Sprintf(", about %.1f%% of accounts are affected", 100*region.AffectedAccountFraction)
 	}
+	if calls := status.FindCalls(region.Calls, status.AllMethods); calls.GetFailedCallsPerSecond() > 0 {
+		headline += fmt.Sprintf(", %.2f%% of calls fail (%s)",
+			100*calls.FailedCallsPerSecond/calls.CallsPerSecond, calls.MainFailureReason)
+	}
 	return headline
 }
 
 func tabulateProblems(problems []*cellindexv1.Problem, showAll bool) table {
 	rows := table{{"PROBLEM", "SUBJECT", "DETAIL"}}
-	totalCounts, seenCounts := map[string]int{}, map[string]int{}
-	for _, problem := range problems {
-		totalCounts[problem.Code]++
+	if !showAll {
+		problems = status.AbridgeProblems(problems)
 	}
 	for _, problem := range problems {
-		seenCounts[problem.Code]++
-		if showAll || seenCounts[problem.Code] <= maxProblemsPerCode {
-			rows.addRow(problem.Code, problem.Subject, problem.Message)
-		} else if seenCounts[problem.Code] == maxProblemsPerCode+1 {
-			rows.addRow(problem.Code, "...", fmt.Sprintf("and %d more", totalCounts[problem.Code]-maxProblemsPerCode))
-		}
+		rows.addRow(problem.Code, problem.Subject, problem.Message)
 	}
 	return rows
+}
+
+func tabulateCalls(summaries []*cellindexv1.CallSummary) table {
+	rows := table{{"AS CLIENTS SEE IT", "CALLS/S", "P50", "P99", "FAILED"}}
+	for _, summary := range summaries {
+		calls := status.FormatCalls(summary)
+		rows.addRow(summary.Method, calls.Rate, calls.P50, calls.P99, calls.Failures)
+	}
+	return rows
+}
+
+// omitEmptyTables returns the tables that have more than a header.
+func omitEmptyTables(tables ...table) []table {
+	return slices.DeleteFunc(tables, func(rows table) bool { return len(rows) <= 1 })
 }
 
 func tabulateSummary(region *cellindexv1.RegionStatus) table {
@@ -111,14 +119,16 @@ func formatFailureImpact(impact *cellindexv1.FailureImpact) string {
 }
 
 func tabulateCells(region *cellindexv1.RegionStatus) table {
-	rows := table{{"CELL", "HEALTH", "LEADER", "SIZE", "CALLS/S", "REPLICAS"}}
+	rows := table{{"CELL", "HEALTH", "LEADER", "SIZE", "CALLS/S", "P50", "P99", "FAILED", "REPLICAS"}}
 	for _, cell := range append([]*cellindexv1.CellStatus{region.Control}, region.Cells...) {
 		var replicas []string
 		for _, replica := range cell.GetReplicas() {
 			replicas = append(replicas, formatReplica(replica))
 		}
-		rows.addRow(cell.GetId(), status.FormatHealth(cell.GetHealth()), cmp.Or(cell.GetLeader(), "-"), humanize.IBytes(cell.GetDiskBytes()),
-			strconv.Itoa(int(cell.GetCallsPerSecond())), strings.Join(replicas, ", "))
+		calls := status.FormatCalls(status.FindCalls(cell.GetCalls(), status.AllMethods))
+		rows.addRow(cell.GetId(), status.FormatHealth(cell.GetHealth()), cmp.Or(cell.GetLeader(), "-"),
+			humanize.IBytes(cell.GetDiskBytes()), strconv.Itoa(int(cell.GetCallsPerSecond())),
+			calls.P50, calls.P99, calls.Failures, strings.Join(replicas, ", "))
 	}
 	return rows
 }
@@ -141,7 +151,11 @@ func tabulateNodes(nodes []*cellindexv1.NodeStatus) table {
 			diskFree, unflushed = humanize.IBytes(node.DiskAvailableBytes), humanize.IBytes(node.UnflushedBytes)
 			uptime = (time.Duration(node.UptimeSeconds) * time.Second).String()
 		}
-		rows.addRow(node.Name, node.Rack, node.Address, fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount), diskFree, unflushed, uptime)
+		replicas := fmt.Sprint(node.ReplicaCount)
+		if node.Drained {
+			replicas = "drained, safe to stop"
+		}
+		rows.addRow(node.Name, node.Rack, node.Address, replicas, fmt.Sprint(node.LeaderCount), diskFree, unflushed, uptime)
 	}
 	return rows
 }

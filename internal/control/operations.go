@@ -108,6 +108,7 @@ func (c *Controller) loadSnapshot() (snapshot, error) {
 // describeOperations adds the observed progress to the stored operations.
 func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
 	response := &cellindexv1.ListOperationsResponse{Automation: describeAutomation(l.state), PendingRepairCount: uint32(l.replacer.pendingRepairCount)}
+	response.Moves, response.Repairs = l.state.Moves, l.replacer.repairs.copyRepairs()
 	for _, stored := range l.state.Operations {
 		operation := stored.CloneVT()
 		response.Operations = append(response.Operations, operation)

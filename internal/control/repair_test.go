@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
@@ -122,5 +123,23 @@ func TestLeadersAreSpreadAgainAfterRestart(t *testing.T) {
 		time.Sleep(settleDuration)
 		require.Equal(t, expected, r.Statistics().TransferCount)
 		require.Zero(t, r.Statistics().CopyCount)
+	})
+}
+
+func TestOperationListShowsStuckAndEndedRepairs(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 3, rackCount: 3, cellCount: 1}, func(_ *testing.T, r *testRegion) {
+		node := r.ListNodeNames("rack-1")[0]
+		waitForState := func(expected string) {
+			r.waitUntil("the repair is "+expected, func() bool {
+				response, _ := r.controller.ListOperations(r.t.Context(), nil)
+				return slices.ContainsFunc(status.ListActivities(response), func(activity status.Activity) bool {
+					return activity.Subject == "cell-001 on "+node && activity.State == expected
+				})
+			})
+		}
+		r.StopNodes(node)
+		waitForState("stuck")
+		r.startNodes(node)
+		waitForState("canceled")
 	})
 }

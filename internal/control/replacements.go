@@ -31,6 +31,7 @@ type replacer struct {
 	*region
 	blockReasons       blockReasons
 	pendingRepairCount int
+	repairs            repairHistory
 	overloadedNodes    conditionTimer[string]
 	movedCells         backoff[routing.CellID]
 }
@@ -53,6 +54,7 @@ type replacementRound struct {
 func (r *replacer) replaceReplicas(ctx context.Context) error {
 	round := &replacementRound{region: r.region, reserved: r.listReservations(), planner: r.newPlanner(), budget: r.newCopyBudget()}
 	pending := r.listPendingReplacements(round.reserved)
+	r.repairs.recordPending(pending, r.findCell)
 	r.blockReasons, r.pendingRepairCount = blockReasons{}, 0
 	for _, next := range pending {
 		if next.isRepair() {
@@ -71,6 +73,7 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 		if err := round.startReplacement(next); err != nil {
 			node := next.old.GetNode()
 			r.blockReasons[node] = append(r.blockReasons[node], err.Error())
+			r.repairs.recordWait(next, err.Error())
 			blockedCount++
 		}
 	}

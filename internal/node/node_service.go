@@ -23,6 +23,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 		Name:              n.self.Name,
 		Rack:              n.self.Rack,
 		Address:           n.self.Address,
+		HttpAddress:       n.getHTTPAddress(),
 		RegionId:          n.directory.RegionID(),
 		ControlOnly:       n.config.ControlOnly,
 		RoutingMapVersion: n.getMapVersion(),
@@ -58,8 +59,14 @@ type nodeService struct {
 	node *Node
 }
 
-func (s *nodeService) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*peerpb.NodeReport, error) {
-	return s.node.Report(), nil
+func (s *nodeService) GetNodeReport(
+	_ context.Context, request *peerpb.GetNodeReportRequest,
+) (*peerpb.NodeReport, error) {
+	report := s.node.Report()
+	if request.IncludeCalls {
+		report.Calls = s.node.callStats.Report()
+	}
+	return report, nil
 }
 
 func (s *nodeService) PushRoutingMap(ctx context.Context, update *cellindexv1.RoutingMapUpdate) (*peerpb.PushRoutingMapResponse, error) {

@@ -46,6 +46,8 @@ type Config struct {
 	// Credentials is nil for plaintext.
 	Credentials *security.Credentials
 	Logger      *slog.Logger
+	// Metrics, if set, serves /metrics.
+	Metrics http.Handler
 }
 
 type router struct {
@@ -92,6 +94,9 @@ func newRouter(address net.Addr, config Config) *router {
 
 	registerConnect(connectMux{r.mux, &r.grpc.Limiter.Index}, service)
 	r.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	if config.Metrics != nil {
+		r.mux.Handle("GET /metrics", config.Metrics)
+	}
 	r.http = &http.Server{
 		Handler:           r,
 		ReadHeaderTimeout: headerTimeout,

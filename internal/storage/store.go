@@ -41,6 +41,8 @@ type Store struct {
 	lastFlush      <-chan struct{}
 	ingestions     ingestionOrder
 	staging        staging
+
+	latestStats atomic.Pointer[Stats]
 }
 
 // storeState describes the contents of the database. It is immutable, and is

@@ -23,10 +23,14 @@ func (r *secureRegion) testMetrics(t *testing.T) {
 		}
 		return strings.Contains(exported, `cellindex_cell_buckets{cell="cell-001"}`)
 	})
+	_, regionMetrics := r.fetchPage(t, r.node, security.RoleViewer, "/region/metrics")
 	rules, err := os.ReadFile("../../deploy/alerts.yaml")
 	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`cellindex_\w+`).FindAllString(string(rules), -1) {
-		require.Contains(t, exported, "# TYPE "+name+" ")
+		// The incident tests cover the metric that a healthy region lacks.
+		if name != "cellindex_region_problem" {
+			require.Contains(t, exported+regionMetrics, "# TYPE "+name+" ")
+		}
 	}
 	require.NotContains(t, exported, "acme")
 	problems, err := promlint.New(strings.NewReader(exported)).Lint()

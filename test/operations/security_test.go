@@ -67,7 +67,9 @@ func listExpectedRoles(method protoreflect.MethodDescriptor) []security.Role {
 		return security.Roles
 	case service.Name() == "IndexService" || service.Name() == "BulkService":
 		return []security.Role{security.RoleNode, security.RoleFrontend, security.RoleOperator}
-	case slices.Contains([]protoreflect.Name{"GetStatus", "ListOperations", "PlanMaintenance", "GetMove", "ListMoves"}, method.Name()):
+	case slices.Contains([]protoreflect.Name{
+		"GetStatus", "ListOperations", "PlanMaintenance", "GetMove", "ListMoves", "GetBackupStatus",
+	}, method.Name()):
 		return []security.Role{security.RoleNode, security.RoleOperator, security.RoleViewer}
 	}
 	return []security.Role{security.RoleOperator}
@@ -134,6 +136,7 @@ func (r *secureRegion) testHTTPRoles(t *testing.T) {
 	observers := []security.Role{security.RoleNode, security.RoleOperator, security.RoleViewer}
 	for path, expectedRoles := range map[string][]security.Role{
 		"/healthz": everyone, "/readyz": everyone, "/metrics": observers, "/": observers, "/debug/pprof/heap": {security.RoleOperator},
+		"/region/metrics": observers, "/region/targets": observers, "/?lookup=acme": observers,
 	} {
 		for _, role := range everyone {
 			statusCode, _ := r.fetchPage(t, r.node, role, path)

@@ -814,8 +814,12 @@ type ListOperationsResponse struct {
 	Automation *Automation  `protobuf:"bytes,2,opt,name=automation,proto3" json:"automation,omitempty"`
 	// Replicas that automatic repair has yet to replace.
 	PendingRepairCount uint32 `protobuf:"varint,3,opt,name=pending_repair_count,json=pendingRepairCount,proto3" json:"pending_repair_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in ListMovesResponse.
+	Moves []*Move `protobuf:"bytes,20,rep,name=moves,proto3" json:"moves,omitempty"`
+	// Those that the present leader of the control cell has observed, oldest first.
+	Repairs       []*Repair `protobuf:"bytes,21,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListOperationsResponse) Reset() {
@@ -869,6 +873,108 @@ func (x *ListOperationsResponse) GetPendingRepairCount() uint32 {
 	return 0
 }
 
+func (x *ListOperationsResponse) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *ListOperationsResponse) GetRepairs() []*Repair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
+// Repair is the automatic replacement of one failed replica.
+type Repair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Empty if the cell has too few members.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// CANCELED if the replica returned first.
+	State Operation_State `protobuf:"varint,3,opt,name=state,proto3,enum=cellindex.v1.Operation_State" json:"state,omitempty"`
+	// Why a running repair cannot proceed.
+	WaitReason    string                 `protobuf:"bytes,4,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Repair) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *Repair) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Repair) GetState() Operation_State {
+	if x != nil {
+		return x.State
+	}
+	return Operation_STATE_UNSPECIFIED
+}
+
+func (x *Repair) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
+func (x *Repair) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *Repair) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
 type PlanMaintenanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -877,7 +983,7 @@ type PlanMaintenanceRequest struct {
 
 func (x *PlanMaintenanceRequest) Reset() {
 	*x = PlanMaintenanceRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +995,7 @@ func (x *PlanMaintenanceRequest) String() string {
 func (*PlanMaintenanceRequest) ProtoMessage() {}
 
 func (x *PlanMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1008,7 @@ func (x *PlanMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*PlanMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type MaintenancePlan struct {
@@ -915,7 +1021,7 @@ type MaintenancePlan struct {
 
 func (x *MaintenancePlan) Reset() {
 	*x = MaintenancePlan{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1033,7 @@ func (x *MaintenancePlan) String() string {
 func (*MaintenancePlan) ProtoMessage() {}
 
 func (x *MaintenancePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1046,7 @@ func (x *MaintenancePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenancePlan.ProtoReflect.Descriptor instead.
 func (*MaintenancePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MaintenancePlan) GetWaves() []*NodeSelector {
@@ -968,7 +1074,7 @@ type Automation struct {
 
 func (x *Automation) Reset() {
 	*x = Automation{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1086,7 @@ func (x *Automation) String() string {
 func (*Automation) ProtoMessage() {}
 
 func (x *Automation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1099,7 @@ func (x *Automation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Automation.ProtoReflect.Descriptor instead.
 func (*Automation) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Automation) GetPaused() bool {
@@ -1045,7 +1151,7 @@ type RateLimit struct {
 
 func (x *RateLimit) Reset() {
 	*x = RateLimit{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1163,7 @@ func (x *RateLimit) String() string {
 func (*RateLimit) ProtoMessage() {}
 
 func (x *RateLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1176,7 @@ func (x *RateLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateLimit.ProtoReflect.Descriptor instead.
 func (*RateLimit) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RateLimit) GetAccount() string {
@@ -1104,7 +1210,7 @@ type RateLimits struct {
 
 func (x *RateLimits) Reset() {
 	*x = RateLimits{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1222,7 @@ func (x *RateLimits) String() string {
 func (*RateLimits) ProtoMessage() {}
 
 func (x *RateLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1235,7 @@ func (x *RateLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateLimits.ProtoReflect.Descriptor instead.
 func (*RateLimits) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RateLimits) GetLimits() []*RateLimit {
@@ -1152,7 +1258,7 @@ type RecreateCellRequest struct {
 
 func (x *RecreateCellRequest) Reset() {
 	*x = RecreateCellRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1270,7 @@ func (x *RecreateCellRequest) String() string {
 func (*RecreateCellRequest) ProtoMessage() {}
 
 func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1283,7 @@ func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecreateCellRequest.ProtoReflect.Descriptor instead.
 func (*RecreateCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecreateCellRequest) GetCell() string {
@@ -1213,7 +1319,7 @@ type RepairSpansRequest struct {
 
 func (x *RepairSpansRequest) Reset() {
 	*x = RepairSpansRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1331,7 @@ func (x *RepairSpansRequest) String() string {
 func (*RepairSpansRequest) ProtoMessage() {}
 
 func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1344,7 @@ func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairSpansRequest.ProtoReflect.Descriptor instead.
 func (*RepairSpansRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairSpansRequest) GetDryRun() bool {
@@ -1264,7 +1370,7 @@ type RecoverControlRequest struct {
 
 func (x *RecoverControlRequest) Reset() {
 	*x = RecoverControlRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1382,7 @@ func (x *RecoverControlRequest) String() string {
 func (*RecoverControlRequest) ProtoMessage() {}
 
 func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1395,7 @@ func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverControlRequest.ProtoReflect.Descriptor instead.
 func (*RecoverControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverControlRequest) GetDryRun() bool {
@@ -1317,7 +1423,7 @@ type ControlRecovery struct {
 
 func (x *ControlRecovery) Reset() {
 	*x = ControlRecovery{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1435,7 @@ func (x *ControlRecovery) String() string {
 func (*ControlRecovery) ProtoMessage() {}
 
 func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1448,7 @@ func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRecovery.ProtoReflect.Descriptor instead.
 func (*ControlRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControlRecovery) GetControlEpoch() uint64 {
@@ -1410,7 +1516,7 @@ type Refusal_Cell struct {
 
 func (x *Refusal_Cell) Reset() {
 	*x = Refusal_Cell{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1528,7 @@ func (x *Refusal_Cell) String() string {
 func (*Refusal_Cell) ProtoMessage() {}
 
 func (x *Refusal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1590,7 @@ var File_api_cellindex_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/admin.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\":\n" +
+	"\x1capi/cellindex/v1/admin.proto\x12\fcellindex.v1\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\":\n" +
 	"\fNodeSelector\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\"\xf7\x05\n" +
@@ -1563,7 +1669,7 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x0fremaining_count\x18\x04 \x01(\rR\x0eremainingCount\x12%\n" +
 	"\x0erequired_count\x18\x05 \x01(\rR\rrequiredCount\x12-\n" +
 	"\x12unavailable_voters\x18\x06 \x03(\tR\x11unavailableVoters\"\x17\n" +
-	"\x15ListOperationsRequest\"\xbd\x01\n" +
+	"\x15ListOperationsRequest\"\x97\x02\n" +
 	"\x16ListOperationsResponse\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.cellindex.v1.OperationR\n" +
@@ -1571,7 +1677,18 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"automation\x18\x02 \x01(\v2\x18.cellindex.v1.AutomationR\n" +
 	"automation\x120\n" +
-	"\x14pending_repair_count\x18\x03 \x01(\rR\x12pendingRepairCount\"\x18\n" +
+	"\x14pending_repair_count\x18\x03 \x01(\rR\x12pendingRepairCount\x12(\n" +
+	"\x05moves\x18\x14 \x03(\v2\x12.cellindex.v1.MoveR\x05moves\x12.\n" +
+	"\arepairs\x18\x15 \x03(\v2\x14.cellindex.v1.RepairR\arepairs\"\xf8\x01\n" +
+	"\x06Repair\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x123\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1d.cellindex.v1.Operation.StateR\x05state\x12\x1f\n" +
+	"\vwait_reason\x18\x04 \x01(\tR\n" +
+	"waitReason\x129\n" +
+	"\n" +
+	"start_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bend_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\x18\n" +
 	"\x16PlanMaintenanceRequest\"C\n" +
 	"\x0fMaintenancePlan\x120\n" +
 	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\"\x88\x02\n" +
@@ -1637,7 +1754,7 @@ func file_api_cellindex_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(Operation_Kind)(0),            // 0: cellindex.v1.Operation.Kind
 	(Operation_State)(0),           // 1: cellindex.v1.Operation.State
@@ -1651,25 +1768,27 @@ var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(*Refusal)(nil),                // 9: cellindex.v1.Refusal
 	(*ListOperationsRequest)(nil),  // 10: cellindex.v1.ListOperationsRequest
 	(*ListOperationsResponse)(nil), // 11: cellindex.v1.ListOperationsResponse
-	(*PlanMaintenanceRequest)(nil), // 12: cellindex.v1.PlanMaintenanceRequest
-	(*MaintenancePlan)(nil),        // 13: cellindex.v1.MaintenancePlan
-	(*Automation)(nil),             // 14: cellindex.v1.Automation
-	(*RateLimit)(nil),              // 15: cellindex.v1.RateLimit
-	(*RateLimits)(nil),             // 16: cellindex.v1.RateLimits
-	(*RecreateCellRequest)(nil),    // 17: cellindex.v1.RecreateCellRequest
-	(*RepairSpansRequest)(nil),     // 18: cellindex.v1.RepairSpansRequest
-	(*RecoverControlRequest)(nil),  // 19: cellindex.v1.RecoverControlRequest
-	(*ControlRecovery)(nil),        // 20: cellindex.v1.ControlRecovery
-	(*Refusal_Cell)(nil),           // 21: cellindex.v1.Refusal.Cell
-	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 23: google.protobuf.Duration
-	(*CellRecoveryPlan)(nil),       // 24: cellindex.v1.CellRecoveryPlan
-	(*SpanRepairPlan)(nil),         // 25: cellindex.v1.SpanRepairPlan
+	(*Repair)(nil),                 // 12: cellindex.v1.Repair
+	(*PlanMaintenanceRequest)(nil), // 13: cellindex.v1.PlanMaintenanceRequest
+	(*MaintenancePlan)(nil),        // 14: cellindex.v1.MaintenancePlan
+	(*Automation)(nil),             // 15: cellindex.v1.Automation
+	(*RateLimit)(nil),              // 16: cellindex.v1.RateLimit
+	(*RateLimits)(nil),             // 17: cellindex.v1.RateLimits
+	(*RecreateCellRequest)(nil),    // 18: cellindex.v1.RecreateCellRequest
+	(*RepairSpansRequest)(nil),     // 19: cellindex.v1.RepairSpansRequest
+	(*RecoverControlRequest)(nil),  // 20: cellindex.v1.RecoverControlRequest
+	(*ControlRecovery)(nil),        // 21: cellindex.v1.ControlRecovery
+	(*Refusal_Cell)(nil),           // 22: cellindex.v1.Refusal.Cell
+	(*timestamppb.Timestamp)(nil),  // 23: google.protobuf.Timestamp
+	(*Move)(nil),                   // 24: cellindex.v1.Move
+	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
+	(*CellRecoveryPlan)(nil),       // 26: cellindex.v1.CellRecoveryPlan
+	(*SpanRepairPlan)(nil),         // 27: cellindex.v1.SpanRepairPlan
 }
 var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Operation.kind:type_name -> cellindex.v1.Operation.Kind
 	1,  // 1: cellindex.v1.Operation.state:type_name -> cellindex.v1.Operation.State
-	22, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
+	23, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
 	5,  // 3: cellindex.v1.Operation.planned_moves:type_name -> cellindex.v1.ReplicaMove
 	4,  // 4: cellindex.v1.Operation.exposure_before:type_name -> cellindex.v1.Exposure
 	4,  // 5: cellindex.v1.Operation.exposure_after:type_name -> cellindex.v1.Exposure
@@ -1677,41 +1796,46 @@ var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	2,  // 7: cellindex.v1.StartOperationRequest.selector:type_name -> cellindex.v1.NodeSelector
 	0,  // 8: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
 	2,  // 9: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
-	21, // 10: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
+	22, // 10: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
 	4,  // 11: cellindex.v1.Refusal.exposure_before:type_name -> cellindex.v1.Exposure
 	4,  // 12: cellindex.v1.Refusal.exposure_after:type_name -> cellindex.v1.Exposure
 	3,  // 13: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
-	14, // 14: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
-	2,  // 15: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
-	23, // 16: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
-	15, // 17: cellindex.v1.RateLimits.limits:type_name -> cellindex.v1.RateLimit
-	14, // 18: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
-	3,  // 19: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
-	6,  // 20: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
-	7,  // 21: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
-	8,  // 22: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
-	10, // 23: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
-	12, // 24: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
-	14, // 25: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
-	15, // 26: cellindex.v1.AdminService.SetRateLimit:input_type -> cellindex.v1.RateLimit
-	17, // 27: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
-	18, // 28: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
-	19, // 29: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
-	3,  // 30: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
-	2,  // 31: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
-	3,  // 32: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
-	11, // 33: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
-	13, // 34: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
-	14, // 35: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
-	16, // 36: cellindex.v1.AdminService.SetRateLimit:output_type -> cellindex.v1.RateLimits
-	24, // 37: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
-	25, // 38: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
-	20, // 39: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
-	30, // [30:40] is the sub-list for method output_type
-	20, // [20:30] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 14: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
+	24, // 15: cellindex.v1.ListOperationsResponse.moves:type_name -> cellindex.v1.Move
+	12, // 16: cellindex.v1.ListOperationsResponse.repairs:type_name -> cellindex.v1.Repair
+	1,  // 17: cellindex.v1.Repair.state:type_name -> cellindex.v1.Operation.State
+	23, // 18: cellindex.v1.Repair.start_time:type_name -> google.protobuf.Timestamp
+	23, // 19: cellindex.v1.Repair.end_time:type_name -> google.protobuf.Timestamp
+	2,  // 20: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
+	25, // 21: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
+	16, // 22: cellindex.v1.RateLimits.limits:type_name -> cellindex.v1.RateLimit
+	15, // 23: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
+	3,  // 24: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
+	6,  // 25: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
+	7,  // 26: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
+	8,  // 27: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
+	10, // 28: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
+	13, // 29: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
+	15, // 30: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
+	16, // 31: cellindex.v1.AdminService.SetRateLimit:input_type -> cellindex.v1.RateLimit
+	18, // 32: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
+	19, // 33: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
+	20, // 34: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
+	3,  // 35: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
+	2,  // 36: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
+	3,  // 37: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
+	11, // 38: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
+	14, // 39: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
+	15, // 40: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
+	17, // 41: cellindex.v1.AdminService.SetRateLimit:output_type -> cellindex.v1.RateLimits
+	26, // 42: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
+	27, // 43: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
+	21, // 44: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
+	35, // [35:45] is the sub-list for method output_type
+	25, // [25:35] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_admin_proto_init() }
@@ -1719,15 +1843,16 @@ func file_api_cellindex_v1_admin_proto_init() {
 	if File_api_cellindex_v1_admin_proto != nil {
 		return
 	}
+	file_api_cellindex_v1_move_proto_init()
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_cellindex_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_admin_proto_rawDesc), len(file_api_cellindex_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

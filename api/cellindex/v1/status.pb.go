@@ -120,22 +120,26 @@ type RegionStatus struct {
 	RoutingMapVersion string `protobuf:"bytes,3,opt,name=routing_map_version,json=routingMapVersion,proto3" json:"routing_map_version,omitempty"`
 	// The worst health of any cell, and at best DEGRADED if there is a problem.
 	Health Health `protobuf:"varint,4,opt,name=health,proto3,enum=cellindex.v1.Health" json:"health,omitempty"`
-	// Most severe first.
+	// Those of racks first, and then by descending severity.
 	Problems []*Problem    `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
 	Control  *CellStatus   `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
 	Cells    []*CellStatus `protobuf:"bytes,7,rep,name=cells,proto3" json:"cells,omitempty"`
 	Nodes    []*NodeStatus `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// The expected fraction of accounts with a shard in a cell that is not serving.
+	// The expected fraction of accounts with a shard in a cell that is not serving,
+	// refuses writes or has the problem calls_failing.
 	AffectedAccountFraction float64 `protobuf:"fixed64,9,opt,name=affected_account_fraction,json=affectedAccountFraction,proto3" json:"affected_account_fraction,omitempty"`
 	// What the most damaging failure of one more node, or rack, would cost.
 	WorstNodeFailure *FailureImpact `protobuf:"bytes,10,opt,name=worst_node_failure,json=worstNodeFailure,proto3" json:"worst_node_failure,omitempty"`
 	WorstRackFailure *FailureImpact `protobuf:"bytes,11,opt,name=worst_rack_failure,json=worstRackFailure,proto3" json:"worst_rack_failure,omitempty"`
 	// The largest number of nodes that two data cells share. If it is a majority
 	// of a cell, losing every node of one cell stops another.
-	MaxCellOverlap uint32       `protobuf:"varint,12,opt,name=max_cell_overlap,json=maxCellOverlap,proto3" json:"max_cell_overlap,omitempty"`
-	RateLimits     []*RateLimit `protobuf:"bytes,13,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	MaxCellOverlap uint32         `protobuf:"varint,12,opt,name=max_cell_overlap,json=maxCellOverlap,proto3" json:"max_cell_overlap,omitempty"`
+	RateLimits     []*RateLimit   `protobuf:"bytes,13,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
+	Calls          []*CallSummary `protobuf:"bytes,14,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Absent while the counts of the cells would omit or repeat objects.
+	ObjectCount   *int64 `protobuf:"varint,15,opt,name=object_count,json=objectCount,proto3,oneof" json:"object_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionStatus) Reset() {
@@ -259,13 +263,116 @@ func (x *RegionStatus) GetRateLimits() []*RateLimit {
 	return nil
 }
 
+func (x *RegionStatus) GetCalls() []*CallSummary {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *RegionStatus) GetObjectCount() int64 {
+	if x != nil && x.ObjectCount != nil {
+		return *x.ObjectCount
+	}
+	return 0
+}
+
+// CallSummary is what clients have reported in the last 10 s, with routing and retries.
+type CallSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A method of IndexService, or "all", which is first in a list.
+	Method         string  `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	CallsPerSecond float64 `protobuf:"fixed64,2,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
+	// The calls that got no answer. NO_SUCH_KEY and other rejections are answers.
+	FailedCallsPerSecond float64 `protobuf:"fixed64,3,opt,name=failed_calls_per_second,json=failedCallsPerSecond,proto3" json:"failed_calls_per_second,omitempty"`
+	// The name of their most frequent Error.Reason.
+	MainFailureReason string `protobuf:"bytes,4,opt,name=main_failure_reason,json=mainFailureReason,proto3" json:"main_failure_reason,omitempty"`
+	// Of the answered calls, to within an eighth.
+	P50Seconds    float64 `protobuf:"fixed64,5,opt,name=p50_seconds,json=p50Seconds,proto3" json:"p50_seconds,omitempty"`
+	P99Seconds    float64 `protobuf:"fixed64,6,opt,name=p99_seconds,json=p99Seconds,proto3" json:"p99_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallSummary) Reset() {
+	*x = CallSummary{}
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallSummary) ProtoMessage() {}
+
+func (x *CallSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallSummary.ProtoReflect.Descriptor instead.
+func (*CallSummary) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CallSummary) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *CallSummary) GetCallsPerSecond() float64 {
+	if x != nil {
+		return x.CallsPerSecond
+	}
+	return 0
+}
+
+func (x *CallSummary) GetFailedCallsPerSecond() float64 {
+	if x != nil {
+		return x.FailedCallsPerSecond
+	}
+	return 0
+}
+
+func (x *CallSummary) GetMainFailureReason() string {
+	if x != nil {
+		return x.MainFailureReason
+	}
+	return ""
+}
+
+func (x *CallSummary) GetP50Seconds() float64 {
+	if x != nil {
+		return x.P50Seconds
+	}
+	return 0
+}
+
+func (x *CallSummary) GetP99Seconds() float64 {
+	if x != nil {
+		return x.P99Seconds
+	}
+	return 0
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// UNAVAILABLE if calls fail because of the problem, otherwise DEGRADED.
+	// UNAVAILABLE if some buckets accept no calls or no writes, otherwise DEGRADED.
 	Severity Health `protobuf:"varint,1,opt,name=severity,proto3,enum=cellindex.v1.Health" json:"severity,omitempty"`
 	// A stable identifier, such as "node_unreachable".
 	Code string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
-	// The cell, node or rack that has the problem.
+	// The cell, node, rack or account that has the problem.
 	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -274,7 +381,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +393,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +406,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Problem) GetSeverity() Health {
@@ -343,7 +450,7 @@ type FailureImpact struct {
 
 func (x *FailureImpact) Reset() {
 	*x = FailureImpact{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +462,7 @@ func (x *FailureImpact) String() string {
 func (*FailureImpact) ProtoMessage() {}
 
 func (x *FailureImpact) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +475,7 @@ func (x *FailureImpact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureImpact.ProtoReflect.Descriptor instead.
 func (*FailureImpact) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FailureImpact) GetSubject() string {
@@ -405,19 +512,26 @@ type CellStatus struct {
 	Incarnation       uint64               `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Term              uint64               `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	Replicas          []*CellReplicaStatus `protobuf:"bytes,10,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// The size of the largest replica.
+	// The size of the largest replica, including the writes that only its log has.
 	DiskBytes      uint64  `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	CallsPerSecond float64 `protobuf:"fixed64,12,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
 	// As of the leader's latest periodic scan.
-	BucketCount   int64 `protobuf:"varint,13,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
-	ObjectCount   int64 `protobuf:"varint,14,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BucketCount int64 `protobuf:"varint,13,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
+	ObjectCount int64 `protobuf:"varint,14,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	// That scan covered the spans that the cell owns now.
+	HasCounts bool `protobuf:"varint,15,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
+	// Full disks make the cell refuse writes that add data.
+	RefusesWrites bool           `protobuf:"varint,16,opt,name=refuses_writes,json=refusesWrites,proto3" json:"refuses_writes,omitempty"`
+	Calls         []*CallSummary `protobuf:"bytes,17,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The account with the most OVERLOADED calls, if there are any.
+	OverloadingAccount string `protobuf:"bytes,18,opt,name=overloading_account,json=overloadingAccount,proto3" json:"overloading_account,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +543,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +556,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellStatus) GetId() string {
@@ -543,6 +657,34 @@ func (x *CellStatus) GetObjectCount() int64 {
 	return 0
 }
 
+func (x *CellStatus) GetHasCounts() bool {
+	if x != nil {
+		return x.HasCounts
+	}
+	return false
+}
+
+func (x *CellStatus) GetRefusesWrites() bool {
+	if x != nil {
+		return x.RefusesWrites
+	}
+	return false
+}
+
+func (x *CellStatus) GetCalls() []*CallSummary {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *CellStatus) GetOverloadingAccount() string {
+	if x != nil {
+		return x.OverloadingAccount
+	}
+	return ""
+}
+
 type CellReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -564,7 +706,7 @@ type CellReplicaStatus struct {
 
 func (x *CellReplicaStatus) Reset() {
 	*x = CellReplicaStatus{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +718,7 @@ func (x *CellReplicaStatus) String() string {
 func (*CellReplicaStatus) ProtoMessage() {}
 
 func (x *CellReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +731,7 @@ func (x *CellReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReplicaStatus.ProtoReflect.Descriptor instead.
 func (*CellReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CellReplicaStatus) GetId() uint64 {
@@ -661,12 +803,12 @@ type NodeStatus struct {
 	Rack      string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
 	Address   string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Reachable bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	// The remaining fields, except replica_count, are zero for an unreachable node.
+	// The remaining fields, except replica_count and drained, are zero for an unreachable node.
 	ReplicaCount       uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount        uint32 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	DiskTotalBytes     uint64 `protobuf:"varint,7,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	DiskAvailableBytes uint64 `protobuf:"varint,8,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
-	// The node is within its disk reserve, so its cells refuse writes that add data.
+	// The node is within its disk reserve.
 	DiskFull          bool   `protobuf:"varint,9,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	RoutingMapVersion string `protobuf:"bytes,10,opt,name=routing_map_version,json=routingMapVersion,proto3" json:"routing_map_version,omitempty"`
 	BuildVersion      string `protobuf:"bytes,11,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
@@ -676,13 +818,24 @@ type NodeStatus struct {
 	PeakMemoryBytes uint64  `protobuf:"varint,14,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
 	// The sum over the replicas of the node.
 	UnflushedBytes uint64 `protobuf:"varint,15,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's own setting. It differs from address until the control cell accepts it.
+	AdvertisedAddress string `protobuf:"bytes,16,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	HttpAddress       string `protobuf:"bytes,17,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// The share of the node's cores that was not idle in the last second.
+	CpuUtilization float64 `protobuf:"fixed64,18,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	// A client has recently failed to reach the node.
+	UnreachableByClients bool `protobuf:"varint,19,opt,name=unreachable_by_clients,json=unreachableByClients,proto3" json:"unreachable_by_clients,omitempty"`
+	// Present if the leaders of most of the node's cells find it much slower than themselves.
+	Slowness *NodeSlowness `protobuf:"bytes,20,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// The node has no replica and receives none, so it is safe to stop.
+	Drained       bool `protobuf:"varint,21,opt,name=drained,proto3" json:"drained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +847,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +860,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -815,17 +968,123 @@ func (x *NodeStatus) GetUnflushedBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetAdvertisedAddress() string {
+	if x != nil {
+		return x.AdvertisedAddress
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetCpuUtilization() float64 {
+	if x != nil {
+		return x.CpuUtilization
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetUnreachableByClients() bool {
+	if x != nil {
+		return x.UnreachableByClients
+	}
+	return false
+}
+
+func (x *NodeStatus) GetSlowness() *NodeSlowness {
+	if x != nil {
+		return x.Slowness
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+type NodeSlowness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the node would add to a call as the leader: the next two, and a round trip.
+	CallDelaySeconds    float64 `protobuf:"fixed64,1,opt,name=call_delay_seconds,json=callDelaySeconds,proto3" json:"call_delay_seconds,omitempty"`
+	ProcessDelaySeconds float64 `protobuf:"fixed64,2,opt,name=process_delay_seconds,json=processDelaySeconds,proto3" json:"process_delay_seconds,omitempty"`
+	LogSyncSeconds      float64 `protobuf:"fixed64,3,opt,name=log_sync_seconds,json=logSyncSeconds,proto3" json:"log_sync_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *NodeSlowness) Reset() {
+	*x = NodeSlowness{}
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSlowness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSlowness) ProtoMessage() {}
+
+func (x *NodeSlowness) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSlowness.ProtoReflect.Descriptor instead.
+func (*NodeSlowness) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NodeSlowness) GetCallDelaySeconds() float64 {
+	if x != nil {
+		return x.CallDelaySeconds
+	}
+	return 0
+}
+
+func (x *NodeSlowness) GetProcessDelaySeconds() float64 {
+	if x != nil {
+		return x.ProcessDelaySeconds
+	}
+	return 0
+}
+
+func (x *NodeSlowness) GetLogSyncSeconds() float64 {
+	if x != nil {
+		return x.LogSyncSeconds
+	}
+	return 0
+}
+
 // AccountLocation is the output of "cellindex account locate".
 type AccountLocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cells         []*CellStatus          `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cells []*CellStatus          `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	// The problems of those cells, of their nodes and racks, and of accounts that overload them.
+	Problems      []*Problem   `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
+	RateLimits    []*RateLimit `protobuf:"bytes,3,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountLocation) Reset() {
 	*x = AccountLocation{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1096,7 @@ func (x *AccountLocation) String() string {
 func (*AccountLocation) ProtoMessage() {}
 
 func (x *AccountLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1109,7 @@ func (x *AccountLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountLocation.ProtoReflect.Descriptor instead.
 func (*AccountLocation) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AccountLocation) GetCells() []*CellStatus {
@@ -860,12 +1119,26 @@ func (x *AccountLocation) GetCells() []*CellStatus {
 	return nil
 }
 
+func (x *AccountLocation) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *AccountLocation) GetRateLimits() []*RateLimit {
+	if x != nil {
+		return x.RateLimits
+	}
+	return nil
+}
+
 var File_api_cellindex_v1_status_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/cellindex/v1/status.proto\x12\fcellindex.v1\x1a\x1capi/cellindex/v1/admin.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa2\x05\n" +
+	"\x10GetStatusRequest\"\x8c\x06\n" +
 	"\fRegionStatus\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12.\n" +
@@ -881,7 +1154,19 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x12worst_rack_failure\x18\v \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstRackFailure\x12(\n" +
 	"\x10max_cell_overlap\x18\f \x01(\rR\x0emaxCellOverlap\x128\n" +
 	"\vrate_limits\x18\r \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
-	"rateLimits\"\x83\x01\n" +
+	"rateLimits\x12/\n" +
+	"\x05calls\x18\x0e \x03(\v2\x19.cellindex.v1.CallSummaryR\x05calls\x12&\n" +
+	"\fobject_count\x18\x0f \x01(\x03H\x00R\vobjectCount\x88\x01\x01B\x0f\n" +
+	"\r_object_count\"\xf8\x01\n" +
+	"\vCallSummary\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12(\n" +
+	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x125\n" +
+	"\x17failed_calls_per_second\x18\x03 \x01(\x01R\x14failedCallsPerSecond\x12.\n" +
+	"\x13main_failure_reason\x18\x04 \x01(\tR\x11mainFailureReason\x12\x1f\n" +
+	"\vp50_seconds\x18\x05 \x01(\x01R\n" +
+	"p50Seconds\x12\x1f\n" +
+	"\vp99_seconds\x18\x06 \x01(\x01R\n" +
+	"p99Seconds\"\x83\x01\n" +
 	"\aProblem\x120\n" +
 	"\bseverity\x18\x01 \x01(\x0e2\x14.cellindex.v1.HealthR\bseverity\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
@@ -890,7 +1175,7 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\rFailureImpact\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\tR\x05cells\x12)\n" +
-	"\x10account_fraction\x18\x03 \x01(\x01R\x0faccountFraction\"\xe2\x03\n" +
+	"\x10account_fraction\x18\x03 \x01(\x01R\x0faccountFraction\"\x8a\x05\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -908,7 +1193,12 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12(\n" +
 	"\x10calls_per_second\x18\f \x01(\x01R\x0ecallsPerSecond\x12!\n" +
 	"\fbucket_count\x18\r \x01(\x03R\vbucketCount\x12!\n" +
-	"\fobject_count\x18\x0e \x01(\x03R\vobjectCount\"\x82\x02\n" +
+	"\fobject_count\x18\x0e \x01(\x03R\vobjectCount\x12\x1d\n" +
+	"\n" +
+	"has_counts\x18\x0f \x01(\bR\thasCounts\x12%\n" +
+	"\x0erefuses_writes\x18\x10 \x01(\bR\rrefusesWrites\x12/\n" +
+	"\x05calls\x18\x11 \x03(\v2\x19.cellindex.v1.CallSummaryR\x05calls\x12/\n" +
+	"\x13overloading_account\x18\x12 \x01(\tR\x12overloadingAccount\"\x82\x02\n" +
 	"\x11CellReplicaStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -919,7 +1209,7 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12'\n" +
-	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\x9f\x04\n" +
+	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\xa2\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -938,9 +1228,22 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\r \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
 	"\x11peak_memory_bytes\x18\x0e \x01(\x04R\x0fpeakMemoryBytes\x12'\n" +
-	"\x0funflushed_bytes\x18\x0f \x01(\x04R\x0eunflushedBytes\"A\n" +
+	"\x0funflushed_bytes\x18\x0f \x01(\x04R\x0eunflushedBytes\x12-\n" +
+	"\x12advertised_address\x18\x10 \x01(\tR\x11advertisedAddress\x12!\n" +
+	"\fhttp_address\x18\x11 \x01(\tR\vhttpAddress\x12'\n" +
+	"\x0fcpu_utilization\x18\x12 \x01(\x01R\x0ecpuUtilization\x124\n" +
+	"\x16unreachable_by_clients\x18\x13 \x01(\bR\x14unreachableByClients\x126\n" +
+	"\bslowness\x18\x14 \x01(\v2\x1a.cellindex.v1.NodeSlownessR\bslowness\x12\x18\n" +
+	"\adrained\x18\x15 \x01(\bR\adrained\"\x9a\x01\n" +
+	"\fNodeSlowness\x12,\n" +
+	"\x12call_delay_seconds\x18\x01 \x01(\x01R\x10callDelaySeconds\x122\n" +
+	"\x15process_delay_seconds\x18\x02 \x01(\x01R\x13processDelaySeconds\x12(\n" +
+	"\x10log_sync_seconds\x18\x03 \x01(\x01R\x0elogSyncSeconds\"\xae\x01\n" +
 	"\x0fAccountLocation\x12.\n" +
-	"\x05cells\x18\x01 \x03(\v2\x18.cellindex.v1.CellStatusR\x05cells*a\n" +
+	"\x05cells\x18\x01 \x03(\v2\x18.cellindex.v1.CellStatusR\x05cells\x121\n" +
+	"\bproblems\x18\x02 \x03(\v2\x15.cellindex.v1.ProblemR\bproblems\x128\n" +
+	"\vrate_limits\x18\x03 \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
+	"rateLimits*a\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHEALTH_HEALTHY\x10\x01\x12\x13\n" +
@@ -962,39 +1265,46 @@ func file_api_cellindex_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_cellindex_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_cellindex_v1_status_proto_goTypes = []any{
 	(Health)(0),               // 0: cellindex.v1.Health
 	(*GetStatusRequest)(nil),  // 1: cellindex.v1.GetStatusRequest
 	(*RegionStatus)(nil),      // 2: cellindex.v1.RegionStatus
-	(*Problem)(nil),           // 3: cellindex.v1.Problem
-	(*FailureImpact)(nil),     // 4: cellindex.v1.FailureImpact
-	(*CellStatus)(nil),        // 5: cellindex.v1.CellStatus
-	(*CellReplicaStatus)(nil), // 6: cellindex.v1.CellReplicaStatus
-	(*NodeStatus)(nil),        // 7: cellindex.v1.NodeStatus
-	(*AccountLocation)(nil),   // 8: cellindex.v1.AccountLocation
-	(*RateLimit)(nil),         // 9: cellindex.v1.RateLimit
+	(*CallSummary)(nil),       // 3: cellindex.v1.CallSummary
+	(*Problem)(nil),           // 4: cellindex.v1.Problem
+	(*FailureImpact)(nil),     // 5: cellindex.v1.FailureImpact
+	(*CellStatus)(nil),        // 6: cellindex.v1.CellStatus
+	(*CellReplicaStatus)(nil), // 7: cellindex.v1.CellReplicaStatus
+	(*NodeStatus)(nil),        // 8: cellindex.v1.NodeStatus
+	(*NodeSlowness)(nil),      // 9: cellindex.v1.NodeSlowness
+	(*AccountLocation)(nil),   // 10: cellindex.v1.AccountLocation
+	(*RateLimit)(nil),         // 11: cellindex.v1.RateLimit
 }
 var file_api_cellindex_v1_status_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.RegionStatus.health:type_name -> cellindex.v1.Health
-	3,  // 1: cellindex.v1.RegionStatus.problems:type_name -> cellindex.v1.Problem
-	5,  // 2: cellindex.v1.RegionStatus.control:type_name -> cellindex.v1.CellStatus
-	5,  // 3: cellindex.v1.RegionStatus.cells:type_name -> cellindex.v1.CellStatus
-	7,  // 4: cellindex.v1.RegionStatus.nodes:type_name -> cellindex.v1.NodeStatus
-	4,  // 5: cellindex.v1.RegionStatus.worst_node_failure:type_name -> cellindex.v1.FailureImpact
-	4,  // 6: cellindex.v1.RegionStatus.worst_rack_failure:type_name -> cellindex.v1.FailureImpact
-	9,  // 7: cellindex.v1.RegionStatus.rate_limits:type_name -> cellindex.v1.RateLimit
-	0,  // 8: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
-	0,  // 9: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
-	6,  // 10: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
-	5,  // 11: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
-	1,  // 12: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
-	2,  // 13: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 1: cellindex.v1.RegionStatus.problems:type_name -> cellindex.v1.Problem
+	6,  // 2: cellindex.v1.RegionStatus.control:type_name -> cellindex.v1.CellStatus
+	6,  // 3: cellindex.v1.RegionStatus.cells:type_name -> cellindex.v1.CellStatus
+	8,  // 4: cellindex.v1.RegionStatus.nodes:type_name -> cellindex.v1.NodeStatus
+	5,  // 5: cellindex.v1.RegionStatus.worst_node_failure:type_name -> cellindex.v1.FailureImpact
+	5,  // 6: cellindex.v1.RegionStatus.worst_rack_failure:type_name -> cellindex.v1.FailureImpact
+	11, // 7: cellindex.v1.RegionStatus.rate_limits:type_name -> cellindex.v1.RateLimit
+	3,  // 8: cellindex.v1.RegionStatus.calls:type_name -> cellindex.v1.CallSummary
+	0,  // 9: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
+	0,  // 10: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
+	7,  // 11: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
+	3,  // 12: cellindex.v1.CellStatus.calls:type_name -> cellindex.v1.CallSummary
+	9,  // 13: cellindex.v1.NodeStatus.slowness:type_name -> cellindex.v1.NodeSlowness
+	6,  // 14: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
+	4,  // 15: cellindex.v1.AccountLocation.problems:type_name -> cellindex.v1.Problem
+	11, // 16: cellindex.v1.AccountLocation.rate_limits:type_name -> cellindex.v1.RateLimit
+	1,  // 17: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
+	2,  // 18: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
+	18, // [18:19] is the sub-list for method output_type
+	17, // [17:18] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_status_proto_init() }
@@ -1003,13 +1313,14 @@ func file_api_cellindex_v1_status_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_admin_proto_init()
+	file_api_cellindex_v1_status_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_status_proto_rawDesc), len(file_api_cellindex_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

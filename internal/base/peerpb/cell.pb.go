@@ -848,7 +848,9 @@ type CellReport struct {
 	Redirects     []*v1.Route     `protobuf:"bytes,2,rep,name=redirects,proto3" json:"redirects,omitempty"`
 	OutgoingMoves []*OutgoingMove `protobuf:"bytes,3,rep,name=outgoing_moves,json=outgoingMoves,proto3" json:"outgoing_moves,omitempty"`
 	IncomingMoves []*Move         `protobuf:"bytes,4,rep,name=incoming_moves,json=incomingMoves,proto3" json:"incoming_moves,omitempty"`
-	Counters      *CellCounters   `protobuf:"bytes,5,opt,name=counters,proto3" json:"counters,omitempty"`
+	// Full disks make the cell refuse writes that add data.
+	RefusesWrites bool          `protobuf:"varint,30,opt,name=refuses_writes,json=refusesWrites,proto3" json:"refuses_writes,omitempty"`
+	Counters      *CellCounters `protobuf:"bytes,5,opt,name=counters,proto3" json:"counters,omitempty"`
 	// load and contents are absent for the first seconds of a term.
 	Load          *CellLoad       `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
 	Contents      *CellContents   `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
@@ -920,6 +922,13 @@ func (x *CellReport) GetIncomingMoves() []*Move {
 		return x.IncomingMoves
 	}
 	return nil
+}
+
+func (x *CellReport) GetRefusesWrites() bool {
+	if x != nil {
+		return x.RefusesWrites
+	}
+	return false
 }
 
 func (x *CellReport) GetCounters() *CellCounters {
@@ -1232,8 +1241,10 @@ type CellContents struct {
 	GarbageRecordCount int64         `protobuf:"varint,5,opt,name=garbage_record_count,json=garbageRecordCount,proto3" json:"garbage_record_count,omitempty"`
 	GarbageBytes       int64         `protobuf:"varint,6,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	OldestGarbageAge   int64         `protobuf:"varint,7,opt,name=oldest_garbage_age,json=oldestGarbageAge,proto3" json:"oldest_garbage_age,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The spans that the cell owned at the time of the scan.
+	Routes        []*v1.Route `protobuf:"bytes,30,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellContents) Reset() {
@@ -1313,6 +1324,13 @@ func (x *CellContents) GetOldestGarbageAge() int64 {
 		return x.OldestGarbageAge
 	}
 	return 0
+}
+
+func (x *CellContents) GetRoutes() []*v1.Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
 }
 
 type BucketSize struct {
@@ -1461,13 +1479,14 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xe5\x05\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x8c\x06\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
 	"\tredirects\x18\x02 \x03(\v2\x13.cellindex.v1.RouteR\tredirects\x12F\n" +
 	"\x0eoutgoing_moves\x18\x03 \x03(\v2\x1f.cellindex.peer.v1.OutgoingMoveR\routgoingMoves\x12>\n" +
-	"\x0eincoming_moves\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\rincomingMoves\x12;\n" +
+	"\x0eincoming_moves\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\rincomingMoves\x12%\n" +
+	"\x0erefuses_writes\x18\x1e \x01(\bR\rrefusesWrites\x12;\n" +
 	"\bcounters\x18\x05 \x01(\v2\x1f.cellindex.peer.v1.CellCountersR\bcounters\x12/\n" +
 	"\x04load\x18\x06 \x01(\v2\x1b.cellindex.peer.v1.CellLoadR\x04load\x12;\n" +
 	"\bcontents\x18\a \x01(\v2\x1f.cellindex.peer.v1.CellContentsR\bcontents\x12F\n" +
@@ -1500,7 +1519,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xc4\x02\n" +
+	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xf1\x02\n" +
 	"\fCellContents\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12!\n" +
@@ -1508,7 +1527,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0flargest_buckets\x18\x04 \x03(\v2\x1d.cellindex.peer.v1.BucketSizeR\x0elargestBuckets\x120\n" +
 	"\x14garbage_record_count\x18\x05 \x01(\x03R\x12garbageRecordCount\x12#\n" +
 	"\rgarbage_bytes\x18\x06 \x01(\x03R\fgarbageBytes\x12,\n" +
-	"\x12oldest_garbage_age\x18\a \x01(\x03R\x10oldestGarbageAge\"\xa1\x01\n" +
+	"\x12oldest_garbage_age\x18\a \x01(\x03R\x10oldestGarbageAge\x12+\n" +
+	"\x06routes\x18\x1e \x03(\v2\x13.cellindex.v1.RouteR\x06routes\"\xa1\x01\n" +
 	"\n" +
 	"BucketSize\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
@@ -1585,11 +1605,12 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	15, // 25: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
 	17, // 26: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
 	17, // 27: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 28: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }

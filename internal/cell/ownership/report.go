@@ -3,17 +3,27 @@ package ownership
 import (
 	"slices"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
+// ListOwnedRoutes returns the spans that the cell owns, sorted.
+func (s *State) ListOwnedRoutes() (routes []*cellindexv1.Route) {
+	for _, record := range s.Records {
+		if record.Cell == s.Cell {
+			routes = append(routes, record.toRoute().Proto())
+		}
+	}
+	return routes
+}
+
 // AddToReport describes s in report, without secrets and proofs.
 func (s *State) AddToReport(report *peerpb.CellReport) {
+	report.Routes = s.ListOwnedRoutes()
 	for _, record := range s.Records {
-		if route := record.toRoute().Proto(); record.Cell == s.Cell {
-			report.Routes = append(report.Routes, route)
-		} else {
-			report.Redirects = append(report.Redirects, route)
+		if record.Cell != s.Cell {
+			report.Redirects = append(report.Redirects, record.toRoute().Proto())
 		}
 	}
 	stored := s.Proto()

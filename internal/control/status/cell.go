@@ -85,7 +85,7 @@ func (c *Cell) evaluate() *cellindexv1.CellStatus {
 	for _, member := range c.listMembers() {
 		replica := c.evaluateMember(member)
 		cell.Replicas = append(cell.Replicas, replica)
-		cell.DiskBytes = max(cell.DiskBytes, replica.DiskBytes)
+		cell.DiskBytes = max(cell.DiskBytes, replica.DiskBytes+replica.UnflushedBytes)
 		if !replica.Voter {
 			cell.Learners = append(cell.Learners, member.Node)
 			continue
@@ -102,6 +102,8 @@ func (c *Cell) evaluate() *cellindexv1.CellStatus {
 	load, contents := c.Leader.GetCell().GetLoad(), c.Leader.GetCell().GetContents()
 	cell.CallsPerSecond = load.GetReadsPerSecond() + load.GetWritesPerSecond()
 	cell.BucketCount, cell.ObjectCount = contents.GetBucketCount(), contents.GetObjectCount()
+	cell.HasCounts = contents.CoversRoutes(c.Leader.GetCell().GetRoutes())
+	cell.RefusesWrites = c.Leader.GetCell().GetRefusesWrites()
 	cell.Leader = c.Descriptor.FindMember(c.Leader.GetReplicaId()).GetNode()
 	cell.Serving = activeVoterCount > len(cell.Voters)/2
 	switch {

@@ -34,19 +34,27 @@ func (s accountShares) estimateFraction(cells []routing.CellID) float64 {
 }
 
 func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map, cells []*Cell) {
+	hasFailingCalls := map[string]bool{}
+	for _, problem := range region.Problems {
+		if problem.Code == codeCallsFailing {
+			hasFailingCalls[problem.Subject] = true
+		}
+	}
 	var serving []*Cell
-	var stopped []routing.CellID
+	var failing []routing.CellID
 	for _, cell := range cells {
-		switch {
-		case cell.ID == routing.ControlCell:
-		case cell.Status.Serving:
+		if cell.ID == routing.ControlCell {
+			continue
+		}
+		if cell.Status.Serving {
 			serving = append(serving, cell)
-		default:
-			stopped = append(stopped, cell.ID)
+		}
+		if !cell.Status.Serving || cell.Status.RefusesWrites || hasFailingCalls[cell.Status.Id] {
+			failing = append(failing, cell.ID)
 		}
 	}
 	shares := newAccountShares(routingMap)
-	region.AffectedAccountFraction = shares.estimateFraction(stopped)
+	region.AffectedAccountFraction = shares.estimateFraction(failing)
 	region.MaxCellOverlap = findMaxOverlap(cells)
 	region.WorstNodeFailure = findWorstFailure(serving, shares, func(node string) string { return node })
 	rackNames := map[string]string{}

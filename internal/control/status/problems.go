@@ -3,11 +3,10 @@ package status
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -20,12 +19,52 @@ const (
 	degraded    = cellindexv1.Health_HEALTH_DEGRADED
 )
 
-// findProblems reports root causes: a rack instead of its nodes, and a node
-// instead of its replicas. The result is sorted by descending severity.
-func findProblems(cells []*Cell, nodes []*cellindexv1.NodeStatus) []*cellindexv1.Problem {
-	problems := slices.Concat(findCellProblems(cells), findNodeProblems(nodes), findReplicaProblems(cells))
+// The problem codes on which other code depends. docs/monitoring.md lists them all.
+const (
+	CodeAccountOverloading = "account_overloading"
+	codeCallsFailing       = "calls_failing"
+)
+
+// findProblems reports root causes: a rack instead of its nodes, and a node instead of its
+// replicas. Racks come first, because one can explain the problems of thousands of cells.
+// The rest is sorted by descending severity.
+func findProblems(
+	routingMap *routing.Map,
+	cells []*Cell,
+	nodes []*cellindexv1.NodeStatus,
+	resultsByCell map[routing.CellID]*clientResults,
+) []*cellindexv1.Problem {
+	rackProblems, nodeProblems := findNodeProblems(nodes)
+	problems := slices.Concat(
+		findCellProblems(cells),
+		nodeProblems,
+		findCallProblems(cells, resultsByCell),
+		findReplicaProblems(cells),
+		findBackupProblems(cells),
+		findIsolationProblems(routingMap, cells))
 	slices.SortStableFunc(problems, func(a, b *cellindexv1.Problem) int { return cmp.Compare(b.Severity, a.Severity) })
-	return problems
+	return append(rackProblems, problems...)
+}
+
+// maxProblemsPerCode keeps one kind of problem from hiding the others.
+const maxProblemsPerCode = 5
+
+// AbridgeProblems replaces the problems of a code beyond maxProblemsPerCode with their count.
+func AbridgeProblems(problems []*cellindexv1.Problem) (abridged []*cellindexv1.Problem) {
+	totalCounts, seenCounts := map[string]int{}, map[string]int{}
+	for _, next := range problems {
+		totalCounts[next.Code]++
+	}
+	for _, next := range problems {
+		seenCounts[next.Code]++
+		if seenCounts[next.Code] <= maxProblemsPerCode {
+			abridged = append(abridged, next)
+		} else if seenCounts[next.Code] == maxProblemsPerCode+1 {
+			message := fmt.Sprintf("and %d more", totalCounts[next.Code]-maxProblemsPerCode)
+			abridged = append(abridged, newProblem(next.Severity, next.Code, "...", message))
+		}
+	}
+	return abridged
 }
 
 func newProblem(severity cellindexv1.Health, code, subject, message string) *cellindexv1.Problem {
@@ -43,6 +82,9 @@ func findCellProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 			problems = append(problems, newProblem(unavailable, "cell_unavailable", cell.Status.Id, "no leader has a majority: "+describeVoters(cell)))
 		case len(cell.Leader.GetCell().GetDisputes()) > 0:
 			problems = append(problems, newProblem(unavailable, "span_disputed", cell.Status.Id, describeDisputes(cell.Leader.Cell.Disputes)))
+		case cell.Status.RefusesWrites:
+			message := "refuses writes that add data, because its majority depends on a full disk"
+			problems = append(problems, newProblem(unavailable, "cell_refuses_writes", cell.Status.Id, message))
 		case cell.Leader.GetScrub().GetUnresolved():
 			problems = append(problems, newProblem(degraded, "cell_diverged", cell.Status.Id, "its replicas hold different data, and no majority agrees"))
 		case cell.ID != routing.ControlCell && len(cell.Status.Voters) < replicationFactor:
@@ -86,40 +128,6 @@ func describeDisputes(disputes []*peerpb.Dispute) string {
 		strings.Join(slices.Compact(peers), ", "), english.Plural(len(disputes), "span", ""))
 }
 
-func findNodeProblems(nodes []*cellindexv1.NodeStatus) (problems []*cellindexv1.Problem) {
-	nodesByRack := map[string][]*cellindexv1.NodeStatus{}
-	for _, node := range nodes {
-		nodesByRack[node.Rack] = append(nodesByRack[node.Rack], node)
-	}
-	for _, rack := range slices.Sorted(maps.Keys(nodesByRack)) {
-		rackNodes := nodesByRack[rack]
-		if len(rackNodes) > 1 && !slices.ContainsFunc(rackNodes, (*cellindexv1.NodeStatus).GetReachable) {
-			message := fmt.Sprintf("none of its %d nodes answers; they host %s", len(rackNodes), formatReplicaCount(rackNodes...))
-			problems = append(problems, newProblem(degraded, "rack_unreachable", rack, message))
-			continue
-		}
-		for _, node := range rackNodes {
-			if !node.Reachable {
-				message := fmt.Sprintf("no answer at %s in %s; it hosts %s", node.Address, rack, formatReplicaCount(node))
-				problems = append(problems, newProblem(degraded, "node_unreachable", node.Name, message))
-			}
-			if node.DiskFull {
-				message := fmt.Sprintf("%s are free, less than its reserve", humanize.IBytes(node.DiskAvailableBytes))
-				problems = append(problems, newProblem(degraded, "disk_full", node.Name, message))
-			}
-		}
-	}
-	return problems
-}
-
-func formatReplicaCount(nodes ...*cellindexv1.NodeStatus) string {
-	replicaCount := 0
-	for _, node := range nodes {
-		replicaCount += int(node.ReplicaCount)
-	}
-	return english.Plural(replicaCount, "replica", "")
-}
-
 // findReplicaProblems ignores learners that are merely catching up.
 func findReplicaProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 	for _, cell := range cells {
@@ -130,6 +138,19 @@ func findReplicaProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 				message := fmt.Sprintf("replica %d on %s is %s: %s", replica.Id, replica.Node, replica.State, replica.Detail)
 				problems = append(problems, newProblem(degraded, "replica_"+replica.State, cell.Status.Id, message))
 			}
+		}
+	}
+	return problems
+}
+
+// maxBackupLag is well above the few seconds of a working backup.
+const maxBackupLag = time.Minute
+
+func findBackupProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
+	for _, cell := range cells {
+		if lag := cell.Leader.GetCell().GetBackup().GetLag().AsDuration(); lag > maxBackupLag {
+			message := fmt.Sprintf("its backup is %v behind; run 'cellindex backup status'", lag.Round(time.Second))
+			problems = append(problems, newProblem(degraded, "backup_lagging", cell.Status.Id, message))
 		}
 	}
 	return problems

@@ -15,7 +15,13 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 		RateLimits:        peerpb.ReadSettings(routingMap.ControlBackup()).RateLimits,
 	}
 	cells := ObserveCells(routingMap, reports)
+	regionResults, resultsByCell := sumClientResults(reports)
+	region.Calls, region.ObjectCount = regionResults.summarizeByMethod(), countObjects(cells)
 	for _, cell := range cells {
+		if results := resultsByCell[cell.ID]; results != nil {
+			cell.Status.Calls = results.summarizeByMethod()
+			cell.Status.OverloadingAccount = findMostFrequent(results.overloadCounts)
+		}
 		if cell.ID == routing.ControlCell {
 			region.Control = cell.Status
 		} else {
@@ -23,7 +29,7 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 		}
 	}
 	region.Nodes = evaluateNodes(routingMap, reports, cells)
-	region.Problems = append(findProblems(cells, region.Nodes), findIsolationProblems(routingMap, cells)...)
+	region.Problems = findProblems(routingMap, cells, region.Nodes, resultsByCell)
 	for _, problem := range region.Problems {
 		region.Health = max(region.Health, problem.Severity)
 	}
@@ -48,41 +54,4 @@ func ObserveCells(routingMap *routing.Map, reports Reports) []*Cell {
 		cells = append(cells, observeCell(cell, replicasByCell[cell.ID], reports))
 	}
 	return cells
-}
-
-func evaluateNodes(routingMap *routing.Map, reports Reports, cells []*Cell) []*cellindexv1.NodeStatus {
-	replicaCounts, leaderCounts := map[string]uint32{}, map[string]uint32{}
-	for _, cell := range cells {
-		leaderCounts[cell.Status.Leader]++
-		for _, replica := range cell.Status.Replicas {
-			replicaCounts[replica.Node]++
-		}
-	}
-	var nodes []*cellindexv1.NodeStatus
-	for _, node := range routingMap.Nodes() {
-		report := reports[node.Name]
-		status := &cellindexv1.NodeStatus{
-			Name:               node.Name,
-			Rack:               node.Rack,
-			Address:            node.Address,
-			Reachable:          report != nil,
-			ReplicaCount:       replicaCounts[node.Name],
-			LeaderCount:        leaderCounts[node.Name],
-			DiskTotalBytes:     report.GetDisk().GetTotalBytes(),
-			DiskAvailableBytes: report.GetDisk().GetAvailableBytes(),
-			DiskFull:           report.GetDisk().GetFull(),
-			BuildVersion:       report.GetProcess().GetBuildVersion(),
-			UptimeSeconds:      report.GetProcess().GetUptimeSeconds(),
-			CpuSeconds:         report.GetProcess().GetCpuSeconds(),
-			PeakMemoryBytes:    report.GetProcess().GetPeakMemoryBytes(),
-		}
-		for _, replica := range report.GetReplicas() {
-			status.UnflushedBytes += replica.UnflushedBytes
-		}
-		if version := report.GetRoutingMapVersion(); version != nil {
-			status.RoutingMapVersion = routing.ParseVersion(version).String()
-		}
-		nodes = append(nodes, status)
-	}
-	return nodes
 }

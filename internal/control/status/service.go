@@ -32,13 +32,21 @@ type Service struct {
 
 // GetStatus calls every node of the region.
 func (s *Service) GetStatus(ctx context.Context, _ *cellindexv1.GetStatusRequest) (*cellindexv1.RegionStatus, error) {
+	snapshot, err := s.observeNodes(ctx)
+	return snapshot.Status, err
+}
+
+// observeNodes returns a snapshot without operations.
+func (s *Service) observeNodes(ctx context.Context) (Snapshot, error) {
 	routingMap := s.Maps.Current()
 	if routingMap == nil {
-		return nil, grpcstatus.Errorf(codes.FailedPrecondition, "node %s is not part of a region: run cellindex init, or start it with --join", s.NodeName)
+		return Snapshot{}, grpcstatus.Errorf(codes.FailedPrecondition,
+			"node %s is not part of a region: run cellindex init, or start it with --join", s.NodeName)
 	}
-	region := Evaluate(routingMap, CollectReports(ctx, s.Pool, routingMap))
+	reports := requestReports(ctx, s.Pool, routingMap, &peerpb.GetNodeReportRequest{IncludeCalls: true})
+	region := Evaluate(routingMap, reports)
 	region.Observer = s.NodeName
-	return region, ctx.Err()
+	return Snapshot{Time: time.Now(), Map: routingMap, Reports: reports, Status: region}, ctx.Err()
 }
 
 // Reports holds the report of each reachable node by name.
@@ -47,9 +55,15 @@ type Reports map[string]*peerpb.NodeReport
 // CollectReports asks every node in routingMap for its report. A process that
 // answers under another name or for another region does not count.
 func CollectReports(ctx context.Context, pool *transport.Pool, routingMap *routing.Map) Reports {
+	return requestReports(ctx, pool, routingMap, &peerpb.GetNodeReportRequest{})
+}
+
+func requestReports(
+	ctx context.Context, pool *transport.Pool, routingMap *routing.Map, request *peerpb.GetNodeReportRequest,
+) Reports {
 	return peer.CallAll(ctx, pool, routingMap.Nodes(), reportTimeout,
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
-			report, err := peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
+			report, err := peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, request)
 			if err == nil && (report.Name != node.Name || (report.RegionId != "" && report.RegionId != routingMap.RegionID())) {
 				err = fmt.Errorf("%s is node %q of region %q, expected node %q", node.Address, report.Name, report.RegionId, node.Name)
 			}

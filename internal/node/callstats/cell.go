@@ -21,9 +21,6 @@ type Cell struct {
 	lastLogSync atomic.Int64
 }
 
-// LastLogSync returns the duration of the latest sync of the cell's Raft log.
-func (c *Cell) LastLogSync() time.Duration { return time.Duration(c.lastLogSync.Load()) }
-
 // RecordCall counts a call that left the admission queue at startTime and has just ended.
 func (c *Cell) RecordCall(request *cellindexv1.Request, arrivalTime, startTime time.Time) {
 	queued, executed := startTime.Sub(arrivalTime), time.Since(startTime)
@@ -42,7 +39,7 @@ func (c *Cell) RecordCall(request *cellindexv1.Request, arrivalTime, startTime t
 			phase:        phase,
 			queued:       queued,
 			executed:     executed,
-			logSync:      c.LastLogSync(),
+			logSync:      time.Duration(c.lastLogSync.Load()),
 			processDelay: c.node.ProcessDelay(),
 		})
 	}

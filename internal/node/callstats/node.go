@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
@@ -89,8 +90,28 @@ func (n *Node) RecordUnreachableNodes(names []string) {
 	}
 }
 
-// ListUnreachableNodes returns the nodes that a client has recently reported, sorted.
-func (n *Node) ListUnreachableNodes() []string {
+// Report returns what the status of the region needs.
+func (n *Node) Report() *peerpb.CallReport {
+	report := &peerpb.CallReport{
+		ClientResults:           map[uint32]*peerpb.ClientResults{},
+		UnreachableNodes:        n.listUnreachableNodes(),
+		ProcessDelayNanoseconds: int64(n.ProcessDelay()),
+	}
+	var logSyncs []int64
+	for id, cell := range n.Cells() {
+		logSyncs = append(logSyncs, cell.lastLogSync.Load())
+		if results := cell.Clients.ReportRecent(); len(results.GetCounts()) > 0 {
+			report.ClientResults[uint32(id)] = results
+		}
+	}
+	if len(logSyncs) > 0 {
+		slices.Sort(logSyncs)
+		report.LogSyncNanoseconds = logSyncs[len(logSyncs)/2]
+	}
+	return report
+}
+
+func (n *Node) listUnreachableNodes() []string {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	maps.DeleteFunc(n.unreachableTimes, func(_ string, reportTime time.Time) bool {

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -25,7 +26,7 @@ var screenshotPath = flag.String("screenshot", "", "write the browser's view of 
 const markupName = `"><img src=x onerror=alert(1)><script>document.title='changed'</script>`
 
 // newLargeSnapshot returns 1,000 nodes and 8,192 cells, with a rack and the control cell down.
-func newLargeSnapshot(context.Context) (Snapshot, error) {
+func newLargeSnapshot(context.Context) (status.Snapshot, error) {
 	region := &cellindexv1.RegionStatus{RegionId: "test", Health: cellindexv1.Health_HEALTH_DEGRADED, Control: &cellindexv1.CellStatus{}}
 	for i := range 1000 {
 		node := &cellindexv1.NodeStatus{Name: fmt.Sprint("node-", i), Rack: fmt.Sprint("rack-", i%25), Reachable: i%25 != 7}
@@ -42,10 +43,12 @@ func newLargeSnapshot(context.Context) (Snapshot, error) {
 		region.Cells = append(region.Cells, cell)
 	}
 	load := &peerpb.CellLoad{BusiestBuckets: []*peerpb.BucketLoad{{Bucket: &peerpb.BucketSize{Account: markupName, Name: "photos"}, ReadsPerSecond: 12345}}}
-	return Snapshot{
+	move := &cellindexv1.Move{Account: markupName, Bucket: "photos", CopiedRecordCount: 2, RecordCount: 5}
+	region.Nodes[1].HttpAddress, region.Nodes[2].Drained, region.Cells[1].RefusesWrites = "127.0.0.1:7004", true, true
+	return status.Snapshot{
 		Status:     region,
 		Reports:    status.Reports{"node-0": {Replicas: []*peerpb.ReplicaReport{{CellId: 1, Cell: &peerpb.CellReport{Load: load}}}}},
-		Operations: describeMoves([]*cellindexv1.Move{{State: cellindexv1.Move_COPYING, Account: markupName, Bucket: "photos", CopiedRecordCount: 2, RecordCount: 5}}),
+		Operations: &cellindexv1.ListOperationsResponse{Moves: []*cellindexv1.Move{move}},
 	}, nil
 }
 
@@ -55,10 +58,23 @@ func TestPageInBrowser(t *testing.T) {
 		t.Skip("chromium is not installed")
 	}
 	require.NoError(t, err)
-	server := httptest.NewServer(NewHandler(newLargeSnapshot))
+	// The node serves the page and one refresh, and then fails.
+	snapshotCount := 0
+	takeSnapshot := func(ctx context.Context) (status.Snapshot, error) {
+		snapshotCount++
+		switch snapshotCount {
+		case 1:
+			return status.Snapshot{Status: &cellindexv1.RegionStatus{}}, nil
+		case 2:
+			return newLargeSnapshot(ctx)
+		}
+		return status.Snapshot{}, errors.New("the node is stopping")
+	}
+	server := httptest.NewServer(NewHandler(&status.SnapshotCache{TakeSnapshot: takeSnapshot}))
 	defer server.Close()
 	arguments := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1700", "--dump-dom"}
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1700", "--dump-dom",
+		"--virtual-time-budget=7000"}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
@@ -70,16 +86,22 @@ func TestPageInBrowser(t *testing.T) {
 
 	document := string(output)
 	for fragment, expectedCount := range map[string]int{
-		"<title>cellindex: degraded</title>": 1,
-		"<script":                            0,
-		"<img":                               0,
-		"&lt;img src=x":                      2,
-		`title="cell-`:                       8192,
-		`title="node-`:                       1000,
-		"<dd>960 / 1000</dd>":                1,
-		"<dd>down</dd>":                      1,
-		"10 of 40":                           1,
-		`<progress value="2" max="5">`:       1,
+		"<title>cellindex: no answer</title>": 1,
+		"<script":                             1,
+		`<div id="stale" role="alert">`:       1,
+		`href="//127.0.0.1:7004/"`:            1,
+		"safe to stop:</b> node-2<":           1,
+		"Refusing writes:</b> cell-1<":        1,
+		"cell-153 and 472 more":               1,
+		"<dd>unknown</dd>":                    1,
+		"<img":                                0,
+		"&lt;img src=x":                       2,
+		`title="cell-`:                        8192,
+		`title="node-`:                        1000,
+		"<dd>960 / 1000</dd>":                 1,
+		"<dd>down</dd>":                       1,
+		"and 35 more":                         1,
+		`<progress value="2" max="5">`:        1,
 	} {
 		require.Equal(t, expectedCount, strings.Count(document, fragment), fragment)
 	}
@@ -88,15 +110,15 @@ func TestPageInBrowser(t *testing.T) {
 func TestViewersShareSnapshots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		snapshotCount := 0
-		handler := NewHandler(func(context.Context) (Snapshot, error) {
+		handler := NewHandler(&status.SnapshotCache{TakeSnapshot: func(context.Context) (status.Snapshot, error) {
 			snapshotCount++
-			return Snapshot{Status: &cellindexv1.RegionStatus{}}, nil
-		})
+			return status.Snapshot{Time: time.Now(), Status: &cellindexv1.RegionStatus{}}, nil
+		}})
 		for range 20 {
 			response := httptest.NewRecorder()
 			handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
 			require.Equal(t, http.StatusOK, response.Code)
-			time.Sleep(pageLifetime / 10)
+			time.Sleep(status.SnapshotLifetime / 10)
 		}
 		require.Equal(t, 2, snapshotCount)
 	})

@@ -3,8 +3,8 @@ package console
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -19,6 +19,8 @@ const (
 	// maxLargeTileCount is the number of cells or nodes above which tiles shrink.
 	maxLargeTileCount = 300
 	loadLevelCount    = 4
+	// maxAlternativeCount limits the links to the consoles of other nodes.
+	maxAlternativeCount = 5
 )
 
 // view is the input of the page template.
@@ -28,16 +30,29 @@ type view struct {
 	Time                                 time.Time
 	IsLarge                              bool
 	ServingCellCount, ReachableNodeCount int
-	CallsPerSecond                       float64
-	ObjectCount                          int64
+	CallsPerSecond, FailedCallFraction   float64
+	OverloadingAccountCount              int
 
-	ShownProblems      []*cellindexv1.Problem
-	ShownActivities    []Activity
-	ActivityCount      int
-	BusiestCells       []*cellindexv1.CellStatus
-	BusiestBuckets     []bucketRow
-	Racks              []rackRow
+	// Location is nil unless Lookup names an account or a bucket.
+	Lookup   string
+	Location *cellindexv1.AccountLocation
+
+	ShownProblems   []*cellindexv1.Problem
+	Operations      *cellindexv1.ListOperationsResponse
+	ShownActivities []status.Activity
+	ActivityCount   int
+	// CellsByCondition names the cells that are not healthy.
+	CellsByCondition map[string]nameList
+	BusiestCells     []*cellindexv1.CellStatus
+	BusiestBuckets   []bucketRow
+	Racks            []status.Rack
+	DrainedNodes     []string
+	// Alternatives are nodes in different racks that also serve the console.
+	Alternatives []*cellindexv1.NodeStatus
+
 	peakCallsPerSecond float64
+	// severities holds the worst problem of each cell and node.
+	severities map[string]cellindexv1.Health
 }
 
 type bucketRow struct {
@@ -45,63 +60,124 @@ type bucketRow struct {
 	Cell routing.CellID
 }
 
-type rackRow struct {
-	Name  string
-	Nodes []*cellindexv1.NodeStatus
+// nameList prints at most maxRowCount names.
+type nameList []string
+
+func (l nameList) String() string {
+	if len(l) > maxRowCount {
+		return fmt.Sprintf("%s and %d more", l[:maxRowCount], len(l)-maxRowCount)
+	}
+	return strings.Join(l, ", ")
 }
 
-func newView(snapshot Snapshot) *view {
-	region := snapshot.Status
+func newView(snapshot status.Snapshot, lookup string) *view {
+	region, activities := snapshot.Status, listActivities(snapshot)
 	v := &view{
-		RegionStatus:   region,
-		Time:           time.Now().UTC(),
-		IsLarge:        max(len(region.Cells), len(region.Nodes)) > maxLargeTileCount,
-		ShownProblems:  limitRows(region.Problems),
-		BusiestBuckets: listBusiestBuckets(snapshot),
-		Racks:          groupByRack(region.Nodes),
-		BusiestCells: limitRows(slices.SortedStableFunc(slices.Values(region.Cells), func(a, b *cellindexv1.CellStatus) int {
-			return cmp.Compare(b.CallsPerSecond, a.CallsPerSecond)
-		})),
+		RegionStatus:    region,
+		Time:            snapshot.Time.UTC(),
+		IsLarge:         max(len(region.Cells), len(region.Nodes)) > maxLargeTileCount,
+		Lookup:          strings.TrimSpace(lookup),
+		Operations:      snapshot.Operations,
+		ShownActivities: limitRows(activities),
+		ActivityCount:   len(activities),
+		BusiestBuckets:  listBusiestBuckets(snapshot),
 	}
-	activities := slices.Concat(snapshot.Operations, listReplicaActivities(snapshot))
-	v.ShownActivities, v.ActivityCount = limitRows(activities), len(activities)
-	for _, cell := range region.Cells {
+	if account, bucket, _ := strings.Cut(v.Lookup, "/"); account != "" {
+		v.Location = status.LocateAccount(snapshot.Map, region, account, bucket)
+	}
+	if calls := status.FindCalls(region.Calls, status.AllMethods); calls.GetCallsPerSecond() > 0 {
+		v.FailedCallFraction = calls.FailedCallsPerSecond / calls.CallsPerSecond
+	}
+	v.summarizeProblems()
+	v.summarizeCells()
+	v.summarizeNodes()
+	return v
+}
+
+func (v *view) summarizeProblems() {
+	v.ShownProblems, v.severities = status.AbridgeProblems(v.Problems), map[string]cellindexv1.Health{}
+	for _, problem := range v.Problems {
+		if problem.Code == status.CodeAccountOverloading {
+			v.OverloadingAccountCount++
+		} else {
+			v.severities[problem.Subject] = max(v.severities[problem.Subject], problem.Severity)
+		}
+	}
+}
+
+func (v *view) summarizeCells() {
+	v.CellsByCondition = map[string]nameList{}
+	for _, cell := range v.Cells {
 		if cell.Serving {
 			v.ServingCellCount++
 		}
 		v.CallsPerSecond += cell.CallsPerSecond
-		v.ObjectCount += cell.ObjectCount
 		v.peakCallsPerSecond = max(v.peakCallsPerSecond, cell.CallsPerSecond)
+		if condition := describeCondition(cell); condition != "" {
+			v.CellsByCondition[condition] = append(v.CellsByCondition[condition], cell.Id)
+		}
 	}
-	for _, node := range region.Nodes {
+	v.BusiestCells = limitRows(slices.SortedStableFunc(slices.Values(v.Cells), func(a, b *cellindexv1.CellStatus) int {
+		return cmp.Compare(b.CallsPerSecond, a.CallsPerSecond)
+	}))
+}
+
+func describeCondition(cell *cellindexv1.CellStatus) string {
+	switch {
+	case !cell.Serving:
+		return "Unavailable"
+	case cell.RefusesWrites:
+		return "Refusing writes"
+	case cell.Health == cellindexv1.Health_HEALTH_DEGRADED:
+		return "Degraded"
+	case cell.OverloadingAccount != "":
+		return "Overloaded"
+	}
+	return ""
+}
+
+func (v *view) summarizeNodes() {
+	for _, node := range v.Nodes {
 		if node.Reachable {
 			v.ReachableNodeCount++
 		}
+		if node.Drained {
+			v.DrainedNodes = append(v.DrainedNodes, node.Name)
+		}
 	}
-	return v
+	v.Racks = status.GroupByRack(v.Nodes)
+	for _, rack := range v.Racks {
+		index := slices.IndexFunc(rack.Nodes, func(node *cellindexv1.NodeStatus) bool {
+			return node.HttpAddress != "" && node.Name != v.Observer
+		})
+		if index >= 0 && len(v.Alternatives) < maxAlternativeCount {
+			v.Alternatives = append(v.Alternatives, rack.Nodes[index])
+		}
+	}
 }
 
-// ClassifyLoad returns the shade of a cell's tile, relative to the busiest cell.
-func (v *view) ClassifyLoad(cell *cellindexv1.CellStatus) int {
-	return int(loadLevelCount * cell.CallsPerSecond / (v.peakCallsPerSecond + 1))
+// ClassifyCell returns the classes of a cell's tile. Its shade is relative to the busiest cell.
+func (v *view) ClassifyCell(cell *cellindexv1.CellStatus) string {
+	loadLevel := int(loadLevelCount * cell.CallsPerSecond / (v.peakCallsPerSecond + 1))
+	return fmt.Sprintf("%s load-%d", status.FormatHealth(max(cell.Health, v.severities[cell.Id])), loadLevel)
+}
+
+// ClassifyNode returns the class of a node's tile.
+func (v *view) ClassifyNode(node *cellindexv1.NodeStatus) string {
+	switch _, hasProblem := v.severities[node.Name]; {
+	case node.Drained:
+		return "drained"
+	case !node.Reachable:
+		return "unavailable"
+	case hasProblem || node.UnreachableByClients:
+		return "degraded"
+	}
+	return "healthy"
 }
 
 func limitRows[Row any](rows []Row) []Row { return rows[:min(len(rows), maxRowCount)] }
 
-func groupByRack(nodes []*cellindexv1.NodeStatus) (racks []rackRow) {
-	nodesByRack := map[string][]*cellindexv1.NodeStatus{}
-	for _, node := range nodes {
-		nodesByRack[node.Rack] = append(nodesByRack[node.Rack], node)
-	}
-	// Ordering by length first puts rack-2 before rack-10.
-	compareNames := func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
-	for _, name := range slices.SortedFunc(maps.Keys(nodesByRack), compareNames) {
-		racks = append(racks, rackRow{name, nodesByRack[name]})
-	}
-	return racks
-}
-
-func listBusiestBuckets(snapshot Snapshot) (rows []bucketRow) {
+func listBusiestBuckets(snapshot status.Snapshot) (rows []bucketRow) {
 	for _, node := range snapshot.Reports {
 		for _, replica := range node.Replicas {
 			for _, bucket := range replica.Cell.GetLoad().GetBusiestBuckets() {
@@ -113,30 +189,4 @@ func listBusiestBuckets(snapshot Snapshot) (rows []bucketRow) {
 		return cmp.Compare(b.ReadsPerSecond+b.WritesPerSecond, a.ReadsPerSecond+a.WritesPerSecond)
 	})
 	return limitRows(rows)
-}
-
-// listReplicaActivities returns the replicas that are recovering or being replaced.
-func listReplicaActivities(snapshot Snapshot) (activities []Activity) {
-	for _, name := range slices.Sorted(maps.Keys(snapshot.Reports)) {
-		for _, replica := range snapshot.Reports[name].Replicas {
-			cell, descriptor := routing.CellID(replica.CellId), replica.Status.GetCell()
-			if replica.State != peerpb.ReplicaReport_RUNNING {
-				state := status.FormatEnum(replica.State) + " " + replica.Detail
-				activities = append(activities, Activity{Kind: "recovery", Subject: fmt.Sprintf("%s on %s", cell, name), State: state})
-			} else if replica.Status.GetServing() && descriptor.GetReplacement() != nil {
-				activities = append(activities, describeReplacement(cell, descriptor))
-			}
-		}
-	}
-	return activities
-}
-
-func describeReplacement(cell routing.CellID, descriptor *peerpb.CellDescriptor) Activity {
-	activity := Activity{Kind: "replacement", Subject: cell.String()}
-	for _, member := range descriptor.Members {
-		if member.ReplicaId == descriptor.Replacement.NewReplicaId {
-			activity.State = fmt.Sprintf("new replica on %s is %s", member.Node, status.FormatEnum(member.Role))
-		}
-	}
-	return activity
 }

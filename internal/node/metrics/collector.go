@@ -1,25 +1,27 @@
-// Package metrics exports a node's report as Prometheus metrics.
+// Package metrics exports a node, and the status of its region, to Prometheus.
 //
-// The only variable label is the cell, so the number of series is proportional
-// to the node's replicas and does not depend on accounts, buckets or keys.
-// Values are read at scrape time and cost the request path nothing.
+// The number of a node's series is proportional to its replicas, and does not
+// depend on accounts, buckets or keys. Values are read at scrape time.
 package metrics
 
 import (
 	"strings"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/admission"
-	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/node/callstats"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 // report is a message from which metrics are read.
 type report interface {
 	*peerpb.NodeReport | *peerpb.ReplicaReport | *peerpb.ReplicaStatus | *peerpb.CellReport | *peerpb.CellContents |
-		*admission.Stats | *security.Credentials
+		*admission.Stats | *storage.Stats | *cellindexv1.RegionStatus
 }
 
 // definition describes one metric. A name that ends in _total is a counter.
@@ -32,8 +34,8 @@ type definition[R report] struct {
 type NodeCollector struct {
 	GetReport         func() *peerpb.NodeReport
 	GetAdmissionStats func() map[routing.CellID]admission.Stats
-	// Credentials is nil without TLS.
-	Credentials *security.Credentials
+	GetStoreStats     func() map[routing.CellID]*storage.Stats
+	Calls             *callstats.Node
 }
 
 // Describe sends nothing, because the set of cells changes at run time.
@@ -41,16 +43,20 @@ func (NodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c NodeCollector) Collect(output chan<- prometheus.Metric) {
-	node, admissionStats := c.GetReport(), c.GetAdmissionStats()
-	sendMetrics(output, certificateMetrics, c.Credentials, nil)
+	node, admissionStats, storeStats := c.GetReport(), c.GetAdmissionStats(), c.GetStoreStats()
+	sendCallMetrics(output, c.Calls)
 	sendMetrics(output, nodeMetrics, node, nil)
 	for _, replica := range node.GetReplicas() {
 		labels := prometheus.Labels{"cell": routing.CellID(replica.CellId).String()}
 		sendMetrics(output, replicaMetrics, replica, labels)
 		sendMetrics(output, admissionMetrics, new(admissionStats[routing.CellID(replica.CellId)]), labels)
+		sendMetrics(output, storeMetrics, storeStats[routing.CellID(replica.CellId)], labels)
 		sendMetrics(output, raftMetrics, replica.Status, labels)
 		sendMetrics(output, cellMetrics, replica.Cell, labels)
 		sendMetrics(output, contentMetrics, replica.Cell.GetContents(), labels)
+		if replica.Cell.GetIsLeader() {
+			sendMetrics(output, retentionMetrics, replica.Cell, labels)
+		}
 	}
 }
 

@@ -1,9 +1,11 @@
 package metrics
 
 import (
+	"time"
+
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/node/admission"
-	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 var nodeMetrics = []definition[*peerpb.NodeReport]{
@@ -11,8 +13,10 @@ var nodeMetrics = []definition[*peerpb.NodeReport]{
 		func(r *peerpb.NodeReport) float64 { return float64(r.Disk.GetTotalBytes()) }},
 	{"node_disk_available_bytes", "Free space of that file system.",
 		func(r *peerpb.NodeReport) float64 { return float64(r.Disk.GetAvailableBytes()) }},
-	{"node_disk_full", "1 if the node refuses writes that add data.",
+	{"node_disk_full", "1 if the free space is below the disk reserve.",
 		func(r *peerpb.NodeReport) float64 { return toFloat(r.Disk.GetFull()) }},
+	{"node_cpu_utilization_ratio", "Share of the node's cores that was not idle in the last second.",
+		func(r *peerpb.NodeReport) float64 { return r.Machine.GetUtilization() }},
 	{"node_routing_map_sequence", "Sequence number of the node's routing map.",
 		func(r *peerpb.NodeReport) float64 { return float64(r.RoutingMapVersion.GetSequence()) }},
 }
@@ -51,6 +55,8 @@ var raftMetrics = []definition[*peerpb.ReplicaStatus]{
 		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetMessagesSent()) }},
 	{"replica_leader_changes_total", "Leader changes seen.",
 		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetLeaderChanges()) }},
+	{"replica_slow_handovers_total", "Times that the replica left the leadership for being slow.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetSlowHandovers()) }},
 	{"replica_installed_snapshots_total", "Snapshots installed.",
 		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetSnapshotsInstalled()) }},
 }
@@ -68,6 +74,23 @@ var cellMetrics = []definition[*peerpb.CellReport]{
 		func(r *peerpb.CellReport) float64 { return float64(r.Counters.GetDiskFullRefusals()) }},
 	{"cell_outgoing_moves", "Running moves of which the cell is the source.",
 		func(r *peerpb.CellReport) float64 { return float64(len(r.OutgoingMoves)) }},
+}
+
+// retentionMetrics are reported by leaders only.
+var retentionMetrics = []definition[*peerpb.CellReport]{
+	{"cell_backup_lag_seconds", "Age of the latest restorable state, or 0 without a backup.",
+		func(r *peerpb.CellReport) float64 { return r.Backup.GetLag().AsDuration().Seconds() }},
+	{"cell_garbage_paused", "1 if an operator withholds all garbage records.",
+		func(r *peerpb.CellReport) float64 { return toFloat(r.Retention.GetGarbagePaused()) }},
+	{"cell_garbage_delay_seconds", "Grace period of garbage, plus the restore window of a backup.", getGarbageDelay},
+}
+
+func getGarbageDelay(report *peerpb.CellReport) float64 {
+	delay := time.Duration(report.GarbageGracePeriod)
+	if report.Backup != nil {
+		delay += report.Retention.GetRestoreWindow().AsDuration()
+	}
+	return delay.Seconds()
 }
 
 // contentMetrics are reported by leaders only.
@@ -91,9 +114,17 @@ var admissionMetrics = []definition[*admission.Stats]{
 		func(s *admission.Stats) float64 { return float64(s.RefusedCalls) }},
 }
 
-var certificateMetrics = []definition[*security.Credentials]{
-	{"node_certificate_expiry_timestamp_seconds", "Unix time at which the node's certificate expires.",
-		func(c *security.Credentials) float64 { return float64(c.ExpiresAt().Unix()) }},
+var storeMetrics = []definition[*storage.Stats]{
+	{"store_memtable_bytes", "Memory of the store's memtables.",
+		func(s *storage.Stats) float64 { return float64(s.MemtableBytes) }},
+	{"store_compaction_debt_bytes", "Estimate of the bytes that compactions have yet to rewrite.",
+		func(s *storage.Stats) float64 { return float64(s.CompactionDebtBytes) }},
+	{"store_read_amplification", "Tables that a lookup may have to consult.",
+		func(s *storage.Stats) float64 { return float64(s.ReadAmplification) }},
+	{"store_flushes_total", "Flushes of memtables.",
+		func(s *storage.Stats) float64 { return float64(s.FlushCount) }},
+	{"store_compactions_total", "Compactions.",
+		func(s *storage.Stats) float64 { return float64(s.CompactionCount) }},
 }
 
 func toFloat(value bool) float64 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -23,6 +24,17 @@ func (h *Host) ReportReplicas() []*peerpb.ReplicaReport {
 		}
 	}
 	return reports
+}
+
+// CollectStoreStats returns the latest periodic statistics of each cell's store. It performs no I/O.
+func (h *Host) CollectStoreStats() map[routing.CellID]*storage.Stats {
+	statsByCell := make(map[routing.CellID]*storage.Stats)
+	for _, r := range h.listReplicas() {
+		if running := r.getInstance(); running != nil {
+			statsByCell[r.name.Cell] = running.store.LatestStats()
+		}
+	}
+	return statsByCell
 }
 
 // CheckReadiness returns an error unless every replica that can run knows a leader,
@@ -97,6 +109,6 @@ func (i *instance) monitorDiskUsage() {
 			lastTerm = term
 			_ = i.store.DiscardIncomingCheckpoints(term) // The next term or snapshot removes what remains.
 		}
-		i.diskBytes.Store(i.store.DiskUsage())
+		i.diskBytes.Store(i.store.MeasureStats().DiskBytes)
 	}
 }

@@ -58,7 +58,8 @@ func (r Result) Latency() latency.Bucket { return latency.Bucket(r >> 8) }
 // Failure is REASON_UNSPECIFIED if the call was answered, even with an error such as NO_SUCH_KEY.
 func (r Result) Failure() cellindexv1.Error_Reason { return cellindexv1.Error_Reason(r >> 16) }
 
-func (r Result) isKnown() bool {
+// IsKnown reports whether this build knows the method, the latency and the failure of r.
+func (r Result) IsKnown() bool {
 	if r.Failure() == cellindexv1.Error_REASON_UNSPECIFIED {
 		return r.Method().String() != "" && r.Latency() < latency.BucketCount
 	}
@@ -86,7 +87,7 @@ func (r *Results) Add(result Result) {
 func (r Results) All() iter.Seq2[Result, uint64] {
 	return func(yield func(Result, uint64) bool) {
 		for _, element := range r[:min(len(r), MaxResultCount)] {
-			if result := Result(element % (1 << resultBits)); result.isKnown() && !yield(result, element>>resultBits) {
+			if result := Result(element % (1 << resultBits)); result.IsKnown() && !yield(result, element>>resultBits) {
 				return
 			}
 		}

@@ -30,8 +30,9 @@ type Credentials struct {
 }
 
 type tlsFiles struct {
-	certificate *tls.Certificate
-	authorities *x509.CertPool
+	certificate     *tls.Certificate
+	authorities     *x509.CertPool
+	authorityExpiry time.Time
 }
 
 // LoadCredentials reads ca.crt, tls.crt and tls.key from directory. It returns
@@ -66,7 +67,7 @@ func readTLSFiles(directory string) (*tlsFiles, error) {
 	if !authorities.AppendCertsFromPEM(authoritiesPEM) {
 		return nil, fmt.Errorf("%s contains no PEM certificate", authorityCertificateFile)
 	}
-	return &tlsFiles{certificate: &certificate, authorities: authorities}, nil
+	return &tlsFiles{&certificate, authorities, findAuthorityExpiry(authoritiesPEM, certificate.Leaf)}, nil
 }
 
 // loadFiles returns the newest valid files. A half-replaced or damaged

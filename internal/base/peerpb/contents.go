@@ -1,0 +1,12 @@
+package peerpb
+
+import (
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// CoversRoutes reports whether c counts exactly the buckets in routes. It is false for nil.
+func (c *CellContents) CoversRoutes(routes []*cellindexv1.Route) bool {
+	return c != nil && slices.EqualFunc(c.Routes, routes, (*cellindexv1.Route).EqualVT)
+}

@@ -1,0 +1,82 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+const (
+	// Failures are a problem from minFailedFraction of a cell's calls. Fewer than
+	// minSignificantRate calls per second show neither a failing nor a slow cell.
+	minFailedFraction  = 0.01
+	minSignificantRate = 1
+	// maxMedianSeconds applies to GetObject and PutObject, whose work does not depend on the request.
+	maxMedianSeconds = 0.1
+)
+
+// findCallProblems reports what the clients of serving cells experience.
+func findCallProblems(cells []*Cell, resultsByCell map[routing.CellID]*clientResults) (problems []*cellindexv1.Problem) {
+	overloadsByAccount := map[string][]string{}
+	for _, cell := range cells {
+		if !cell.Status.Serving || cell.Status.RefusesWrites || len(cell.Status.Calls) == 0 {
+			continue
+		}
+		reason, failures := describeFailures(cell.Status, resultsByCell[cell.ID])
+		account := cell.Status.OverloadingAccount
+		switch slowCalls := describeSlowCalls(cell); {
+		case reason == cellindexv1.Error_OVERLOADED.String() && account != "":
+			overloadsByAccount[account] = append(overloadsByAccount[account], cell.Status.Id+", where "+failures)
+		case failures != "":
+			problems = append(problems, newProblem(degraded, codeCallsFailing, cell.Status.Id, failures))
+		case slowCalls != "":
+			problems = append(problems, newProblem(degraded, "calls_slow", cell.Status.Id, slowCalls))
+		}
+	}
+	for _, account := range slices.Sorted(maps.Keys(overloadsByAccount)) {
+		message := "overloads " + strings.Join(overloadsByAccount[account], ", and ")
+		problems = append(problems, newProblem(degraded, CodeAccountOverloading, account, message))
+	}
+	return problems
+}
+
+// describeFailures ignores the calls that an operator's limit refuses on purpose.
+func describeFailures(cell *cellindexv1.CellStatus, results *clientResults) (mainReason, description string) {
+	var failedCount uint64
+	countsByReason := map[string]uint64{}
+	for result, count := range results.counts {
+		reason := result.Failure()
+		if reason != cellindexv1.Error_REASON_UNSPECIFIED && reason != cellindexv1.Error_RATE_LIMITED {
+			countsByReason[reason.String()] += count
+			failedCount += count
+		}
+	}
+	callRate, failureRate := FindCalls(cell.Calls, AllMethods).CallsPerSecond, toRate(failedCount)
+	if failureRate < max(minSignificantRate, minFailedFraction*callRate) {
+		return "", ""
+	}
+	mainReason = findMostFrequent(countsByReason)
+	return mainReason, fmt.Sprintf("%.0f%% of %.0f calls/s fail with %s", 100*failureRate/callRate, callRate, mainReason)
+}
+
+func describeSlowCalls(cell *Cell) string {
+	for _, method := range []string{"GetObject", "PutObject"} {
+		calls := FindCalls(cell.Status.Calls, method)
+		if calls.GetCallsPerSecond() < minSignificantRate || calls.P50Seconds < maxMedianSeconds {
+			continue
+		}
+		description := fmt.Sprintf("the median %s takes %s", method, FormatLatency(calls.P50Seconds))
+		if buckets := cell.Leader.GetCell().GetLoad().GetBusiestBuckets(); len(buckets) > 0 {
+			busiest := buckets[0]
+			description += fmt.Sprintf("; %s/%s has %.0f of its %.0f calls/s",
+				busiest.Bucket.GetAccount(), busiest.Bucket.GetName(),
+				busiest.ReadsPerSecond+busiest.WritesPerSecond, cell.Status.CallsPerSecond)
+		}
+		return description
+	}
+	return ""
+}

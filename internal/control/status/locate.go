@@ -1,0 +1,52 @@
+package status
+
+import (
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// LocateAccount returns the part of region that concerns an account or, unless it is empty, one bucket of it.
+func LocateAccount(
+	routingMap *routing.Map, region *cellindexv1.RegionStatus, account, bucket string,
+) *cellindexv1.AccountLocation {
+	spans := routingMap.Hasher().AccountSpans(account)
+	if bucket != "" {
+		spans = []routing.Span{routing.SingleKeySpan(routingMap.Hasher().Key(account, bucket))}
+	}
+	// subjects holds the account's cells, their nodes, and the racks of those.
+	subjects := map[string]bool{}
+	for _, span := range spans {
+		for route := range routingMap.RoutesIn(span) {
+			subjects[route.Cell.String()] = true
+		}
+	}
+	location := &cellindexv1.AccountLocation{}
+	for _, cell := range region.Cells {
+		if subjects[cell.Id] {
+			location.Cells = append(location.Cells, cell)
+			for _, replica := range cell.Replicas {
+				node, _ := routingMap.Node(replica.Node)
+				subjects[node.Name], subjects[node.Rack] = true, true
+			}
+		}
+	}
+	for _, problem := range region.Problems {
+		isRelevant := subjects[problem.Subject]
+		if problem.Code == CodeAccountOverloading {
+			isRelevant = slices.ContainsFunc(location.Cells, func(cell *cellindexv1.CellStatus) bool {
+				return cell.OverloadingAccount == problem.Subject
+			})
+		}
+		if isRelevant {
+			location.Problems = append(location.Problems, problem)
+		}
+	}
+	for _, limit := range region.RateLimits {
+		if limit.Account == account && (bucket == "" || limit.Bucket == "" || limit.Bucket == bucket) {
+			location.RateLimits = append(location.RateLimits, limit)
+		}
+	}
+	return location
+}

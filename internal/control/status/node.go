@@ -1,0 +1,123 @@
+package status
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// minClientReportUptime outlasts the reports that clients made while a node was down.
+const minClientReportUptime = 15 * time.Second
+
+// nodeObservations holds what the rest of the region says about one node.
+type nodeObservations struct {
+	replicaCount, leaderCount uint32
+	// slowDelays has the node's call delay in each cell whose leader finds it slow.
+	slowDelays           []time.Duration
+	unreachableByClients bool
+}
+
+func observeNodes(reports Reports, cells []*Cell) map[string]nodeObservations {
+	byName := map[string]nodeObservations{}
+	for _, cell := range cells {
+		for _, replica := range cell.Status.Replicas {
+			observed := byName[replica.Node]
+			observed.replicaCount++
+			if replica.Id == cell.Leader.GetReplicaId() && cell.Leader != nil {
+				observed.leaderCount++
+			}
+			if progress := cell.FindProgress(replica.Id); progress.GetActive() && progress.Slow {
+				observed.slowDelays = append(observed.slowDelays, time.Duration(progress.CallDelayNanoseconds))
+			}
+			byName[replica.Node] = observed
+		}
+	}
+	for _, report := range reports {
+		for _, name := range report.Calls.GetUnreachableNodes() {
+			observed := byName[name]
+			observed.unreachableByClients = true
+			byName[name] = observed
+		}
+	}
+	return byName
+}
+
+func evaluateNode(node routing.Node, report *peerpb.NodeReport, observed nodeObservations) *cellindexv1.NodeStatus {
+	status := &cellindexv1.NodeStatus{
+		Name:               node.Name,
+		Rack:               node.Rack,
+		Address:            node.Address,
+		AdvertisedAddress:  report.GetAddress(),
+		HttpAddress:        report.GetHttpAddress(),
+		Reachable:          report != nil,
+		ReplicaCount:       observed.replicaCount,
+		LeaderCount:        observed.leaderCount,
+		DiskTotalBytes:     report.GetDisk().GetTotalBytes(),
+		DiskAvailableBytes: report.GetDisk().GetAvailableBytes(),
+		DiskFull:           report.GetDisk().GetFull(),
+		BuildVersion:       report.GetProcess().GetBuildVersion(),
+		UptimeSeconds:      report.GetProcess().GetUptimeSeconds(),
+		CpuSeconds:         report.GetProcess().GetCpuSeconds(),
+		CpuUtilization:     report.GetMachine().GetUtilization(),
+		PeakMemoryBytes:    report.GetProcess().GetPeakMemoryBytes(),
+	}
+	uptime := time.Duration(status.UptimeSeconds) * time.Second
+	status.UnreachableByClients = observed.unreachableByClients && uptime >= minClientReportUptime
+	if report != nil && 2*len(observed.slowDelays) > int(observed.replicaCount) {
+		slices.Sort(observed.slowDelays)
+		status.Slowness = &cellindexv1.NodeSlowness{
+			CallDelaySeconds:    observed.slowDelays[len(observed.slowDelays)/2].Seconds(),
+			ProcessDelaySeconds: time.Duration(report.Calls.GetProcessDelayNanoseconds()).Seconds(),
+			LogSyncSeconds:      time.Duration(report.Calls.GetLogSyncNanoseconds()).Seconds(),
+		}
+	}
+	for _, replica := range report.GetReplicas() {
+		status.UnflushedBytes += replica.UnflushedBytes
+	}
+	if version := report.GetRoutingMapVersion(); version != nil {
+		status.RoutingMapVersion = routing.ParseVersion(version).String()
+	}
+	return status
+}
+
+func evaluateNodes(routingMap *routing.Map, reports Reports, cells []*Cell) (nodes []*cellindexv1.NodeStatus) {
+	observations := observeNodes(reports, cells)
+	excludedNodes := peerpb.ReadSettings(routingMap.ControlBackup()).ExcludedNodes
+	// The map still lists a node whose replica a cell without a leader may need.
+	isMapped := map[string]bool{}
+	for _, cell := range cells {
+		for _, name := range cell.mappedNodes {
+			isMapped[name] = true
+		}
+	}
+	for _, node := range routingMap.Nodes() {
+		status := evaluateNode(node, reports[node.Name], observations[node.Name])
+		status.Drained = status.ReplicaCount == 0 && !isMapped[node.Name] && slices.Contains(excludedNodes, node.Name)
+		nodes = append(nodes, status)
+	}
+	return nodes
+}
+
+// Rack is the nodes that have the same rack.
+type Rack struct {
+	Name  string
+	Nodes []*cellindexv1.NodeStatus
+}
+
+// GroupByRack orders the racks by the length of their names first, so rack-2 precedes rack-10.
+func GroupByRack(nodes []*cellindexv1.NodeStatus) (racks []Rack) {
+	nodesByRack := map[string][]*cellindexv1.NodeStatus{}
+	for _, node := range nodes {
+		nodesByRack[node.Rack] = append(nodesByRack[node.Rack], node)
+	}
+	compareNames := func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+	for _, name := range slices.SortedFunc(maps.Keys(nodesByRack), compareNames) {
+		racks = append(racks, Rack{name, nodesByRack[name]})
+	}
+	return racks
+}
