@@ -1,8 +1,6 @@
 package replica_test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,17 +11,13 @@ import (
 
 func TestLogKeepsTheEntriesThatTheStoreHasNotFlushed(t *testing.T) {
 	runGroup(t, replicatest.Options{VoterCount: 1}, func(t *testing.T, g *group, leader *node) {
-		// In some round, a log segment ends between the unflushed entries.
-		for round := range 12 {
-			require.NoError(t, leader.Store().Flush())
-			key := fmt.Sprint("large", round)
-			require.NoError(t, putValue(newContext(t), leader, key, strings.Repeat("x", 12<<10)))
-			putValues(t, leader, "small", 2)
+		putValues(t, leader, "key", 5)
+		// A restart begins a new segment, so a truncation could free the one that has the entries.
+		for range 2 {
 			time.Sleep(truncationDelay)
-
 			leader.Crash()
 			leader.Restart()
-			require.NotEmpty(t, readLocalValue(t, g.WaitForLeader(), key))
+			require.NotEmpty(t, readLocalValue(t, g.WaitForLeader(), "key0"))
 		}
 	})
 }

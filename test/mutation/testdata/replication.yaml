@@ -47,7 +47,7 @@ LeaderAppliesUncommittedEntry:
   package: internal/replica
   original: '&& proposal.index <= r.hardState.GetCommit()'
   replacement: ''
-  tests: TestWriteWaitsForMajorityOfDisks
+  tests: TestIsolatedLeaderDistinguishesProposedFromQueuedCommands
 
 LogIsTruncatedBeforeFlush:
   package: internal/replica

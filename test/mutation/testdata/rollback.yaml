@@ -53,7 +53,6 @@ CommittedEntryOfOtherTermIsIgnored:
   package: internal/replica
   original: err == nil && term != expected.term
   replacement: err == nil && false
-  test_package: internal/node
   tests: TestFollowerStopsWhenAHeartbeatContradictsItsLog
 
 EntryWithOtherContentIsIgnored:
