@@ -8,12 +8,17 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 )
+
+// maxRestoreEndpointCount lets a restore survive the failure of the node that directs it.
+const maxRestoreEndpointCount = 3
 
 func newBucketRestoreCommand(env *environment) *cobra.Command {
 	var timeText string
@@ -50,9 +55,14 @@ exits 3 if the time is not restorable. Ctrl-C does not stop a confirmed restore.
 func restoreBucket(ctx context.Context, env *environment, request *cellindexv1.RestoreBucketRequest) error {
 	subject := fmt.Sprintf("%s to %s", escapeText(request.Account+"/"+request.Bucket), formatRestoreTime(request.Time))
 	stopProgress := showElapsedTime(env, "Comparing the bucket with its backup")
-	plan, err := callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
+	call := func(connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
 		return cellindexv1.NewBackupServiceClient(connection).RestoreBucket(ctx, request)
-	})
+	}
+	plan, err := callAnyEndpoint(ctx, env, call)
+	for count := 1; count < maxRestoreEndpointCount && status.Code(err) == codes.Unavailable; count++ {
+		request.Interrupted = true
+		plan, err = callAnyEndpoint(ctx, env, call)
+	}
 	stopProgress()
 	if err != nil {
 		return explainRefusal(env, "restore", err)

@@ -36,7 +36,7 @@ type BackupService struct {
 	Controller *Controller
 	Backups    backup.Reader
 	WallClock  func() time.Time
-	// NodeContext ends when the node stops. A restore uses it to outlive its caller.
+	// NodeContext ends when the node stops. RestoreCell uses it to outlive its caller.
 	NodeContext context.Context
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	grpcpeer "google.golang.org/grpc/peer"
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -30,9 +31,10 @@ const (
 	restoreRetryDelay      = 100 * time.Millisecond
 )
 
-// RestoreBucket implements cellindexv1.BackupServiceServer.
+// RestoreBucket implements cellindexv1.BackupServiceServer. It starts no attempt after its
+// caller is gone, because a late one would undo the writes that follow the caller's repetition.
 func (s BackupService) RestoreBucket(
-	_ context.Context, request *cellindexv1.RestoreBucketRequest,
+	ctx context.Context, request *cellindexv1.RestoreBucketRequest,
 ) (*cellindexv1.BucketRestorePlan, error) {
 	config := s.Controller.config
 	routingMap := config.Maps.Current()
@@ -46,11 +48,19 @@ func (s BackupService) RestoreBucket(
 	order := &peerpb.RestoreBucketInCellRequest{
 		RegionId: routingMap.RegionID(), RoutingKey: key[:], Time: request.Time, DryRun: request.DryRun,
 	}
+	wasInterrupted := request.Interrupted
 	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
-		return peerpb.NewCellBackupServiceClient(connection).RestoreBucket(ctx, order)
+		var recipient grpcpeer.Peer
+		plan, err := peerpb.NewCellBackupServiceClient(connection).RestoreBucket(ctx, order, grpc.Peer(&recipient))
+		if grpcstatus.Code(err) == codes.FailedPrecondition && wasInterrupted && !request.DryRun {
+			// A refusal would promise that nothing was changed.
+			return nil, fmt.Errorf("the restore was interrupted and cannot continue: %s", grpcstatus.Convert(err).Message())
+		}
+		if recipient.Addr != nil && cellindexv1.AsError(err).GetReason() != cellindexv1.Error_NOT_LEADER {
+			wasInterrupted = true
+		}
+		return plan, err
 	}
-	ctx, cancel := context.WithTimeout(s.NodeContext, restoreTimeout)
-	defer cancel()
 	order.CellId = uint32(routingMap.Lookup(key).Cell)
 	for attemptCount := 1; ; attemptCount++ {
 		target := peer.TargetIn(config.Maps.Current(), routing.CellID(order.CellId))

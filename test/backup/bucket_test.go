@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"os/exec"
 	"testing"
 	"time"
 
@@ -117,4 +118,11 @@ func TestGarbageSettingsApplyAtOnceAndReachNewCells(t *testing.T) {
 	f.requireFailure(2, "grace period is -1s", "garbage", "grace-period", "--", "-1s")
 	f.RequireCLI("garbage", "grace-period", "0s")
 	require.Equal(t, []string{"first"}, f.fetchGarbage())
+}
+
+func TestRestoresAgreeWithTheDataPlaneModel(t *testing.T) {
+	t.Parallel()
+	arguments := []string{"verify", "restores", "--duration", "10s", "--data-dir", t.TempDir()}
+	output, err := exec.CommandContext(t.Context(), devtest.GetBinary(t), arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }

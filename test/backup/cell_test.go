@@ -106,6 +106,7 @@ func TestDestroyedCellIsRestoredUnderLoadAndFaultsDuringAMove(t *testing.T) {
 			reportedTime := f.fetchBackupStatus().Cells[0].RestorableUntil.AsTime()
 			printed := f.requireFailure(3, "requires --confirm", "cell", "restore", "cell-001").Stdout
 			require.Contains(t, printed, "Any write after "+reportedTime.Format(time.RFC3339Nano))
+			require.Contains(t, printed, lost)
 			restoreTime := time.Now()
 			require.Equal(t, reportedTime, f.restoreCell(lostCell).BackupTime.AsTime())
 			f.WaitUntil(devcluster.IsFullyReplicated)

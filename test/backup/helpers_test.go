@@ -115,8 +115,10 @@ func (f fixture) fillBucket(bucket string, objectCount, locationSize int) {
 	})
 }
 
-func (f fixture) listKeys(bucket string) (keys []string) {
-	request := &cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket}
+func (f fixture) listKeys(bucket string) []string { return f.listKeysOf(account, bucket) }
+
+func (f fixture) listKeysOf(owner, bucket string) (keys []string) {
+	request := &cellindexv1.ListObjectsRequest{Account: owner, Bucket: bucket}
 	for {
 		page, err := f.client.ListObjects(f.t.Context(), request)
 		require.NoError(f.t, err)
@@ -177,16 +179,7 @@ func (f fixture) destroyDisks(names ...string) {
 	for _, name := range names {
 		nodes = append(nodes, f.FindNode(name))
 	}
-	devcluster.KillAll(nodes...)
-	for _, node := range nodes {
-		require.NoError(f.t, os.RemoveAll(node.DataDirectory))
-	}
-	require.NoError(f.t, devcluster.StartAll(nodes...))
-	f.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
-		return !slices.ContainsFunc(status.Nodes, func(node *cellindexv1.NodeStatus) bool {
-			return node.RoutingMapVersion == ""
-		})
-	})
+	require.NoError(f.t, f.WipeNodes(f.t.Context(), nodes...))
 }
 
 func (f fixture) requireFailure(exitCode int, expected string, arguments ...string) devtest.Result {

@@ -49,12 +49,13 @@ func TestPackagesAvoidForbiddenDependencies(t *testing.T) {
 	const (
 		raft    = "go.etcd.io/raft/v3"
 		pebble  = "github.com/cockroachdb/pebble/v2"
+		minio   = "github.com/minio/minio-go/v7"
 		control = module + "internal/control"
 		index   = module + "internal/cell/index"
 	)
 	for importer, forbidden := range map[string][]string{
-		"client":                     {control, raft, pebble},
-		"internal/router":            {control, raft, pebble},
+		"client":                     {control, raft, pebble, minio},
+		"internal/router":            {control, raft, pebble, minio},
 		"internal/node/callserver":   {control},
 		"internal/node/replicahost":  {control, index},
 		"internal/storage":           {raft},

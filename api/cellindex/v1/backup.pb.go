@@ -486,7 +486,9 @@ type RestoreBucketRequest struct {
 	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Time    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	// Return the plan without applying it.
-	DryRun        bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// An earlier call may have changed the bucket, so a refusal is an ordinary error.
+	Interrupted   bool `protobuf:"varint,5,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +547,13 @@ func (x *RestoreBucketRequest) GetTime() *timestamppb.Timestamp {
 func (x *RestoreBucketRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *RestoreBucketRequest) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
 	}
 	return false
 }
@@ -649,12 +658,13 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\"A\n" +
 	"\x12RestoreCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\x91\x01\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xb3\x01\n" +
 	"\x14RestoreBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x17\n" +
-	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\x97\x01\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12 \n" +
+	"\vinterrupted\x18\x05 \x01(\bR\vinterrupted\"\x97\x01\n" +
 	"\x11BucketRestorePlan\x124\n" +
 	"\x16restored_version_count\x18\x01 \x01(\x03R\x14restoredVersionCount\x122\n" +
 	"\x15removed_version_count\x18\x02 \x01(\x03R\x13removedVersionCount\x12\x18\n" +

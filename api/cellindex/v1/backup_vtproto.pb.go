@@ -184,6 +184,7 @@ func (m *RestoreBucketRequest) CloneVT() *RestoreBucketRequest {
 	r.Bucket = m.Bucket
 	r.Time = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Time).CloneVT())
 	r.DryRun = m.DryRun
+	r.Interrupted = m.Interrupted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -434,6 +435,9 @@ func (this *RestoreBucketRequest) EqualVT(that *RestoreBucketRequest) bool {
 		return false
 	}
 	if this.DryRun != that.DryRun {
+		return false
+	}
+	if this.Interrupted != that.Interrupted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -947,6 +951,16 @@ func (m *RestoreBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Interrupted {
+		i--
+		if m.Interrupted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DryRun {
 		i--
 		if m.DryRun {
@@ -1221,6 +1235,9 @@ func (m *RestoreBucketRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DryRun {
+		n += 2
+	}
+	if m.Interrupted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2503,6 +2520,26 @@ func (m *RestoreBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Interrupted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

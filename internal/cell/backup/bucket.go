@@ -47,7 +47,7 @@ func (s *Service) RestoreBucket(
 	plan, err := s.restoreBucket(t, key, order.Time.AsTime(), order.DryRun)
 	switch {
 	case err != nil && t.ctx.Err() != nil:
-		return nil, cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node no longer leads %v", t.cell)
+		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the node no longer leads %v", t.cell)
 	case errors.Is(err, ErrNotRestorable):
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, context.DeadlineExceeded):

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -35,8 +36,11 @@ type PastState struct {
 	*storage.PartialStore
 	Ownership ownership.ReplicaState
 	// Time is that of the last included entry. The state has every write that was acknowledged before it.
-	Time  time.Time
-	Point *peerpb.RestorePoint
+	Time time.Time
+
+	// Only ReadLastState sets these.
+	Point   *peerpb.RestorePoint
+	Buckets *cellindexv1.AffectedBuckets
 }
 
 // ReadLastState returns the ownership and the bucket records at the end of a cell's backup.
@@ -52,6 +56,10 @@ func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.Ce
 		return nil, err
 	}
 	state.Point = region.describeEnd(newest)
+	state.Buckets, err = cell.DescribeContent(state)
+	if err != nil {
+		return nil, errors.Join(err, state.Close())
+	}
 	return state, nil
 }
 

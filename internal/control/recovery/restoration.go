@@ -7,7 +7,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
@@ -21,11 +20,7 @@ func (r Region) PlanRestoration(
 	if err != nil {
 		return nil, nil, err
 	}
-	summary.BackupTime = timestamppb.New(source.Time)
-	summary.AffectedBuckets, err = cell.DescribeContent(source)
-	if err != nil {
-		return nil, nil, err
-	}
+	summary.BackupTime, summary.AffectedBuckets = timestamppb.New(source.Time), source.Buckets
 	effects, err := r.correctOwnership(ctx, source.Ownership, summary)
 	return summary, effects, err
 }
