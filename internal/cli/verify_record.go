@@ -46,13 +46,16 @@ The load creates two buckets in each cell and leaves them in the region. With
 	flags := command.Flags()
 	flags.DurationVar(&duration, "duration", time.Minute, "`DURATION` of the load")
 	flags.Float64Var(&config.CallsPerSecond, "rate", 1000, "`CALLS` per second")
-	flags.DurationVar(&config.CallTimeout, "call-timeout", client.DefaultCallTimeout, "`DURATION` after which a call fails")
+	flags.DurationVar(&config.CallTimeout, "call-timeout", client.DefaultCallTimeout,
+		"`DURATION` after which a call fails")
 	flags.Uint64Var(&config.Seed, "seed", 0, "`SEED` of the calls and names; unique per run (default random)")
 	flags.StringVar(&bucket, "bucket", "", "Use only the existing `ACCOUNT/BUCKET`")
 	return command
 }
 
-func recordHistory(ctx context.Context, env *environment, config load.Config, duration time.Duration, path string) error {
+func recordHistory(
+	ctx context.Context, env *environment, config load.Config, duration time.Duration, path string,
+) error {
 	// Fail before the load if the result cannot be written.
 	if err := os.WriteFile(path, nil, 0o644); err != nil {
 		return err
@@ -77,5 +80,6 @@ func recordHistory(ctx context.Context, env *environment, config load.Config, du
 		return err
 	}
 	callCount := len(recorded.Calls)
-	return printResult(env, map[string]int{"call_count": callCount}, printLine(fmt.Sprintf("Recorded %d calls in %s.", callCount, path)))
+	summary := fmt.Sprintf("Recorded %d calls in %s.", callCount, path)
+	return printResult(env, map[string]int{"call_count": callCount}, printLine(summary))
 }

@@ -24,7 +24,9 @@ func createBucket(t testing.TB, connected *client.Client, cell routing.CellID, n
 	for i := 0; bucket.account == "" || connected.Locate(bucket.account, name) != cell; i++ {
 		bucket.account = fmt.Sprint(name, "-owner-", i)
 	}
-	_, err := connected.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: bucket.account, Bucket: name})
+	_, err := connected.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{
+		Account: bucket.account, Bucket: name,
+	})
 	require.NoError(t, err)
 	return bucket
 }

@@ -21,7 +21,9 @@ func TestLostCellFailsOnlyItsOwnBuckets(t *testing.T) {
 	for _, mode := range failureModes {
 		t.Run(mode.name, func(t *testing.T) {
 			t.Parallel()
-			region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{NodeCount: 7, RackCount: 7, CellCount: 3}})
+			region := devtest.Start(t, devcluster.Config{
+				Layout: devcluster.Layout{NodeCount: 7, RackCount: 7, CellCount: 3},
+			})
 			connected := region.NewClient()
 			lost := createBucket(t, connected, faultedCell, "lost")
 			others := []testBucket{createBucket(t, connected, 2, "other"), createBucket(t, connected, 3, "other")}
@@ -29,7 +31,8 @@ func TestLostCellFailsOnlyItsOwnBuckets(t *testing.T) {
 
 			require.NoError(t, devcluster.SignalAll(mode.signal, findVoters(region, faultedCell)...))
 			for range client.DefaultMaxCallsPerCell {
-				connected.Start(lost.newPutRequest("queued").Envelope(), client.MaxCommitTimeout, func(*cellindexv1.Response, error) {})
+				request := lost.newPutRequest("queued").Envelope()
+				connected.Start(request, client.MaxCommitTimeout, func(*cellindexv1.Response, error) {})
 			}
 			for _, other := range others {
 				require.NoError(t, other.putObject(t.Context(), "key"))
@@ -45,7 +48,8 @@ func TestFloodingAccountIsRefusedAndItsNeighborIsNot(t *testing.T) {
 	t.Parallel()
 	region := devtest.Start(t, devcluster.Config{})
 	connected := region.NewClient()
-	flooded, neighbor := createBucket(t, connected, faultedCell, "flooded"), createBucket(t, connected, faultedCell, "neighbor")
+	flooded := createBucket(t, connected, faultedCell, "flooded")
+	neighbor := createBucket(t, connected, faultedCell, "neighbor")
 
 	flooding, stopFlood := context.WithCancelCause(t.Context())
 	var neighborCalls errgroup.Group
@@ -61,7 +65,8 @@ func TestFloodingAccountIsRefusedAndItsNeighborIsNot(t *testing.T) {
 	var startCall func(keyNumber uint64)
 	startCall = func(keyNumber uint64) {
 		pending.Add(1)
-		connected.Start(flooded.newPutRequest(fmt.Sprint(keyNumber)).Envelope(), client.MaxCommitTimeout, func(_ *cellindexv1.Response, err error) {
+		request := flooded.newPutRequest(fmt.Sprint(keyNumber)).Envelope()
+		connected.Start(request, client.MaxCommitTimeout, func(_ *cellindexv1.Response, err error) {
 			defer pending.Done()
 			if err != nil {
 				stopFlood(err)

@@ -24,14 +24,17 @@ func TestContinuationTokenSurvivesFailoverAndDeletion(t *testing.T) {
 	}
 
 	var actual []string
-	request := &cellindexv1.ListObjectsRequest{Account: bucket.account, Bucket: bucket.name, Delimiter: "/", MaxKeys: new(int32(1))}
+	request := &cellindexv1.ListObjectsRequest{
+		Account: bucket.account, Bucket: bucket.name, Delimiter: "/", MaxKeys: new(int32(1)),
+	}
 	for {
 		page, err := bucket.client.ListObjects(t.Context(), request)
 		require.NoError(t, err)
 		for _, object := range page.Objects {
 			actual = append(actual, object.Key)
 		}
-		if actual = append(actual, page.CommonPrefixes...); !page.IsTruncated {
+		actual = append(actual, page.CommonPrefixes...)
+		if !page.IsTruncated {
 			break
 		}
 		request.ContinuationToken = page.NextContinuationToken
@@ -74,7 +77,9 @@ func BenchmarkListingAfterDeletes(b *testing.B) {
 	for _, delay := range []time.Duration{0, 10 * time.Second} {
 		time.Sleep(delay)
 		start := time.Now()
-		page, err := bucket.client.ListObjects(b.Context(), &cellindexv1.ListObjectsRequest{Account: bucket.account, Bucket: bucket.name})
+		page, err := bucket.client.ListObjects(b.Context(), &cellindexv1.ListObjectsRequest{
+			Account: bucket.account, Bucket: bucket.name,
+		})
 		b.ReportMetric(time.Since(start).Seconds()*1000, fmt.Sprintf("list-after-%v-ms", delay))
 		require.NoError(b, err)
 		require.Len(b, page.Objects, 1)

@@ -49,7 +49,9 @@ func (r racers) runRound(ctx context.Context, account, bucket string) error {
 	if err := r.checkOneWinner(ctx, create, create.CloneVT()); err != nil {
 		return err
 	}
-	putIfAbsent := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: "key", Etag: "etag", IfNoneMatch: "*"}
+	putIfAbsent := &cellindexv1.PutObjectRequest{
+		Account: account, Bucket: bucket, Key: "key", Etag: "etag", IfNoneMatch: "*",
+	}
 	if err := r.checkOneWinner(ctx, putIfAbsent, putIfAbsent.CloneVT()); err != nil {
 		return err
 	}
@@ -65,20 +67,35 @@ func (r racers) runRound(ctx context.Context, account, bucket string) error {
 
 func (r racers) raceCompletionWithAbort(ctx context.Context, account, bucket string) error {
 	const partETag = "0cc175b9c0f1b6a831c399e269772661"
-	upload, err := r[0].CreateMultipartUpload(ctx, &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: "key"})
+	upload, err := r[0].CreateMultipartUpload(ctx, &cellindexv1.CreateMultipartUploadRequest{
+		Account: account, Bucket: bucket, Key: "key",
+	})
 	if err != nil {
 		return err
 	}
 	_, err = r[0].UploadPart(ctx, &cellindexv1.UploadPartRequest{
-		Account: account, Bucket: bucket, Key: "key", UploadId: upload.UploadId, PartNumber: 1, Size: 1, Etag: partETag, Location: []byte(bucket),
+		Account:    account,
+		Bucket:     bucket,
+		Key:        "key",
+		UploadId:   upload.UploadId,
+		PartNumber: 1,
+		Size:       1,
+		Etag:       partETag,
+		Location:   []byte(bucket),
 	})
 	if err != nil {
 		return err
 	}
 	return r.checkOneWinner(ctx,
-		&cellindexv1.AbortMultipartUploadRequest{Account: account, Bucket: bucket, Key: "key", UploadId: upload.UploadId},
+		&cellindexv1.AbortMultipartUploadRequest{
+			Account: account, Bucket: bucket, Key: "key", UploadId: upload.UploadId,
+		},
 		&cellindexv1.CompleteMultipartUploadRequest{
-			Account: account, Bucket: bucket, Key: "key", UploadId: upload.UploadId, Parts: []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: partETag}},
+			Account:  account,
+			Bucket:   bucket,
+			Key:      "key",
+			UploadId: upload.UploadId,
+			Parts:    []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: partETag}},
 		})
 }
 
@@ -95,5 +112,6 @@ func (r racers) checkOneWinner(ctx context.Context, first, second cellindexv1.Re
 			return nil
 		}
 	}
-	return fmt.Errorf("{%v} and {%v} returned %v, expected one success and one rejection", first.Envelope(), second.Envelope(), errs)
+	return fmt.Errorf("{%v} and {%v} returned %v, expected one success and one rejection",
+		first.Envelope(), second.Envelope(), errs)
 }

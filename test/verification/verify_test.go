@@ -24,8 +24,9 @@ import (
 func TestMain(m *testing.M) { devtest.Main(m) }
 
 // runVerify runs "cellindex verify", whose log becomes the test's.
-func runVerify(t *testing.T, binary string, arguments ...string) (result verify.Result, err error) {
-	command := exec.CommandContext(t.Context(), binary, append([]string{"verify", "--output=json", "--data-dir", t.TempDir()}, arguments...)...)
+func runVerify(t *testing.T, arguments ...string) (result verify.Result, err error) {
+	arguments = append([]string{"verify", "--output=json", "--data-dir", t.TempDir()}, arguments...)
+	command := exec.CommandContext(t.Context(), devtest.GetBinary(t), arguments...)
 	command.Stderr = t.Output()
 	output, err := command.Output()
 	require.NoError(t, json.Unmarshal(output, &result), "verify printed no report: %v", err)
@@ -33,7 +34,7 @@ func runVerify(t *testing.T, binary string, arguments ...string) (result verify.
 }
 
 func requireNoViolation(t *testing.T, faultNames []string, arguments ...string) {
-	result, err := runVerify(t, devtest.GetBinary(t), append(arguments, "--faults", strings.Join(faultNames, ","))...)
+	result, err := runVerify(t, append(arguments, "--faults", strings.Join(faultNames, ","))...)
 	require.Empty(t, result.Violations)
 	require.NoError(t, err)
 	for _, name := range faultNames {

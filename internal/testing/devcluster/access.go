@@ -59,7 +59,8 @@ func (r *Region) ClientConfig() client.Config {
 // FetchStatus returns the status as seen from the first node that answers.
 func (r *Region) FetchStatus(ctx context.Context) (status *cellindexv1.RegionStatus, err error) {
 	for _, node := range r.Nodes {
-		if status, err = r.fetchStatusFrom(ctx, node); err == nil {
+		status, err = r.fetchStatusFrom(ctx, node)
+		if err == nil {
 			break
 		}
 	}
@@ -78,7 +79,9 @@ func (r *Region) fetchStatusFrom(ctx context.Context, node *Process) (*cellindex
 
 // WaitForStatus polls until the status satisfies condition. If ctx ends first,
 // the error lists the problems of the last status.
-func (r *Region) WaitForStatus(ctx context.Context, condition func(*cellindexv1.RegionStatus) bool) (*cellindexv1.RegionStatus, error) {
+func (r *Region) WaitForStatus(
+	ctx context.Context, condition func(*cellindexv1.RegionStatus) bool,
+) (*cellindexv1.RegionStatus, error) {
 	var problems []*cellindexv1.Problem
 	for {
 		status, err := r.FetchStatus(ctx)
@@ -104,7 +107,9 @@ func IsServing(status *cellindexv1.RegionStatus) bool {
 // IsFullyReplicated is a condition for WaitForStatus: every voter of every cell,
 // including the control cell, is healthy.
 func IsFullyReplicated(status *cellindexv1.RegionStatus) bool {
-	isUnhealthy := func(cell *cellindexv1.CellStatus) bool { return cell.GetHealth() != cellindexv1.Health_HEALTH_HEALTHY }
+	isUnhealthy := func(cell *cellindexv1.CellStatus) bool {
+		return cell.GetHealth() != cellindexv1.Health_HEALTH_HEALTHY
+	}
 	return !isUnhealthy(status.Control) && !slices.ContainsFunc(status.Cells, isUnhealthy)
 }
 

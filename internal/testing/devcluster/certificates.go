@@ -16,7 +16,8 @@ func (r *Region) enableTLS() error {
 		return err
 	}
 	r.authority = &authority
-	if r.CertsDirectory, err = r.IssueCertificate(security.Identity{Name: "operator", Role: security.RoleOperator}); err != nil {
+	r.CertsDirectory, err = r.IssueCertificate(security.Identity{Name: "operator", Role: security.RoleOperator})
+	if err != nil {
 		return err
 	}
 	r.Credentials, err = security.LoadCredentials(r.CertsDirectory)

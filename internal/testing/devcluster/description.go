@@ -44,7 +44,9 @@ func (r *Region) writeDescription() error {
 	}
 	for _, node := range r.Nodes {
 		description.Nodes = append(description.Nodes,
-			nodeDescription{node.Name, node.Rack, node.Address, node.HTTPURL, node.DataDirectory, node.ControlOnly, node.describe()})
+			nodeDescription{
+				node.Name, node.Rack, node.Address, node.HTTPURL, node.DataDirectory, node.ControlOnly, node.describe(),
+			})
 	}
 	return writeJSON(r.getPath(DescriptionFile), description)
 }

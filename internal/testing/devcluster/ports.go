@@ -29,7 +29,8 @@ func reservePorts(firstPort, count int) (reservation portReservation, err error)
 		return reservePortRange(firstPort, count)
 	}
 	for range maxPortAttemptCount {
-		if reservation, err = reservePortRange(minFreePort+rand.IntN(maxFreePort-minFreePort-count), count); err == nil {
+		reservation, err = reservePortRange(minFreePort+rand.IntN(maxFreePort-minFreePort-count), count)
+		if err == nil {
 			break
 		}
 	}

@@ -49,7 +49,9 @@ type execution struct {
 // newCommand drops the CELLINDEX_ variables, which would set the child's flags.
 func newCommand(ctx context.Context, arguments []string) *exec.Cmd {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "CELLINDEX_") })
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "CELLINDEX_")
+	})
 	command.SysProcAttr = newProcessAttributes()
 	return command
 }
@@ -76,7 +78,8 @@ func (p *Process) Start() error {
 	go func() {
 		defer close(started.exited)
 		if err := command.Wait(); !started.exitExpected.Load() {
-			cmp.Or(p.logger, slog.Default()).Warn("process exited and is not restarted", "name", p.Name, "error", err, "log", p.LogFile)
+			cmp.Or(p.logger, slog.Default()).Warn("process exited and is not restarted",
+				"name", p.Name, "error", err, "log", p.LogFile)
 		}
 	}()
 	return nil

@@ -66,14 +66,16 @@ func Start(ctx context.Context, config Config) (_ *Region, err error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
+	config.DataDirectory, err = filepath.Abs(config.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	r := &Region{config: config}
 	if err := os.MkdirAll(r.getPath("logs"), 0o755); err != nil {
 		return nil, err
 	}
-	if r.lock, err = vfs.Default.Lock(r.getPath("LOCK")); err != nil {
+	r.lock, err = vfs.Default.Lock(r.getPath("LOCK"))
+	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another region may be using: %w", config.DataDirectory, err)
 	}
 	if err := r.start(ctx); err != nil {
@@ -122,7 +124,8 @@ func (r *Region) prepareDirectory() (isInitialized bool, err error) {
 	}
 	r.config.BasePort = cmp.Or(r.config.BasePort, stored.BasePort)
 	if isInitialized && stored != r.config.Layout {
-		return false, fmt.Errorf("%s holds a region with %v, expected %v", r.config.DataDirectory, stored, r.config.Layout)
+		return false, fmt.Errorf("%s holds a region with %v, expected %v",
+			r.config.DataDirectory, stored, r.config.Layout)
 	}
 	reservation, err := reservePorts(r.config.BasePort, r.config.countPorts())
 	r.ports, r.config.BasePort = append(r.ports, reservation), reservation.firstPort
@@ -187,7 +190,8 @@ func (r *Region) startNode(node *Process, port int) error {
 func (r *Region) startRouter(ctx context.Context) error {
 	r.Router = &Process{Name: "router", Address: formatAddress(r.config.BasePort)}
 	err := r.startProcess(r.Router, security.RoleFrontend, r.config.BasePort, []string{
-		"router", "start", "--listen", r.Router.Address, "--endpoints", strings.Join(r.Endpoints(), ","), "--map-cache", r.getPath("router-map"),
+		"router", "start", "--listen", r.Router.Address,
+		"--endpoints", strings.Join(r.Endpoints(), ","), "--map-cache", r.getPath("router-map"),
 	})
 	for ; err == nil; time.Sleep(pollInterval) {
 		conn, dialErr := net.Dial("tcp", r.Router.Address)
@@ -231,7 +235,10 @@ func (r *Region) initialize(ctx context.Context) error {
 		for checkRunning(nodes...) == nil && concurrent.Sleep(ctx, pollInterval) {
 		}
 	}(r.Nodes)
-	arguments := []string{"init", "--cells", strconv.Itoa(r.config.CellCount), "--garbage-grace-period", r.config.GarbageGracePeriod.String()}
+	arguments := []string{
+		"init", "--cells", strconv.Itoa(r.config.CellCount), "--garbage-grace-period",
+		r.config.GarbageGracePeriod.String(),
+	}
 	if r.config.BackupURL != "" {
 		arguments = []string{"init", "--from-backup", r.config.BackupURL}
 	}

@@ -52,7 +52,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, first.err
 	}
 	count := copy(buffer, first.data)
-	if first.data = first.data[count:]; len(first.data) == 0 {
+	first.data = first.data[count:]
+	if len(first.data) == 0 {
 		c.inbound = c.inbound[1:]
 	}
 	if c.inboundSize >= windowSize {

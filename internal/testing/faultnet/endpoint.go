@@ -31,7 +31,9 @@ func (n *Network) NewEndpoint(host string) *Endpoint {
 	if previous := n.endpoints[host]; previous != nil {
 		previous.closeLocked()
 	}
-	n.endpoints[host] = &Endpoint{network: n, host: host, listeners: map[string]*listener{}, connections: map[*connection]struct{}{}}
+	n.endpoints[host] = &Endpoint{
+		network: n, host: host, listeners: map[string]*listener{}, connections: map[*connection]struct{}{},
+	}
 	return n.endpoints[host]
 }
 

@@ -22,9 +22,12 @@ func TestWriteIsNotAcknowledgedWhileOnlyOneVoterHasSyncedIt(t *testing.T) {
 			}
 			fast.SlowDownSyncs(0)
 			start := time.Now()
-			_, err := writer.PutObject(t.Context(), &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: fast.Name})
+			_, err := writer.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
+				Account: account, Bucket: bucket, Key: key, Etag: fast.Name,
+			})
 			require.NoError(t, err)
-			require.GreaterOrEqual(t, time.Since(start), syncDuration, "simulated latency with a fast disk on %s", fast.Name)
+			require.GreaterOrEqual(t, time.Since(start), syncDuration,
+				"simulated latency with a fast disk on %s", fast.Name)
 		}
 	})
 }

@@ -30,7 +30,8 @@ func TestRecoveredControlCellSupersedesTheOldOne(t *testing.T) {
 			Run(t, drainConfig, func(t *testing.T, region *Region) {
 				damage(region.ControlMachines())
 				time.Sleep(3 * time.Second)
-				recovery, err := cellindexv1.NewAdminServiceClient(region.Connect(region.Machines[0])).RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
+				adminService := cellindexv1.NewAdminServiceClient(region.Connect(region.Machines[0]))
+				recovery, err := adminService.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
 				require.NoError(t, err)
 
 				region.StartAll()
@@ -38,8 +39,9 @@ func TestRecoveredControlCellSupersedesTheOldOne(t *testing.T) {
 					region.waitForControlEpoch(machine, recovery.ControlEpoch)
 				}
 				region.waitUntilDrained(startLeaderDrain(region).source)
-				region.WaitUntil("the control cell is back on the control-only nodes", func(status *cellindexv1.RegionStatus) bool {
-					return slices.Equal(ListHosts(region.ControlMachines()...), slices.Sorted(slices.Values(status.Control.Voters)))
+				region.WaitUntil("the control cell is on the control-only nodes", func(status *cellindexv1.RegionStatus) bool {
+					voters := slices.Sorted(slices.Values(status.Control.Voters))
+					return slices.Equal(ListHosts(region.ControlMachines()...), voters)
 				})
 			})
 		})
@@ -47,10 +49,15 @@ func TestRecoveredControlCellSupersedesTheOldOne(t *testing.T) {
 }
 
 func (r *Region) waitForControlEpoch(machine *Machine, epoch uint64) {
-	r.WaitUntil(machine.Name+" has neither a map nor a control replica of an older epoch", func(*cellindexv1.RegionStatus) bool {
-		report, _ := peerpb.NewNodeServiceClient(r.Connect(machine)).GetNodeReport(r.t.Context(), &peerpb.GetNodeReportRequest{})
-		return report.GetRoutingMapVersion().GetControlEpoch() == epoch && !slices.ContainsFunc(report.Replicas, func(replica *peerpb.ReplicaReport) bool {
-			return routing.CellID(replica.CellId) == routing.ControlCell && replica.Incarnation < epoch && replica.State == peerpb.ReplicaReport_RUNNING
-		})
+	description := machine.Name + " has neither a map nor a control replica of an older epoch"
+	r.WaitUntil(description, func(*cellindexv1.RegionStatus) bool {
+		nodeService := peerpb.NewNodeServiceClient(r.Connect(machine))
+		report, _ := nodeService.GetNodeReport(r.t.Context(), &peerpb.GetNodeReportRequest{})
+		isOutdated := func(replica *peerpb.ReplicaReport) bool {
+			return routing.CellID(replica.CellId) == routing.ControlCell && replica.Incarnation < epoch &&
+				replica.State == peerpb.ReplicaReport_RUNNING
+		}
+		return report.GetRoutingMapVersion().GetControlEpoch() == epoch &&
+			!slices.ContainsFunc(report.Replicas, isOutdated)
 	})
 }

@@ -22,19 +22,26 @@ var drainConfig = Config{NodeCount: 4}
 
 func startLeaderDrain(region *Region) leaderDrain {
 	voters := region.WaitForVoters(faultedCell)
-	spareIndex := slices.IndexFunc(region.Machines, func(machine *Machine) bool { return !slices.Contains(voters, machine) })
+	spareIndex := slices.IndexFunc(region.Machines, func(machine *Machine) bool {
+		return !slices.Contains(voters, machine)
+	})
 	controlLeader := region.requireOperation(cellindexv1.Operation_DRAIN, voters[0])
 	return leaderDrain{region, voters[0], voters[1], region.Machines[spareIndex], controlLeader}
 }
 
 // requireOperation returns the control cell's leader once it has accepted the operation.
 func (r *Region) requireOperation(kind cellindexv1.Operation_Kind, machines ...*Machine) *Machine {
-	request := &cellindexv1.StartOperationRequest{Id: fmt.Sprintf("%x", r.Random.Uint64()), Kind: kind, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(machines...)}}
+	request := &cellindexv1.StartOperationRequest{
+		Id:       fmt.Sprintf("%x", r.Random.Uint64()),
+		Kind:     kind,
+		Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(machines...)},
+	}
 	return r.FindMachine(r.WaitUntil("the operation is accepted", func(status *cellindexv1.RegionStatus) bool {
 		if !status.Control.Serving {
 			return false
 		}
-		_, err := cellindexv1.NewAdminServiceClient(r.Connect(r.FindMachine(status.Control.Leader))).StartOperation(r.t.Context(), request)
+		adminService := cellindexv1.NewAdminServiceClient(r.Connect(r.FindMachine(status.Control.Leader)))
+		_, err := adminService.StartOperation(r.t.Context(), request)
 		return err == nil
 	}).Control.Leader)
 }
@@ -58,9 +65,15 @@ func (r *Region) waitUntilDrained(machines ...*Machine) {
 // and of the destination as steps: each change of the membership is one.
 func TestDrainResumesAfterPowerLossAtEachStep(t *testing.T) {
 	for name, chooseMachines := range map[string]func(leaderDrain) (trigger *Machine, victims []*Machine){
-		"region at a voter's step":         func(d leaderDrain) (*Machine, []*Machine) { return d.follower, d.Machines },
-		"region at a learner's step":       func(d leaderDrain) (*Machine, []*Machine) { return d.destination, d.Machines },
-		"control leader at a voter's step": func(d leaderDrain) (*Machine, []*Machine) { return d.follower, []*Machine{d.controlLeader} },
+		"region at a voter's step": func(d leaderDrain) (*Machine, []*Machine) {
+			return d.follower, d.Machines
+		},
+		"region at a learner's step": func(d leaderDrain) (*Machine, []*Machine) {
+			return d.destination, d.Machines
+		},
+		"control leader at a voter's step": func(d leaderDrain) (*Machine, []*Machine) {
+			return d.follower, []*Machine{d.controlLeader}
+		},
 	} {
 		var operationCount atomic.Int64
 		Run(t, drainConfig, func(_ *testing.T, region *Region) {
@@ -78,7 +91,8 @@ func TestDrainResumesAfterPowerLossAtEachStep(t *testing.T) {
 		for number := 1 + stride/2; number <= int(operationCount.Load()); number += stride {
 			t.Run(fmt.Sprint(name, "/operation=", number), func(t *testing.T) {
 				t.Parallel()
-				Run(t, Config{NodeCount: drainConfig.NodeCount, Seed: uint64(number)}, func(_ *testing.T, region *Region) {
+				config := Config{NodeCount: drainConfig.NodeCount, Seed: uint64(number)}
+				Run(t, config, func(_ *testing.T, region *Region) {
 					drain := startLeaderDrain(region)
 					trigger, victims := chooseMachines(drain)
 					<-trigger.SchedulePowerLoss(number, victims...)
@@ -106,7 +120,7 @@ func TestControlCellDrainsItself(t *testing.T) {
 		for _, machine := range region.DataMachines() {
 			machine.Start()
 		}
-		region.WaitUntil("the region is healthy without control-only nodes", func(status *cellindexv1.RegionStatus) bool {
+		region.WaitUntil("it is healthy without control-only nodes", func(status *cellindexv1.RegionStatus) bool {
 			return len(status.Nodes) == len(region.DataMachines()) && status.Health == cellindexv1.Health_HEALTH_HEALTHY
 		})
 	})

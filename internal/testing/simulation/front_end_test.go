@@ -37,7 +37,9 @@ func startFrontEnd(t *testing.T, region *Region) *frontEnd {
 		t: t, writer: region.NewClient(frontEndHost), resolver: region.NewClient(dataPlaneHost),
 		resolutions: map[string]cellindexv1.ResolveLocationResponse_State{},
 	}
-	created, err := f.writer.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+	created, err := f.writer.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{
+		Account: account, Bucket: bucket,
+	})
 	require.NoError(t, err)
 	f.bucketID = created.BucketId
 
@@ -70,12 +72,22 @@ func (f *frontEnd) writeAndResolve(ctx context.Context) {
 		return
 	}
 	key := fmt.Sprint("object-", len(f.resolutions))
-	write := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Size: 1, Etag: key, Location: []byte(key), CommitDeadline: deadline}
+	write := &cellindexv1.PutObjectRequest{
+		Account: account, Bucket: bucket, Key: key, Size: 1, Etag: key, Location: []byte(key), CommitDeadline: deadline,
+	}
 	f.writer.Start(write.Envelope(), 0, func(*cellindexv1.Response, error) {})
 
-	query := &cellindexv1.ResolveLocationRequest{Account: account, Bucket: bucket, BucketId: f.bucketID, Key: key, Location: write.Location, WriteDeadline: deadline}
+	query := &cellindexv1.ResolveLocationRequest{
+		Account:       account,
+		Bucket:        bucket,
+		BucketId:      f.bucketID,
+		Key:           key,
+		Location:      write.Location,
+		WriteDeadline: deadline,
+	}
 	for concurrent.Sleep(ctx, 100*time.Millisecond) {
-		if resolved, _ := f.resolver.ResolveLocation(ctx, query); resolved.GetState() != cellindexv1.ResolveLocationResponse_PENDING {
+		resolved, _ := f.resolver.ResolveLocation(ctx, query)
+		if resolved.GetState() != cellindexv1.ResolveLocationResponse_PENDING {
 			f.resolutions[key] = resolved.State
 			return
 		}
@@ -86,7 +98,8 @@ func (f *frontEnd) requireFinalResolutions() {
 	f.stop()
 	for key, expected := range f.resolutions {
 		actual := cellindexv1.ResolveLocationResponse_REFERENCED
-		if _, err := f.resolver.GetObject(f.t.Context(), &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key}); err != nil {
+		read := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key}
+		if _, err := f.resolver.GetObject(f.t.Context(), read); err != nil {
 			require.ErrorIs(f.t, err, cellindexv1.Error_NO_SUCH_KEY)
 			actual = cellindexv1.ResolveLocationResponse_UNREFERENCED
 		}

@@ -23,7 +23,9 @@ func TestStoppingEveryReservedNodeStopsNoCell(t *testing.T) {
 		for round := 0; round < 4 || grantedCount == 0; round++ {
 			require.Less(t, round, 20, "no request was granted")
 			startChange := choose(i.Random, []func(*Machine) func(){i.drainNode, i.addCell})
-			impair := choose(i.Random, []func(*Machine){(*Machine).Kill, (*Machine).WipeDisk, restartWiped, func(m *Machine) { m.StallDisk() }})
+			impair := choose(i.Random, []func(*Machine){
+				(*Machine).Kill, (*Machine).WipeDisk, restartWiped, func(m *Machine) { m.StallDisk() },
+			})
 			stopRequestingChange := startChange(choose(i.Random, i.DataMachines()))
 			i.sleepUpTo(time.Second)
 			impaired := choose(i.Random, i.DataMachines())
@@ -63,7 +65,9 @@ func (i *injector) requestMaintenance() (granted []*Machine) {
 	for index := range grants {
 		selected := slices.Compact([]*Machine{choose(i.Random, i.Machines), choose(i.Random, i.Machines)}[:1+index%2])
 		request := &cellindexv1.StartOperationRequest{
-			Id: fmt.Sprintf("%x", i.Random.Uint64()), Kind: cellindexv1.Operation_MAINTENANCE, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(selected...)},
+			Id:       fmt.Sprintf("%x", i.Random.Uint64()),
+			Kind:     cellindexv1.Operation_MAINTENANCE,
+			Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(selected...)},
 		}
 		requests.Go(func() {
 			ctx, cancel := context.WithTimeout(i.t.Context(), RecoveryTimeout)
@@ -81,7 +85,9 @@ func (i *injector) endMaintenance(machines []*Machine) {
 	if len(machines) == 0 {
 		return
 	}
-	request := &cellindexv1.ReleaseNodesRequest{Kind: cellindexv1.Operation_MAINTENANCE, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(machines...)}}
+	request := &cellindexv1.ReleaseNodesRequest{
+		Kind: cellindexv1.Operation_MAINTENANCE, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(machines...)},
+	}
 	_, err := cellindexv1.NewAdminServiceClient(i.ConnectToControl()).ReleaseNodes(i.t.Context(), request)
 	require.NoError(i.t, err)
 }

@@ -31,7 +31,9 @@ const bulkName = "bulk"
 
 func newBulkWriter(region *Region) bulkWriter {
 	writer := bulkWriter{region.NewClient(bulkName)}
-	_, err := writer.client.CreateBucket(region.t.Context(), &cellindexv1.CreateBucketRequest{Account: bulkName, Bucket: bulkName})
+	_, err := writer.client.CreateBucket(region.t.Context(), &cellindexv1.CreateBucketRequest{
+		Account: bulkName, Bucket: bulkName,
+	})
 	require.NoError(region.t, err)
 	return writer
 }
@@ -43,8 +45,12 @@ func (w bulkWriter) startBurst() (wait func()) {
 	var pending sync.WaitGroup
 	pending.Add(objectCount)
 	for i := range objectCount {
-		request := &cellindexv1.PutObjectRequest{Account: bulkName, Bucket: bulkName, Key: fmt.Sprintf("%01000d", i), Etag: bulkName, UserMetadata: metadata}
-		w.client.Start(request.Envelope(), client.DefaultCallTimeout, func(*cellindexv1.Response, error) { pending.Done() })
+		request := &cellindexv1.PutObjectRequest{
+			Account: bulkName, Bucket: bulkName, Key: fmt.Sprintf("%01000d", i), Etag: bulkName, UserMetadata: metadata,
+		}
+		w.client.Start(request.Envelope(), client.DefaultCallTimeout, func(*cellindexv1.Response, error) {
+			pending.Done()
+		})
 	}
 	return pending.Wait
 }

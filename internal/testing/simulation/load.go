@@ -31,14 +31,20 @@ type Load struct {
 func (r *Region) StartLoad(observedMachines ...*Machine) *Load {
 	config := load.Config{Seed: r.config.Seed, CallsPerSecond: float64(callsPerSecondPerCell * r.config.CellCount)}
 	for i, host := range ClientHosts {
-		config.Clients = append(config.Clients, r.connectClient(host, client.Config{Endpoints: r.listAddresses(), FollowerReads: i > 0}))
+		config.Clients = append(config.Clients, r.connectClient(host, client.Config{
+			Endpoints: r.listAddresses(), FollowerReads: i > 0,
+		}))
 	}
 	for _, observed := range observedMachines {
 		host := "observer-of-" + observed.Name
 		for _, machine := range r.Machines {
-			r.Network.SetConditions(faultnet.Link{From: host, To: machine.Name}, faultnet.Conditions{Blocked: machine != observed})
+			r.Network.SetConditions(faultnet.Link{From: host, To: machine.Name}, faultnet.Conditions{
+				Blocked: machine != observed,
+			})
 		}
-		config.Observers = append(config.Observers, r.connectClient(host, client.Config{Endpoints: []string{observed.getAddress()}}))
+		config.Observers = append(config.Observers, r.connectClient(host, client.Config{
+			Endpoints: []string{observed.getAddress()},
+		}))
 	}
 	ctx, cancel := context.WithTimeout(r.t.Context(), RecoveryTimeout)
 	defer cancel()
@@ -82,7 +88,9 @@ func (r *Region) RequireEqualReplicas() {
 func (r *Region) ScrubCells() []check.Violation {
 	ctx, cancel := context.WithTimeout(r.t.Context(), RecoveryTimeout)
 	defer cancel()
-	return verify.CheckReplicas(ctx, r.NewClient("map-reader").Map(), transport.Dialer{Network: r.newEndpoint("scrubber")})
+	return verify.CheckReplicas(ctx, r.NewClient("map-reader").Map(), transport.Dialer{
+		Network: r.newEndpoint("scrubber"),
+	})
 }
 
 func (r *Region) requireNoViolation(violations []check.Violation) {

@@ -35,19 +35,25 @@ func runLostReply(t *testing.T, region *Region, disrupt func(*Region)) {
 	retrying, other := region.NewClient("retrying"), region.NewClient("other")
 	_, err := retrying.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 	require.NoError(t, err)
-	_, err = retrying.PutBucketVersioning(t.Context(), &cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: bucket, Enabled: true})
+	_, err = retrying.PutBucketVersioning(t.Context(), &cellindexv1.PutBucketVersioningRequest{
+		Account: account, Bucket: bucket, Enabled: true,
+	})
 	require.NoError(t, err)
 
 	heal := region.BlockLinks(ListLinks(ListHosts(region.Machines...), []string{"retrying"}))
 	var retriedVersionID string
 	retried := make(chan error, 1)
-	request := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "first", IfNoneMatch: "*"}
+	request := &cellindexv1.PutObjectRequest{
+		Account: account, Bucket: bucket, Key: key, Etag: "first", IfNoneMatch: "*",
+	}
 	retrying.Start(request.Envelope(), client.MaxCommitTimeout, func(response *cellindexv1.Response, err error) {
 		retriedVersionID = response.GetPutObject().GetVersionId()
 		retried <- err
 	})
 	time.Sleep(100 * time.Millisecond)
-	second, err := other.PutObject(t.Context(), &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "second", IfMatch: "first"})
+	second, err := other.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
+		Account: account, Bucket: bucket, Key: key, Etag: "second", IfMatch: "first",
+	})
 	require.NoError(t, err)
 
 	region.Network.ResetConnections("retrying", ListHosts(region.Machines...))
@@ -56,7 +62,9 @@ func runLostReply(t *testing.T, region *Region, disrupt func(*Region)) {
 	heal()
 	require.NoError(t, <-retried)
 
-	listing, err := other.ListObjectVersions(t.Context(), &cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket})
+	listing, err := other.ListObjectVersions(t.Context(), &cellindexv1.ListObjectVersionsRequest{
+		Account: account, Bucket: bucket,
+	})
 	require.NoError(t, err)
 	var actual []string
 	for _, version := range listing.Versions {

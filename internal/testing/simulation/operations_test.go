@@ -33,7 +33,9 @@ func (i *injector) repeatOnEveryNode(call func(context.Context, *grpc.ClientConn
 func (i *injector) moveBucket(*Machine) (stop func()) {
 	account, bucket, _ := strings.Cut(choose(i.Random, i.buckets), "/")
 	return i.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
-		_, _ = cellindexv1.NewMoveServiceClient(connection).MoveBucket(ctx, &cellindexv1.MoveBucketRequest{Account: account, Bucket: bucket})
+		_, _ = cellindexv1.NewMoveServiceClient(connection).MoveBucket(ctx, &cellindexv1.MoveBucketRequest{
+			Account: account, Bucket: bucket,
+		})
 	})
 }
 
@@ -53,7 +55,9 @@ func (i *injector) startOperation(request *cellindexv1.StartOperationRequest) (s
 }
 
 func (i *injector) drainNode(target *Machine) (stopRequesting func()) {
-	return i.startOperation(&cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_DRAIN, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(target)}})
+	return i.startOperation(&cellindexv1.StartOperationRequest{
+		Kind: cellindexv1.Operation_DRAIN, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(target)},
+	})
 }
 
 func (i *injector) addCell(*Machine) (stopRequesting func()) {
@@ -62,7 +66,9 @@ func (i *injector) addCell(*Machine) (stopRequesting func()) {
 
 func (i *injector) removeCell(*Machine) (stopRequesting func()) {
 	cell := routing.CellID(1 + i.Random.IntN(3))
-	return i.startOperation(&cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_REMOVE_CELLS, Cells: []string{cell.String()}})
+	return i.startOperation(&cellindexv1.StartOperationRequest{
+		Kind: cellindexv1.Operation_REMOVE_CELLS, Cells: []string{cell.String()},
+	})
 }
 
 func (i *injector) cancelMoves(*Machine) (stop func()) {
@@ -78,7 +84,9 @@ func (i *injector) cancelMoves(*Machine) (stop func()) {
 }
 
 func (i *injector) cancelDrains(*Machine) (stop func()) {
-	request := &cellindexv1.ReleaseNodesRequest{Kind: cellindexv1.Operation_DRAIN, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(i.Machines...)}}
+	request := &cellindexv1.ReleaseNodesRequest{
+		Kind: cellindexv1.Operation_DRAIN, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(i.Machines...)},
+	}
 	return i.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
 		_, _ = cellindexv1.NewAdminServiceClient(connection).ReleaseNodes(ctx, request)
 	})
@@ -94,7 +102,8 @@ func (i *injector) wipeControlNodes(*Machine) (recoverControl func()) {
 		time.Sleep(witnessPeriod)
 		observer := i.WaitUntil("any node answers", func(*cellindexv1.RegionStatus) bool { return true }).Observer
 		// The call is refused if enough of the control cell has moved to other nodes.
-		_, err := cellindexv1.NewAdminServiceClient(i.Connect(i.FindMachine(observer))).RecoverControl(i.t.Context(), &cellindexv1.RecoverControlRequest{})
+		adminService := cellindexv1.NewAdminServiceClient(i.Connect(i.FindMachine(observer)))
+		_, err := adminService.RecoverControl(i.t.Context(), &cellindexv1.RecoverControlRequest{})
 		i.logger.Info("requested the recovery of the control cell", "error", err)
 		i.ConnectToControl()
 	}
@@ -102,14 +111,18 @@ func (i *injector) wipeControlNodes(*Machine) (recoverControl func()) {
 
 // shortenRepairDelay makes later faults start repairs, which further faults interrupt.
 func (i *injector) shortenRepairDelay() {
-	_, err := cellindexv1.NewAdminServiceClient(i.ConnectToControl()).UpdateAutomation(i.t.Context(), &cellindexv1.Automation{RepairDelay: durationpb.New(time.Second)})
+	adminService := cellindexv1.NewAdminServiceClient(i.ConnectToControl())
+	_, err := adminService.UpdateAutomation(i.t.Context(), &cellindexv1.Automation{
+		RepairDelay: durationpb.New(time.Second),
+	})
 	require.NoError(i.t, err)
 }
 
 // waitForOperations requires every accepted operation and move to end unattended.
 func (i *injector) waitForOperations() {
 	running := i.listRunningOperations()
-	for deadline := time.Now().Add(RecoveryTimeout); len(running) > 0 && time.Now().Before(deadline); running = i.listRunningOperations() {
+	deadline := time.Now().Add(RecoveryTimeout)
+	for ; len(running) > 0 && time.Now().Before(deadline); running = i.listRunningOperations() {
 		time.Sleep(pollInterval)
 	}
 	require.Empty(i.t, running)
@@ -118,7 +131,8 @@ func (i *injector) waitForOperations() {
 // listRunningOperations lists a failed call like an operation.
 func (i *injector) listRunningOperations() (running []string) {
 	leader := i.ConnectToControl()
-	operations, err := cellindexv1.NewAdminServiceClient(leader).ListOperations(i.t.Context(), &cellindexv1.ListOperationsRequest{})
+	adminService := cellindexv1.NewAdminServiceClient(leader)
+	operations, err := adminService.ListOperations(i.t.Context(), &cellindexv1.ListOperationsRequest{})
 	if err != nil {
 		return []string{err.Error()}
 	}

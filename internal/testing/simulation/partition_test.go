@@ -26,7 +26,10 @@ func TestConnectedMajorityKeepsAStableLeader(t *testing.T) {
 				load := region.StartLoad(voters[0])
 				var links []faultnet.Link
 				for _, link := range blocked {
-					links = append(links, faultnet.Link{From: voters[slices.Index(roles, link.From)].Name, To: voters[slices.Index(roles, link.To)].Name})
+					links = append(links, faultnet.Link{
+						From: voters[slices.Index(roles, link.From)].Name,
+						To:   voters[slices.Index(roles, link.To)].Name,
+					})
 				}
 				heal := region.BlockLinks(links)
 				time.Sleep(3 * time.Second)

@@ -177,7 +177,9 @@ func (i *injector) splitHosts(*Machine) (heal func()) {
 
 // chooseLinks returns a quarter of all one-way links.
 func (i *injector) chooseLinks() []faultnet.Link {
-	return slices.DeleteFunc(ListLinks(i.listHosts(), i.listHosts()), func(faultnet.Link) bool { return i.Random.IntN(4) > 0 })
+	return slices.DeleteFunc(ListLinks(i.listHosts(), i.listHosts()), func(faultnet.Link) bool {
+		return i.Random.IntN(4) > 0
+	})
 }
 
 func (i *injector) delayLinks(*Machine) (restore func()) {

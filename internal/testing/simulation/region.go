@@ -81,7 +81,9 @@ func Run(t *testing.T, config Config, test func(*testing.T, *Region)) {
 			r.addMachine(&Machine{Name: fmt.Sprint("node-", i+1), rack: fmt.Sprint("rack-", i+1)})
 		}
 		for i := range controlNodeCount {
-			r.addMachine(&Machine{Name: fmt.Sprint("control-", i+1), rack: fmt.Sprint("rack-", i+1), isControlOnly: true})
+			r.addMachine(&Machine{
+				Name: fmt.Sprint("control-", i+1), rack: fmt.Sprint("rack-", i+1), isControlOnly: true,
+			})
 		}
 		r.StartAll()
 		r.initialize()
@@ -103,7 +105,8 @@ func (r *Region) addMachine(machine *Machine) {
 }
 
 func (r *Region) initialize() {
-	_, err := cellindexv1.NewBootstrapServiceClient(r.Connect(r.Machines[0])).InitializeRegion(r.t.Context(), &cellindexv1.InitializeRegionRequest{
+	bootstrapService := cellindexv1.NewBootstrapServiceClient(r.Connect(r.Machines[0]))
+	_, err := bootstrapService.InitializeRegion(r.t.Context(), &cellindexv1.InitializeRegionRequest{
 		Addresses:                     r.listAddresses(),
 		CellCount:                     uint32(r.config.CellCount),
 		ReplicaCount:                  uint32(r.config.ReplicaCount),
@@ -164,12 +167,16 @@ func (r *Region) Connect(machine *Machine) *grpc.ClientConn {
 // ConnectToControl returns the operator's connection to the control cell's leader, once there is one.
 func (r *Region) ConnectToControl() *grpc.ClientConn {
 	r.t.Helper()
-	status := r.WaitUntil("the control cell serves", func(status *cellindexv1.RegionStatus) bool { return status.Control.Serving })
+	status := r.WaitUntil("the control cell serves", func(status *cellindexv1.RegionStatus) bool {
+		return status.Control.Serving
+	})
 	return r.Connect(r.FindMachine(status.Control.Leader))
 }
 
 // WaitUntil returns the first status that satisfies condition, within RecoveryTimeout.
-func (r *Region) WaitUntil(description string, condition func(*cellindexv1.RegionStatus) bool) *cellindexv1.RegionStatus {
+func (r *Region) WaitUntil(
+	description string, condition func(*cellindexv1.RegionStatus) bool,
+) *cellindexv1.RegionStatus {
 	r.t.Helper()
 	for deadline := time.Now().Add(RecoveryTimeout); ; time.Sleep(pollInterval) {
 		status, err := r.fetchStatus()
@@ -177,7 +184,8 @@ func (r *Region) WaitUntil(description string, condition func(*cellindexv1.Regio
 			return status
 		}
 		if time.Now().After(deadline) {
-			r.t.Fatalf("timeout while waiting until %s: error %v, problems %v, cells %v", description, err, status.GetProblems(), status.GetCells())
+			r.t.Fatalf("timeout while waiting until %s: error %v, problems %v, cells %v",
+				description, err, status.GetProblems(), status.GetCells())
 		}
 	}
 }
@@ -200,7 +208,9 @@ func (r *Region) WaitUntilHealthy() {
 	r.t.Helper()
 	r.WaitUntil("every cell is fully replicated", func(status *cellindexv1.RegionStatus) bool {
 		return hasOnlyHealthyVoters(status.Control, max(controlNodeCount, len(status.Control.Voters))) &&
-			!slices.ContainsFunc(status.Cells, func(cell *cellindexv1.CellStatus) bool { return !hasOnlyHealthyVoters(cell, r.config.ReplicaCount) })
+			!slices.ContainsFunc(status.Cells, func(cell *cellindexv1.CellStatus) bool {
+				return !hasOnlyHealthyVoters(cell, r.config.ReplicaCount)
+			})
 	})
 }
 

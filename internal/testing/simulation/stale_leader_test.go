@@ -24,13 +24,19 @@ func TestReadSentToADeposedLeaderReturnsTheNewerWrite(t *testing.T) {
 		region.Depose(deposed)
 		region.Partition(ListHosts(deposed), []string{"writer"})
 		time.Sleep(100 * time.Millisecond)
-		writer := region.connectClient("writer", client.Config{Endpoints: []string{region.ControlMachines()[0].getAddress()}})
-		_, err = writer.PutObject(t.Context(), &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "new"})
+		writer := region.connectClient("writer", client.Config{
+			Endpoints: []string{region.ControlMachines()[0].getAddress()},
+		})
+		_, err = writer.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
+			Account: account, Bucket: bucket, Key: key, Etag: "new",
+		})
 		require.NoError(t, err)
 
 		require.True(t, deposed.process.node.Report().Replicas[0].Status.Serving, "the test needs two leaders at once")
 		time.AfterFunc(100*time.Millisecond, revealSuccessor)
-		_, err = reader.GetObject(t.Context(), &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key})
+		_, err = reader.GetObject(t.Context(), &cellindexv1.GetObjectRequest{
+			Account: account, Bucket: bucket, Key: key,
+		})
 		require.NoError(t, err)
 	})
 }

@@ -24,7 +24,9 @@ func TestFailedAuditKeepsTheCallsAndIsInconclusive(t *testing.T) {
 		require.NotEmpty(t, recorded.Calls)
 		violations := check.Histories(time.Minute, recorded).Violations
 		for _, bucket := range load.Buckets() {
-			require.Contains(t, violations, check.Violation{Guarantee: check.Conclusive, Subject: bucket, Message: "the bucket has calls but no audit"})
+			require.Contains(t, violations, check.Violation{
+				Guarantee: check.Conclusive, Subject: bucket, Message: "the bucket has calls but no audit",
+			})
 		}
 	})
 }

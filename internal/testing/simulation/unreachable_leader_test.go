@@ -15,7 +15,9 @@ func TestClientCallsAnUnreachableLeaderThroughAFollower(t *testing.T) {
 		voters := region.WaitForVoters(faultedCell)
 		config := client.Config{Endpoints: region.listAddresses(), CallTimeout: 2 * time.Second}
 		connected := region.connectClient("connected", config)
-		_, err := connected.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+		_, err := connected.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{
+			Account: account, Bucket: bucket,
+		})
 		require.NoError(t, err)
 		requireService := func(caller *client.Client) {
 			etag := client.NewRequestID()

@@ -38,7 +38,9 @@ func CheckReplicas(ctx context.Context, routes *routing.Map, dialer transport.Di
 	_ = group.Wait()
 	for i, cell := range cells {
 		if err := errs[i]; err != nil {
-			violations = append(violations, check.Violation{Guarantee: check.ReplicaEquality, Subject: cell.ID.String(), Message: err.Error()})
+			violations = append(violations, check.Violation{
+				Guarantee: check.ReplicaEquality, Subject: cell.ID.String(), Message: err.Error(),
+			})
 		}
 	}
 	return violations
@@ -50,12 +52,14 @@ func compareDigests(ctx context.Context, pool *transport.Pool, cell routing.Cell
 		if err != nil {
 			return err
 		}
-		response, err := cellindexv1.NewRecoveryServiceClient(conn).ScrubCell(ctx, &cellindexv1.ScrubCellRequest{Cell: cell.String()})
+		recoveryService := cellindexv1.NewRecoveryServiceClient(conn)
+		response, err := recoveryService.ScrubCell(ctx, &cellindexv1.ScrubCellRequest{Cell: cell.String()})
 		digests := map[string]bool{}
 		for _, replica := range response.GetReplicas() {
 			digests[replica.Digest] = true
 		}
-		switch delete(digests, ""); {
+		delete(digests, "")
+		switch {
 		case len(digests) > 1:
 			return fmt.Errorf("digests differ: %v", response)
 		case response.GetConsistent():

@@ -42,7 +42,9 @@ func Main(m *testing.M) {
 			return "", err
 		}
 		path := filepath.Join(directory, "cellindex")
-		if output, err := exec.Command("go", "build", "-o", path, "github.com/vokara/cellindex/cmd/cellindex").CombinedOutput(); err != nil {
+		build := exec.Command("go", "build", "-o", path, "github.com/vokara/cellindex/cmd/cellindex")
+		output, err := build.CombinedOutput()
+		if err != nil {
 			return "", fmt.Errorf("build cellindex: %w: %s", err, output)
 		}
 		return path, nil
@@ -70,7 +72,9 @@ type Region struct {
 func Start(t testing.TB, config devcluster.Config) *Region {
 	t.Helper()
 	config.Binary, config.DataDirectory = cmp.Or(config.Binary, GetBinary(t)), cmp.Or(config.DataDirectory, t.TempDir())
-	config.NodeCount, config.RackCount, config.CellCount = cmp.Or(config.NodeCount, 3), cmp.Or(config.RackCount, 3), cmp.Or(config.CellCount, 2)
+	config.NodeCount = cmp.Or(config.NodeCount, 3)
+	config.RackCount = cmp.Or(config.RackCount, 3)
+	config.CellCount = cmp.Or(config.CellCount, 2)
 	config.GarbageGracePeriod = cmp.Or(config.GarbageGracePeriod, time.Millisecond)
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)

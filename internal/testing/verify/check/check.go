@@ -166,7 +166,11 @@ func (c *bucketCheck) reportf(guarantee Guarantee, format string, arguments ...a
 func describeCall(call *history.Call) string {
 	description := fmt.Sprintf("[%v, %v] %s %q", call.Start, call.End, call.Method, call.Key)
 	for _, field := range [][2]string{
-		{"if_match", call.IfMatch}, {"if_none_match", call.IfNoneMatch}, {"etag", call.ETag}, {"location", call.Location}, {"version_id", call.VersionID},
+		{"if_match", call.IfMatch},
+		{"if_none_match", call.IfNoneMatch},
+		{"etag", call.ETag},
+		{"location", call.Location},
+		{"version_id", call.VersionID},
 	} {
 		if field[1] != "" {
 			description += " " + field[0] + "=" + field[1]

@@ -48,7 +48,12 @@ func rejectCall(call *history.Call, reason string) *history.Call {
 }
 
 func newVersion(location string) history.Version {
-	return history.Version{Key: "g/1", VersionID: "version-" + location, ETag: history.ComputeETag(location), Locations: []string{location}}
+	return history.Version{
+		Key:       "g/1",
+		VersionID: "version-" + location,
+		ETag:      history.ComputeETag(location),
+		Locations: []string{location},
+	}
 }
 
 // setAudit takes the key's versions, newest first, and the garbage delivered at the audit.
@@ -92,7 +97,9 @@ func TestHistories(t *testing.T) {
 		{"old value during overwrite", "B", "A", func(s *scenario) { s.addPut("B").End = 100; s.addGet("A") }, ""},
 		{"absence after write", "A", "", func(s *scenario) { s.addGet("") }, "linearizability"},
 		{"listing omits key", "A", "", func(s *scenario) { s.addCall(history.List, "g/", "") }, "linearizability"},
-		{"listing starts after key", "A", "", func(s *scenario) { s.addCall(history.List, "g/", "").StartAfter = "g/1" }, ""},
+		{"listing starts after key", "A", "", func(s *scenario) {
+			s.addCall(history.List, "g/", "").StartAfter = "g/1"
+		}, ""},
 		{"listing invents key", "A", "", func(s *scenario) {
 			s.addCall(history.List, "h/", "").Listed = []history.Version{{Key: "h/1", ETag: "e"}}
 		}, "linearizability"},
@@ -101,14 +108,27 @@ func TestHistories(t *testing.T) {
 		}, "valid-results"},
 		{"last write lost", "A", "", func(s *scenario) { s.addPut("B") }, "durability linearizability"},
 		{"overwritten write lost or leaked", "B", "", func(s *scenario) { s.addPut("B") }, "durability"},
-		{"garbage within grace period", "B", "", func(s *scenario) { s.addPut("B"); s.audit.Usage.GarbageRecordCount = 1 }, ""},
-		{"excess pending garbage", "A", "", func(s *scenario) { s.audit.Usage.GarbageRecordCount = 1 }, "garbage-accounting"},
+		{"garbage within grace period", "B", "", func(s *scenario) {
+			s.addPut("B")
+			s.audit.Usage.GarbageRecordCount = 1
+		}, ""},
+		{"excess pending garbage", "A", "", func(s *scenario) {
+			s.audit.Usage.GarbageRecordCount = 1
+		}, "garbage-accounting"},
 		{"deletion lost", "A", "", func(s *scenario) { s.addCall(history.Delete, "g/1", "") }, "linearizability"},
 		{"unknown write never commits", "A", "", func(s *scenario) { s.addPut("B").Outcome = history.Unknown }, ""},
-		{"unknown write commits late", "B", "A", func(s *scenario) { s.addPut("B").Outcome = history.Unknown; s.addGet("A"); s.addGet("B") }, ""},
-		{"unapplied write commits", "B", "A", func(s *scenario) { s.addPut("B").Outcome = history.NotApplied }, "exactly-once linearizability"},
+		{"unknown write commits late", "B", "A", func(s *scenario) {
+			s.addPut("B").Outcome = history.Unknown
+			s.addGet("A")
+			s.addGet("B")
+		}, ""},
+		{"unapplied write commits", "B", "A", func(s *scenario) {
+			s.addPut("B").Outcome = history.NotApplied
+		}, "exactly-once linearizability"},
 		{"condition ignored", "B", "A", func(s *scenario) { s.addPut("B").IfNoneMatch = "*" }, "linearizability"},
-		{"condition fails", "A", "B", func(s *scenario) { rejectCall(s.addPut("B"), preconditionFailed).IfMatch = "other" }, ""},
+		{"condition fails", "A", "B", func(s *scenario) {
+			rejectCall(s.addPut("B"), preconditionFailed).IfMatch = "other"
+		}, ""},
 		{"condition fails falsely", "A", "B", func(s *scenario) {
 			rejectCall(s.addPut("B"), preconditionFailed).IfMatch = history.ComputeETag("A")
 		}, "linearizability"},
@@ -128,7 +148,9 @@ func TestHistories(t *testing.T) {
 		{"versions match writes", "B A", "", func(s *scenario) { s.audit.IsVersioned = true; s.addPut("B") }, ""},
 		{"version discarded", "B", "A", func(s *scenario) { s.audit.IsVersioned = true; s.addPut("B") }, "durability"},
 		{"version without write", "A X", "", func(s *scenario) { s.audit.IsVersioned = true }, "exactly-once"},
-		{"missing bucket", "A", "", func(s *scenario) { rejectCall(s.addCall(history.List, "g/", ""), "NO_SUCH_BUCKET") }, "valid-results"},
+		{"missing bucket", "A", "", func(s *scenario) {
+			rejectCall(s.addCall(history.List, "g/", ""), "NO_SUCH_BUCKET")
+		}, "valid-results"},
 		{"wrong counter", "A", "", func(s *scenario) { s.audit.Usage.ObjectCount++ }, "valid-results"},
 		{"no acknowledged write", "", "", func(s *scenario) { s.calls[0].Outcome = history.NotApplied }, "conclusive"},
 	} {

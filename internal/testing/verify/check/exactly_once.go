@@ -17,7 +17,10 @@ func (c *bucketCheck) mergeDuplicates() {
 			mutations[call.RequestID] = new(*call)
 			merged = append(merged, mutations[call.RequestID])
 		case !first.Outcome.IsAnswer() && call.Outcome != history.NotApplied:
-			first.End, first.Outcome, first.Reason, first.VersionID = call.End, call.Outcome, call.Reason, call.VersionID
+			first.End = call.End
+			first.Outcome = call.Outcome
+			first.Reason = call.Reason
+			first.VersionID = call.VersionID
 		case call.Outcome.IsAnswer() && (call.Reason != first.Reason || call.VersionID != first.VersionID):
 			c.reportf(ExactlyOnce, "%s was repeated with another result: %s", describeCall(first), describeCall(call))
 		}
@@ -50,8 +53,10 @@ func (c *bucketCheck) checkVersions() {
 		}
 	}
 	for extra := range unmatched {
-		if unknownCounts[extra.content]--; unknownCounts[extra.content] < 0 {
-			c.reportf(ExactlyOnce, "no write accounts for version %s of key %q with ETag %q", extra.versionID, extra.key, extra.etag)
+		unknownCounts[extra.content]--
+		if unknownCounts[extra.content] < 0 {
+			c.reportf(ExactlyOnce, "no write accounts for version %s of key %q with ETag %q",
+				extra.versionID, extra.key, extra.etag)
 		}
 	}
 }

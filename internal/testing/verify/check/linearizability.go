@@ -71,7 +71,8 @@ func (c *bucketCheck) collectAccesses() map[string][]access {
 		switch {
 		case call.Method == history.List && call.Outcome == history.Succeeded:
 			listings = append(listings, call)
-		case call.Method == history.Get && call.Outcome.IsAnswer(), call.Method.WritesKey() && call.Outcome != history.NotApplied:
+		case call.Method == history.Get && call.Outcome.IsAnswer(),
+			call.Method.WritesKey() && call.Outcome != history.NotApplied:
 			accesses[call.Key] = append(accesses[call.Key], access{call, register(call.ETag)})
 		}
 	}
@@ -105,7 +106,9 @@ func coversKey(listing *history.Call, key string) bool {
 
 // convertAudit returns the audit as a listing of the whole bucket.
 func (c *bucketCheck) convertAudit() *history.Call {
-	listing := &history.Call{Method: "audit", Start: c.audit.AuditTime, End: c.audit.AuditTime, Outcome: history.Succeeded}
+	listing := &history.Call{
+		Method: "audit", Start: c.audit.AuditTime, End: c.audit.AuditTime, Outcome: history.Succeeded,
+	}
 	for _, version := range c.audit.Versions {
 		if version.IsLatest && !version.IsDeleteMarker {
 			listing.Listed = append(listing.Listed, version)

@@ -40,12 +40,16 @@ func (c *bucketCheck) checkLocations() {
 		case call.Location == "":
 		case call.Method == history.Get:
 			if state.deliveryCount > 0 && call.Start > state.deliveryTime {
-				c.reportf(GarbageAccounting, "%s returned a location that was freed at %v", describeCall(call), state.deliveryTime)
+				c.reportf(GarbageAccounting, "%s returned a location that was freed at %v",
+					describeCall(call), state.deliveryTime)
 			}
 		case state.referenceCount > 0 && state.deliveryCount > 0:
 			c.reportf(GarbageAccounting, "the location of %s was freed but is still referenced", describeCall(call))
-		case occurrenceCount > 1, occurrenceCount > 0 && call.Outcome == history.NotApplied, state.referenceCount > 0 && call.Outcome == history.Rejected:
-			c.reportf(ExactlyOnce, "%s left %d references and %d garbage records", describeCall(call), state.referenceCount, state.deliveryCount)
+		case occurrenceCount > 1,
+			occurrenceCount > 0 && call.Outcome == history.NotApplied,
+			state.referenceCount > 0 && call.Outcome == history.Rejected:
+			c.reportf(ExactlyOnce, "%s left %d references and %d garbage records",
+				describeCall(call), state.referenceCount, state.deliveryCount)
 		case occurrenceCount == 0 && call.Outcome != history.NotApplied:
 			unseenOffers = append(unseenOffers, call)
 		}
@@ -59,9 +63,12 @@ func (c *bucketCheck) checkLocations() {
 // delivered with the number of records that the grace period withholds.
 func (c *bucketCheck) checkWithheldGarbage(unseenOffers []*history.Call) {
 	withheldCount, maxCount := int(c.audit.Usage.GarbageRecordCount), len(unseenOffers)
-	answered := slices.DeleteFunc(unseenOffers, func(call *history.Call) bool { return call.Outcome == history.Unknown })
+	answered := slices.DeleteFunc(unseenOffers, func(call *history.Call) bool {
+		return call.Outcome == history.Unknown
+	})
 	if withheldCount < len(answered) {
-		c.reportf(Durability, "%d answered writes left no reference and no delivered record, but only %d records are pending; the first is %s",
+		c.reportf(Durability, "%d answered writes left no reference and no delivered record, "+
+			"but only %d records are pending; the first is %s",
 			len(answered), withheldCount, describeCall(answered[0]))
 	}
 	if withheldCount > maxCount {

@@ -39,7 +39,9 @@ func isWellFormedPage(call *history.Call) bool {
 }
 
 func (c *bucketCheck) checkUsage() {
-	expected := history.Usage{PartCount: int64(len(c.audit.OpenPartLocations)), GarbageRecordCount: c.audit.Usage.GarbageRecordCount}
+	expected := history.Usage{
+		PartCount: int64(len(c.audit.OpenPartLocations)), GarbageRecordCount: c.audit.Usage.GarbageRecordCount,
+	}
 	for _, version := range c.audit.Versions {
 		switch {
 		case version.IsDeleteMarker:

@@ -69,7 +69,9 @@ func (i *Injector) runRound(ctx context.Context, kinds []Kind) ([]*fault, error)
 	return round, i.finishFaults(ctx, round)
 }
 
-func (i *Injector) prepareFaults(ctx context.Context, kinds []Kind, status *cellindexv1.RegionStatus) ([]*fault, error) {
+func (i *Injector) prepareFaults(
+	ctx context.Context, kinds []Kind, status *cellindexv1.RegionStatus,
+) ([]*fault, error) {
 	var round []*fault
 	for _, kind := range kinds {
 		f := &fault{Injector: i, definition: definitions[kind], kind: kind}

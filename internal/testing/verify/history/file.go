@@ -46,7 +46,8 @@ func Load(path string) (*History, error) {
 	for len(loaded.Calls) < loaded.CallCount {
 		var call Call
 		if err := decoder.Decode(&call); err != nil {
-			return nil, fmt.Errorf("read call %d of %d in history %s: %w", len(loaded.Calls)+1, loaded.CallCount, path, err)
+			return nil, fmt.Errorf("read call %d of %d in history %s: %w",
+				len(loaded.Calls)+1, loaded.CallCount, path, err)
 		}
 		loaded.Calls = append(loaded.Calls, call)
 	}

@@ -37,7 +37,8 @@ func ParseOutage(text string) (outage Outage, _ error) {
 	start, end, _ := strings.Cut(period, "/")
 	err := errors.Join(outage.Start.UnmarshalText([]byte(start)), outage.End.UnmarshalText([]byte(end)))
 	if err != nil || outage.End.Before(outage.Start) {
-		return Outage{}, fmt.Errorf("period of the outage is %q, expected START/END as ascending RFC 3339 times", period)
+		return Outage{}, fmt.Errorf("period of the outage is %q, expected START/END as ascending RFC 3339 times",
+			period)
 	}
 	return outage, nil
 }

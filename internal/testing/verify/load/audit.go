@@ -60,7 +60,11 @@ func (b *bucket) auditVersions(ctx context.Context) error {
 		var group errgroup.Group
 		for i, listed := range page.Versions {
 			versions[i] = history.Version{
-				Key: listed.Key, VersionID: listed.VersionId, ETag: listed.Etag, IsLatest: listed.IsLatest, IsDeleteMarker: listed.DeleteMarker,
+				Key:            listed.Key,
+				VersionID:      listed.VersionId,
+				ETag:           listed.Etag,
+				IsLatest:       listed.IsLatest,
+				IsDeleteMarker: listed.DeleteMarker,
 			}
 			if !listed.DeleteMarker {
 				group.Go(func() error { return b.readLocations(ctx, &versions[i]) })
@@ -70,16 +74,23 @@ func (b *bucket) auditVersions(ctx context.Context) error {
 			return err
 		}
 		b.result.Versions = append(b.result.Versions, versions...)
-		isTruncated, request.KeyMarker, request.VersionIdMarker = page.IsTruncated, page.NextKeyMarker, page.NextVersionIdMarker
+		isTruncated = page.IsTruncated
+		request.KeyMarker = page.NextKeyMarker
+		request.VersionIdMarker = page.NextVersionIdMarker
 	}
 	return nil
 }
 
 func (b *bucket) readLocations(ctx context.Context, version *history.Version) error {
 	response, err := b.execute(ctx, &cellindexv1.GetObjectRequest{
-		Account: b.account, Bucket: b.name, Key: version.Key, VersionId: version.VersionID, Range: &cellindexv1.ByteRange{},
+		Account:   b.account,
+		Bucket:    b.name,
+		Key:       version.Key,
+		VersionId: version.VersionID,
+		Range:     &cellindexv1.ByteRange{},
 	})
-	if version.Locations = listLocations(response.GetGetObject().GetParts()); version.Locations == nil {
+	version.Locations = listLocations(response.GetGetObject().GetParts())
+	if version.Locations == nil {
 		version.Locations = []string{string(response.GetGetObject().GetObject().GetLocation())}
 	}
 	return err
@@ -102,13 +113,18 @@ func (b *bucket) auditUploads(ctx context.Context) error {
 		}
 		page := response.GetListMultipartUploads()
 		for _, upload := range page.Uploads {
-			parts, err := b.execute(ctx, &cellindexv1.ListPartsRequest{Account: b.account, Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId})
+			parts, err := b.execute(ctx, &cellindexv1.ListPartsRequest{
+				Account: b.account, Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId,
+			})
 			if err != nil {
 				return err
 			}
-			b.result.OpenPartLocations = append(b.result.OpenPartLocations, listLocations(parts.GetListParts().Parts)...)
+			locations := listLocations(parts.GetListParts().Parts)
+			b.result.OpenPartLocations = append(b.result.OpenPartLocations, locations...)
 		}
-		isTruncated, request.KeyMarker, request.UploadIdMarker = page.IsTruncated, page.NextKeyMarker, page.NextUploadIdMarker
+		isTruncated = page.IsTruncated
+		request.KeyMarker = page.NextKeyMarker
+		request.UploadIdMarker = page.NextUploadIdMarker
 	}
 	return nil
 }

@@ -47,7 +47,8 @@ func (r *Recorder) chooseBuckets() (buckets []*bucket) {
 	for i := 0; len(buckets) < 2*cellCount && i < maxNameAttemptsPerCell*cellCount; i++ {
 		candidate := &bucket{recorder: r, account: fmt.Sprintf("%s-%d", r.name, i), name: "history"}
 		cell := region.Locate(candidate.account, candidate.name)
-		if bucketCounts[cell]++; bucketCounts[cell] <= 2 {
+		bucketCounts[cell]++
+		if bucketCounts[cell] <= 2 {
 			candidate.result.IsVersioned = bucketCounts[cell] == 2
 			buckets = append(buckets, candidate)
 		}
@@ -80,9 +81,12 @@ func (b *bucket) prepare(ctx context.Context) error {
 	}
 	b.result.Name, b.result.Deliveries = b.formatName(), map[string]history.Delivery{}
 	b.result.IsVersioned = described.GetGetBucket().Bucket.Versioning == cellindexv1.Bucket_ENABLED
-	existing, err := b.execute(ctx, &cellindexv1.ListObjectVersionsRequest{Account: b.account, Bucket: b.name, Prefix: b.getPrefix()})
+	existing, err := b.execute(ctx, &cellindexv1.ListObjectVersionsRequest{
+		Account: b.account, Bucket: b.name, Prefix: b.getPrefix(),
+	})
 	if len(existing.GetListObjectVersions().GetVersions()) > 0 {
-		return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY, "a run with seed %d has already used it, expected a new seed", b.recorder.config.Seed)
+		return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
+			"a run with seed %d has already used it, expected a new seed", b.recorder.config.Seed)
 	}
 	return err
 }
@@ -93,7 +97,9 @@ func (b *bucket) create(ctx context.Context) error {
 		err = nil
 	}
 	if err == nil && b.result.IsVersioned {
-		_, err = b.execute(ctx, &cellindexv1.PutBucketVersioningRequest{Account: b.account, Bucket: b.name, Enabled: true})
+		_, err = b.execute(ctx, &cellindexv1.PutBucketVersioningRequest{
+			Account: b.account, Bucket: b.name, Enabled: true,
+		})
 	}
 	return err
 }
@@ -115,7 +121,8 @@ func (b *bucket) collectGarbage(ctx context.Context) error {
 		if recordIDs := b.recordDeliveries(response.GetFetchGarbage().Records); len(recordIDs) > 0 {
 			_, err = b.execute(ctx, &cellindexv1.AcknowledgeGarbageRequest{RecordIds: recordIDs})
 		}
-		if request.Cursor = response.GetFetchGarbage().NextCursor; err != nil || len(request.Cursor) == 0 {
+		request.Cursor = response.GetFetchGarbage().NextCursor
+		if err != nil || len(request.Cursor) == 0 {
 			return err
 		}
 	}

@@ -69,9 +69,11 @@ type Recorder struct {
 // Start prepares the buckets and starts the load. ctx limits only the preparation.
 // The caller must call Finish or Stop.
 func Start(ctx context.Context, config Config) (*Recorder, error) {
-	config.CallsPerSecond, config.CallTimeout = cmp.Or(config.CallsPerSecond, 1000), cmp.Or(config.CallTimeout, client.DefaultCallTimeout)
+	config.CallsPerSecond = cmp.Or(config.CallsPerSecond, 1000)
+	config.CallTimeout = cmp.Or(config.CallTimeout, client.DefaultCallTimeout)
 	if !(config.CallsPerSecond > 0) || config.CallTimeout < 0 {
-		return nil, fmt.Errorf("rate is %v and call timeout is %v, expected positive values", config.CallsPerSecond, config.CallTimeout)
+		return nil, fmt.Errorf("rate is %v and call timeout is %v, expected positive values",
+			config.CallsPerSecond, config.CallTimeout)
 	}
 	r := &Recorder{config: config, name: fmt.Sprintf("verify-%x", config.Seed), startTime: time.Now()}
 	r.buckets = r.chooseBuckets()
@@ -110,7 +112,8 @@ func (r *Recorder) visitBuckets(ctx context.Context, task func(*bucket, context.
 				if err == nil {
 					return nil
 				}
-				if cellindexv1.AsError(err).Outcome == cellindexv1.Error_REJECTED || !concurrent.Sleep(ctx, retryDelay) {
+				isRejected := cellindexv1.AsError(err).Outcome == cellindexv1.Error_REJECTED
+				if isRejected || !concurrent.Sleep(ctx, retryDelay) {
 					return fmt.Errorf("bucket %s: %w", target.formatName(), err)
 				}
 			}

@@ -98,11 +98,17 @@ func (w *worker) listObjects() {
 		call.StartAfter = w.key
 	}
 	request := &cellindexv1.ListObjectsRequest{
-		Account: w.account, Bucket: w.name, Prefix: call.Key, StartAfter: call.StartAfter, MaxKeys: new(1 + w.random.Int32N(keysPerGroup)),
+		Account:    w.account,
+		Bucket:     w.name,
+		Prefix:     call.Key,
+		StartAfter: call.StartAfter,
+		MaxKeys:    new(1 + w.random.Int32N(keysPerGroup)),
 	}
 	page := w.timeCall(&call, request.Envelope()).GetListObjects()
 	for _, object := range page.GetObjects() {
-		call.Listed = append(call.Listed, history.Version{Key: object.Key, VersionID: object.VersionId, ETag: object.Etag})
+		call.Listed = append(call.Listed, history.Version{
+			Key: object.Key, VersionID: object.VersionId, ETag: object.Etag,
+		})
 	}
 	call.IsTruncated = page.GetIsTruncated()
 	w.recorder.appendCall(call)
@@ -124,7 +130,8 @@ func (w *worker) drawIfMatch() string {
 
 func (w *worker) putObject() {
 	call := w.newOffer()
-	if call.IfMatch = w.drawIfMatch(); call.IfMatch == "" && w.random.IntN(4) == 0 {
+	call.IfMatch = w.drawIfMatch()
+	if call.IfMatch == "" && w.random.IntN(4) == 0 {
 		call.IfNoneMatch = "*"
 	}
 	w.mutateOnceOrTwice(call, &cellindexv1.PutObjectRequest{
@@ -135,7 +142,9 @@ func (w *worker) putObject() {
 
 func (w *worker) deleteObject() {
 	call := history.Call{Key: w.key, IfMatch: w.drawIfMatch()}
-	w.mutateOnceOrTwice(call, &cellindexv1.DeleteObjectRequest{Account: w.account, Bucket: w.name, Key: w.key, IfMatch: call.IfMatch})
+	w.mutateOnceOrTwice(call, &cellindexv1.DeleteObjectRequest{
+		Account: w.account, Bucket: w.name, Key: w.key, IfMatch: call.IfMatch,
+	})
 }
 
 // mutateOnceOrTwice repeats a tenth of the mutations, as a caller does that has lost the reply.
@@ -158,7 +167,10 @@ func (w *worker) mutateOnceOrTwice(call history.Call, body cellindexv1.RequestBo
 // mutate returns nil unless the call succeeds.
 func (w *worker) mutate(call history.Call, body cellindexv1.RequestBody) *cellindexv1.Response {
 	response := w.timeCall(&call, body.Envelope())
-	call.VersionID = cmp.Or(response.GetPutObject().GetVersionId(), response.GetDeleteObject().GetVersionId(), response.GetCompleteMultipartUpload().GetVersionId())
+	call.VersionID = cmp.Or(
+		response.GetPutObject().GetVersionId(),
+		response.GetDeleteObject().GetVersionId(),
+		response.GetCompleteMultipartUpload().GetVersionId())
 	w.recorder.appendCall(call)
 	if response != nil && call.Method.WritesKey() {
 		w.lastETags[w.keyIndex].Store(new(call.ETag))
@@ -170,7 +182,9 @@ func (w *worker) mutate(call history.Call, body cellindexv1.RequestBody) *cellin
 // uploadObject uploads two parts, of which the second may replace the first, and
 // then completes the object from the second or aborts. A failure leaves the upload open.
 func (w *worker) uploadObject() {
-	created := w.mutate(history.Call{Key: w.key}, &cellindexv1.CreateMultipartUploadRequest{Account: w.account, Bucket: w.name, Key: w.key})
+	created := w.mutate(history.Call{Key: w.key}, &cellindexv1.CreateMultipartUploadRequest{
+		Account: w.account, Bucket: w.name, Key: w.key,
+	})
 	if created == nil {
 		return
 	}
@@ -187,11 +201,14 @@ func (w *worker) uploadObject() {
 		}
 	}
 	if w.random.IntN(4) == 0 {
-		w.mutate(history.Call{Key: w.key}, &cellindexv1.AbortMultipartUploadRequest{Account: w.account, Bucket: w.name, Key: w.key, UploadId: uploadID})
+		w.mutate(history.Call{Key: w.key}, &cellindexv1.AbortMultipartUploadRequest{
+			Account: w.account, Bucket: w.name, Key: w.key, UploadId: uploadID,
+		})
 		return
 	}
 	partDigest := md5.Sum(part.Location)
-	w.mutateOnceOrTwice(history.Call{Key: w.key, ETag: fmt.Sprintf("%x-1", md5.Sum(partDigest[:]))}, &cellindexv1.CompleteMultipartUploadRequest{
+	completion := history.Call{Key: w.key, ETag: fmt.Sprintf("%x-1", md5.Sum(partDigest[:]))}
+	w.mutateOnceOrTwice(completion, &cellindexv1.CompleteMultipartUploadRequest{
 		Account: w.account, Bucket: w.name, Key: w.key, UploadId: uploadID,
 		Parts: []*cellindexv1.CompletedPart{{PartNumber: part.PartNumber, Etag: part.Etag}},
 	})

@@ -32,7 +32,10 @@ func StartLoad(t testing.TB, region *devtest.Region) *Load {
 	defer cancel()
 	connected := region.NewClient()
 	recorder, err := load.Start(ctx, load.Config{
-		Clients: []*client.Client{connected}, Seed: rand.Uint64(), CallsPerSecond: 400, CallTimeout: client.MaxCommitTimeout,
+		Clients:        []*client.Client{connected},
+		Seed:           rand.Uint64(),
+		CallsPerSecond: 400,
+		CallTimeout:    client.MaxCommitTimeout,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -69,5 +72,7 @@ func (l *Load) RequireEqualReplicas() {
 	l.t.Helper()
 	ctx, cancel := context.WithTimeout(l.t.Context(), devtest.Timeout)
 	defer cancel()
-	require.Empty(l.t, verify.CheckReplicas(ctx, l.client.Map(), transport.Dialer{TLS: l.region.Credentials.ClientConfig}))
+	require.Empty(l.t, verify.CheckReplicas(ctx, l.client.Map(), transport.Dialer{
+		TLS: l.region.Credentials.ClientConfig,
+	}))
 }
