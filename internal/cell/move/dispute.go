@@ -156,12 +156,12 @@ func (s *Service) RevokeMove(
 			if err != nil {
 				return nil, err
 			}
-		if state, _ := t.leader.Ownership(); state.CheckIncoming(move) == nil {
-			if err := t.leader.ArchiveStore(t.ctx); err != nil {
-				return nil, err
+			if state, _ := t.leader.Ownership(); state.CheckIncoming(move) == nil {
+				if err := t.leader.ArchiveStore(t.ctx); err != nil {
+					return nil, err
+				}
 			}
-		}
-		return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
+			return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
 		},
 	)
 }
