@@ -39,7 +39,7 @@ func TestRecoveredControlCellSupersedesTheOldOne(t *testing.T) {
 					region.waitForControlEpoch(machine, recovery.ControlEpoch)
 				}
 				region.waitUntilDrained(startLeaderDrain(region).source)
-				region.WaitUntil("the control cell is on the control-only nodes", func(status *cellindexv1.RegionStatus) bool {
+				region.WaitUntil("only the control-only nodes vote", func(status *cellindexv1.RegionStatus) bool {
 					voters := slices.Sorted(slices.Values(status.Control.Voters))
 					return slices.Equal(ListHosts(region.ControlMachines()...), voters)
 				})

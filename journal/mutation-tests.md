@@ -1,0 +1,36 @@
+# Testing the tests with planted bugs
+
+## Problem
+
+Bugs that lose data or return stale reads passed all of CI, such as a log write without `O_DSYNC`. The earlier planted bugs were
+applied once, or only under the `long` tag, so nothing showed when a rule had no test.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A generic mutator that flips every operator | Not built. Most of its mutants change timing or nothing, and each costs a compilation |
+| Patch files | Not built. They stop applying when a function moves or a neighbouring line changes |
+| Switches in the product | Not built. The shipped binary would contain the bugs |
+| One text replacement per rule, found anywhere in its package and compiled with `-overlay` | Chosen. Checking that all still apply takes 0.3 s, so `make test` does it |
+
+Each mutant names its test. A timeout does not count as detection: two mutants made a test hang, and now name tests that fail at once.
+
+## What the first run found
+
+Of 75 mutants, 22 survived the tests of their package. Most were in follower reads, leases and the handling of stale messages. Random faults
+rarely build the one schedule that such a bug needs, so the new tests isolate one replica and play its peers message by message
+(`internal/replica/message_test.go`). All of them passed on the unchanged code: the rules held, and had no test.
+
+Some survivors were hidden by a second mechanism:
+
+- A source that finishes a move before the activation lost nothing, because the test's writer had already carried the proof to the destination.
+- Truncating unflushed entries frees nothing until a segment ends. The first two attempts at a test filled segments, which also flushed the small
+  memtable. A restart ends a segment without a flush.
+- A bucket's deletion uses a range tombstone only above 100 records, so no test sent one through the journal of a move.
+
+## Rules without a mutant
+
+`Leader.evaluateReads` checks the term and the ownership again after it has opened its view. Removing the first check changes no answer, because the
+read's confirmation then fails. The second matters only if a handoff and the deletion of its span both commit between two adjacent statements, and no test can stop
+a goroutine there.
