@@ -40,18 +40,39 @@ type retention struct {
 
 // BackupProgress is what a leader knows about its cell's backup. It is immutable.
 type BackupProgress struct {
+	URL string
 	// CellTime is that of the last restorable entry, or 0 if it is unknown.
 	CellTime time.Duration
 	Status   *cellindexv1.CellBackupStatus
 }
 
+var noBackupProgress = &BackupProgress{Status: &cellindexv1.CellBackupStatus{}}
+
 func (r *retention) initialize(settings *peerpb.CellSettings, loggedTime time.Duration) {
 	r.settings.Store(settings)
-	r.backup.Store(&BackupProgress{Status: &cellindexv1.CellBackupStatus{}})
+	r.backup.Store(noBackupProgress)
 	r.ownershipChangeTime.Store(int64(loggedTime))
 }
 
 func (r *retention) isBackupEnabled() bool { return r.settings.Load().Retention.GetBackupUrl() != "" }
+
+// getBackupProgress ignores the progress at an earlier URL.
+func (r *retention) getBackupProgress() *BackupProgress {
+	progress := r.backup.Load()
+	if progress.URL != "" && progress.URL == r.settings.Load().Retention.GetBackupUrl() {
+		return progress
+	}
+	return noBackupProgress
+}
+
+// getOrphanDelay returns how long after its write deadline a location without a reference stays
+// pending. A recovery can have lost that write, and a restore could bring it back.
+func (r *retention) getOrphanDelay() time.Duration {
+	if !r.isBackupEnabled() {
+		return 0
+	}
+	return r.settings.Load().Retention.RestoreWindow.AsDuration()
+}
 
 // getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
 //
@@ -59,7 +80,7 @@ func (r *retention) isBackupEnabled() bool { return r.settings.Load().Retention.
 // so none references its location. The restore window therefore ends at the end of the
 // backup, not at cellTime. Cell time never runs faster than the wall clock.
 func (r *retention) getGarbageDelay(cellTime time.Duration) time.Duration {
-	settings, backupTime := r.settings.Load(), r.backup.Load().CellTime
+	settings, backupTime := r.settings.Load(), r.getBackupProgress().CellTime
 	gracePeriod := time.Duration(settings.GarbageGracePeriod)
 	switch {
 	case settings.Retention.GetGarbagePaused() || r.holdCount.Load() > 0:
@@ -79,7 +100,7 @@ func (r *retention) addToReport(report *peerpb.CellReport, now time.Time) {
 	if settings.Retention.GetBackupUrl() == "" {
 		return
 	}
-	report.Backup = r.backup.Load().Status.CloneVT()
+	report.Backup = r.getBackupProgress().Status.CloneVT()
 	end := report.Backup.RestorableUntil
 	if end == nil {
 		end = settings.Retention.EarliestRestoreTime
@@ -144,7 +165,7 @@ func (l *Leader) SetBackupProgress(progress BackupProgress) { l.retention.backup
 // change of ownership. Until then, the source of a move has the only restorable copy.
 func (l *Leader) WaitForOwnershipBackup(ctx context.Context) error {
 	changeTime := time.Duration(l.retention.ownershipChangeTime.Load())
-	for l.retention.isBackupEnabled() && l.retention.backup.Load().CellTime < changeTime {
+	for l.retention.isBackupEnabled() && l.retention.getBackupProgress().CellTime < changeTime {
 		if !concurrent.Sleep(ctx, backupPollInterval) {
 			return fmt.Errorf("wait for the backup of %v: %w", l.cell.config.ID, ctx.Err())
 		}

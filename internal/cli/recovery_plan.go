@@ -153,7 +153,7 @@ func summarizeRecreation(plan *cellindexv1.CellRecoveryPlan) table {
 	}
 	return table{
 		{fmt.Sprintf("%s would restart empty on %s.", plan.Cell, voters)},
-		{"Every bucket of the cell would be lost. To proceed:"},
+		{"Every bucket of the cell would be lost; with a backup, use 'cell restore' instead. To proceed:"},
 		{fmt.Sprintf("  cellindex cell recreate %s --discard=%s", plan.Cell, strings.Join(plan.DiscardedNodes, ","))},
 	}
 }

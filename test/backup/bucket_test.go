@@ -89,9 +89,24 @@ func TestGarbageOutlivesAStalledBackup(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	require.Empty(t, f.fetchGarbage())
 
+	bucket, err := f.client.GetBucket(t.Context(), &cellindexv1.GetBucketRequest{Account: account, Bucket: "photos"})
+	require.NoError(t, err)
+	resolveOrphan := func() cellindexv1.ResolveLocationResponse_State {
+		response, err := f.client.ResolveLocation(t.Context(), &cellindexv1.ResolveLocationRequest{
+			Account: account, Bucket: "photos", BucketId: bucket.Bucket.BucketId,
+			Key: "key", Location: []byte("orphan"), WriteDeadline: 1,
+		})
+		require.NoError(t, err)
+		return response.State
+	}
+	f.RequireCLI("backup", "enable", newDirectoryStore(t).url, "--restore-window", "1h")
+	f.RequireCLI("backup", "verify")
+	require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveOrphan())
+
 	f.requireFailure(3, "requires --confirm", "backup", "disable")
 	f.RequireCLI("backup", "disable", "--confirm")
 	require.Equal(t, []string{"backed-up"}, f.fetchGarbage())
+	require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolveOrphan())
 }
 
 func TestGarbageSettingsApplyAtOnceAndReachNewCells(t *testing.T) {

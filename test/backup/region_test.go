@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,6 +42,39 @@ func TestRestoredRegionHasANewIdentityAndWithholdsGarbage(t *testing.T) {
 	drill.RequireCLI("backup", "verify")
 	production.RequireCLI("backup", "verify")
 	require.NotContains(t, drill.RequireCLI("garbage", "resume", "--confirm"), "paused")
+}
+
+func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	bucket := f.createBucketIn(1, "moved")
+	f.putObject(bucket, "before", "before")
+	f.RequireCLI("backup", "enable", store.url)
+	regionID, earlier := f.fetchBackupStatus().RegionId, newDirectoryStore(t)
+	devcluster.KillAll(f.Nodes...)
+	require.NoError(t, os.CopyFS(earlier.directory, os.DirFS(store.directory)))
+	require.NoError(t, devcluster.StartAll(f.Nodes...))
+	f.WaitUntil(devcluster.IsFullyReplicated)
+	f.RequireCLI("bucket", "move", account+"/"+bucket, "--to", "cell-002")
+	f.putObject(bucket, "after", "after")
+	f.waitForBackup()
+	devcluster.KillAll(f.Nodes...)
+
+	// The two copies exchange their backups of the move's source.
+	newer := filepath.Join(store.directory, regionID, "cell-001")
+	older := filepath.Join(earlier.directory, regionID, "cell-001")
+	require.NoError(t, errors.Join(os.Rename(newer, older+"~"), os.Rename(older, newer), os.Rename(older+"~", older)))
+	restored := newFixture(t, devtest.Start(t, devcluster.Config{BackupURL: store.url}))
+	restored.requireOneOwnerOfEachSpan()
+	require.Equal(t, []string{"after", "before"}, restored.listKeys(bucket))
+
+	_, err := devcluster.Start(t.Context(), devcluster.Config{
+		Layout:        devcluster.Layout{NodeCount: 3, RackCount: 3, CellCount: 2},
+		Binary:        devtest.GetBinary(t),
+		DataDirectory: t.TempDir(),
+		BackupURL:     earlier.url,
+	})
+	require.ErrorContains(t, err, "no cell has a complete copy of span")
 }
 
 func listBlobs(t *testing.T, store backupStore, kind string) []string {

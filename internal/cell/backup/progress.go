@@ -23,6 +23,7 @@ type progressState struct {
 // progress shares a progressState between the tasks of a term, and publishes it to the leader.
 type progress struct {
 	leader *cell.Leader
+	url    string
 
 	mutex sync.Mutex
 	state progressState
@@ -50,5 +51,5 @@ func (p *progress) update(change func(*progressState)) {
 	} else if p.state.snapshot == nil && status.RestorableUntil != nil {
 		status.Problem = "the log has a gap, which the next snapshot closes"
 	}
-	p.leader.SetBackupProgress(cell.BackupProgress{CellTime: p.lastRestorable.Cell, Status: status})
+	p.leader.SetBackupProgress(cell.BackupProgress{URL: p.url, CellTime: p.lastRestorable.Cell, Status: status})
 }

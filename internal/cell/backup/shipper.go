@@ -36,7 +36,7 @@ func (s *Service) runShippers(t *term) {
 		if url == "" {
 			continue
 		}
-		tracker := &progress{leader: t.leader}
+		tracker := &progress{leader: t.leader, url: url}
 		region, err := OpenRegion(url, s.config.GetRegionID())
 		tracker.update(func(state *progressState) { state.logFailure = err })
 		if err != nil {
@@ -48,12 +48,12 @@ func (s *Service) runShippers(t *term) {
 			service:    s,
 			replica:    running,
 			leadership: position{running.Descriptor().Incarnation, running.TermState().Term},
-			url:        url,
 			archive:    region.openCell(t.cell),
 			progress:   tracker,
 		}
 		current.run(t.ctx)
 		region.Close()
+		t.leader.SetBackupProgress(cell.BackupProgress{})
 	}
 }
 
@@ -65,7 +65,6 @@ type shipper struct {
 	replica *replica.Replica
 	// leadership has the Raft term in place of an index.
 	leadership position
-	url        string
 	archive    archive
 	progress   *progress
 	// lastSuccessTime is when the log in the store was last complete.
@@ -73,7 +72,7 @@ type shipper struct {
 }
 
 func (s *shipper) isCurrent(ctx context.Context) bool {
-	return ctx.Err() == nil && s.leader.Retention().BackupUrl == s.url
+	return ctx.Err() == nil && s.leader.Retention().BackupUrl == s.progress.url
 }
 
 func (s *shipper) run(ctx context.Context) {

@@ -244,9 +244,9 @@ func (b *bucketWriter) applyChange(change *VersionChange) error {
 }
 
 func (b *bucketWriter) copyParts(parts kv.Batch, upload sequence) error {
-	for part := range parts.All() {
+	for part, batchErr := range parts.All() {
 		number, err := decodePartKey(part.Key)
-		if err != nil {
+		if err := cmp.Or(batchErr, err); err != nil {
 			return err
 		}
 		b.writer.Set(encodePartKey(b.routingKey, upload, number), part.Value)

@@ -10,25 +10,82 @@ import (
 // RecoverAll is Recover for each cell of a region in turn, while none serves. The states can
 // be of different times. It refuses states of which none has a complete copy of some key.
 func RecoverAll(states []ReplicaState, routes []routing.Route) ([]Recovery, error) {
-	var hasCopy spanTable[bool]
-	for _, state := range states {
-		for _, stored := range state.listCompleteCopies() {
-			hasCopy.update(stored.span, func(isStored *bool) { *isStored = true })
-		}
+	unsettled, err := listUnsettledSpans(states, routes)
+	if err != nil {
+		return nil, err
 	}
-	for _, row := range hasCopy.listRows() {
-		if !row.facts {
-			return nil, fmt.Errorf("no cell has a complete copy of span %v", row.span)
-		}
+	// Recover takes time in proportion to the region, so only the cells in doubt run it.
+	isInDoubt := map[routing.CellID]bool{}
+	markIfUnsettled := func(id routing.CellID, span routing.Span) {
+		isInDoubt[id] = isInDoubt[id] || slices.ContainsFunc(unsettled, span.Overlaps)
+	}
+	for _, route := range routes {
+		markIfUnsettled(route.Cell, route.Span)
 	}
 	states = slices.Clone(states)
 	recoveries := make([]Recovery, len(states))
 	for i, state := range states {
-		recovery, err := Recover(state, Evidence{Routes: routes, Stopped: slices.Concat(states[:i], states[i+1:])})
+		for _, record := range state.Records {
+			markIfUnsettled(state.Cell, record.Span)
+		}
+		recoveries[i].State = state.State
+		if !isInDoubt[state.Cell] && len(state.listChangingSpans()) == 0 {
+			continue
+		}
+		recoveries[i], err = Recover(state, Evidence{Routes: routes, Stopped: slices.Concat(states[:i], states[i+1:])})
 		if err != nil {
 			return nil, err
 		}
-		recoveries[i], states[i].State, states[i].Receipts = recovery, recovery.State, nil
+		states[i].State, states[i].Receipts = recoveries[i].State, nil
 	}
 	return recoveries, nil
+}
+
+// listUnsettledSpans omits the spans on whose owner routes and all states agree, and that do not change.
+func listUnsettledSpans(states []ReplicaState, routes []routing.Route) (spans []routing.Span, _ error) {
+	type facts struct {
+		route                         routing.Route
+		hasCopy, isOwned, isContested bool
+	}
+	var table spanTable[facts]
+	for _, route := range routes {
+		table.update(route.Span, func(f *facts) { f.route = route })
+	}
+	for _, state := range states {
+		for _, stored := range state.listCompleteCopies() {
+			table.update(stored.span, func(f *facts) { f.hasCopy = true })
+		}
+		for _, span := range state.listChangingSpans() {
+			table.update(span, func(f *facts) { f.isContested = true })
+		}
+		for _, record := range state.Records {
+			table.update(record.Span, func(f *facts) {
+				if record.Cell == state.Cell && record.Cell == f.route.Cell && record.Epoch == f.route.Epoch {
+					f.isOwned = true
+				} else if record.Cell == state.Cell || record.Epoch > f.route.Epoch {
+					f.isContested = true
+				}
+			})
+		}
+	}
+	for _, row := range table.listRows() {
+		if !row.facts.hasCopy {
+			return nil, fmt.Errorf("no cell has a complete copy of span %v", row.span)
+		}
+		if row.facts.isContested || !row.facts.isOwned {
+			spans = append(spans, row.span)
+		}
+	}
+	return spans, nil
+}
+
+// listChangingSpans returns the spans of the moves and disputes of s.
+func (s *State) listChangingSpans() (spans []routing.Span) {
+	for _, move := range s.ListMoves() {
+		spans = append(spans, move.Span)
+	}
+	for _, dispute := range s.Disputes {
+		spans = append(spans, dispute.Span)
+	}
+	return spans
 }
