@@ -1,0 +1,35 @@
+# Memory budget
+
+With 25 stores and `--cache-size 64MiB`, the block cache reached 1.5 GiB. Pebble charges memtables to the block cache, so the
+engine gave the cache an allowance of two 48 MiB memtables per store. Small memtables left that allowance to blocks.
+
+## Memtables
+
+| Option | Outcome |
+|---|---|
+| Keep the allowance, and correct it from Pebble's metrics | Not built. The correction lags, and a memtable that has once been large stays resident. |
+| Give the first stores large memtables, and later ones less | Not built. Replicas would differ by 7x for no reason. |
+| **No allowance; memtables of 1/150 of the cache** | The bound is Pebble's own accounting. 25 stores stay within a 64 MiB cache in a test. |
+
+Pebble fixes the size when a store opens, so a node with one cell gets the same memtables as one with 25. They reach 48 MiB at 22.5 GiB of memory.
+
+## The allocator
+
+The accounting was then right, and the process still outgrew it. Three nodes, each with one core, 20 replicas, 4.1 GiB of tables and a cgroup of
+420 MiB (a budget of 210), served 1,500 calls/s with uniform keys. Their anonymous memory rose to 390 MiB in 48 s. The page cache shrank to 18 MiB,
+every evicted filter of 200 KiB came from the disk, and calls failed. The live Go heap was 22 MB.
+
+The rest was glibc's arenas. A goroutine changes threads at a blocking read, so each thread's arena fills in turn while the others keep their freed blocks. One
+run with a different setting on each node, on a heavily loaded machine:
+
+| Setting | Anonymous MiB after 12, 24, 36 and 48 s |
+|---|---|
+| Default | 220, 244, 272, 294 |
+| One arena | 160, 167, 172, 177 |
+| **One arena, and `mmap` from 128 KiB** | 155, 162, 162, 159 |
+
+## The heap
+
+The first version set the runtime's memory limit to the budget minus the resident memory outside Go. We suspected its collections of causing the
+collapse above, wrongly. We removed it anyway: near its limit the runtime spends half of the CPU collecting, which turns a full queue into an outage.
+The existing `GOGC` tuner now shrinks its headroom instead, down to `GOGC=50`.
