@@ -177,7 +177,9 @@ func (s BackupService) BackUpMaps(ctx context.Context) {
 	var writeTime time.Time
 	for concurrent.Sleep(ctx, mapBackupInterval) {
 		current := s.Controller.config.Maps.Current()
-		if s.Controller.leader.Load() == nil || (current == written && time.Since(writeTime) < mapExpiryInterval) {
+		// During init, the control cell has a leader before any node has a map.
+		isResponsible := current != nil && s.Controller.leader.Load() != nil
+		if !isResponsible || (current == written && time.Since(writeTime) < mapExpiryInterval) {
 			continue
 		}
 		if err := s.backUpMap(ctx, current); err != nil {
