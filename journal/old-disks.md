@@ -69,6 +69,14 @@ It is a filter on vote requests in the host, so the Raft driver does not know of
 A cell whose nodes all answer needs no quorum, so it still starts without any other node. The wait for a silent peer fell from 2 s to 1 s,
 because safety no longer rests on it. A node now calls 8 witnesses per round instead of 4, so that 54 of them learn of a generation within 7 s.
 
+Seconds from starting the processes until `status` shows every cell serving, for 48 nodes and 64 empty cells on one overloaded machine, in
+alternating runs. 1,000 nodes were not measured.
+
+| Restart | Before | After |
+|---|---|---|
+| All nodes | 1.15, 1.18, 1.14 | 1.25, 1.08, 1.07 |
+| Without one rack and the control cell | 2.72, 2.74, 2.69 | 2.31, 2.14, 2.13 |
+
 **The clone.** A claim lists the last 16 processes of its directory, so a witness sees a fork however far it has counted. A fork is symmetric,
 though: the clone's witnesses refute production just as well. Only the address tells the two apart. The first version checked only whether
 the original still answered, and whether the claim was refuted. Its test failed with one original down since before the copy: that clone

@@ -69,6 +69,9 @@ func archiveReplicas(ctx context.Context, replicas []*hostedReplica) error {
 	return nil
 }
 
+// restoredReason is the suspicion of a replica between restoreArchive and its recovery.
+const restoredReason = "it was restored from the archive"
+
 // restoreArchive makes an archive the node's only replica of its cell. That replica
 // is suspect, and returns to the archive unless it is recovered. It requires directorySlot.
 func (h *Host) restoreArchive(ctx context.Context, name datadir.ReplicaName) error {
@@ -77,7 +80,7 @@ func (h *Host) restoreArchive(ctx context.Context, name datadir.ReplicaName) err
 	if err != nil {
 		return err
 	}
-	manifest.Suspicion = &peerpb.Suspicion{Reason: "it was archived", Conflicting: true}
+	manifest.Suspicion = &peerpb.Suspicion{Reason: restoredReason}
 	if err := writeManifest(directory.FS(), directory.ArchivePath(name), manifest); err != nil {
 		return err
 	}

@@ -67,6 +67,8 @@ func (r *hostedReplica) inspectCell() disposition {
 	switch {
 	case errors.Is(failure, replica.ErrRemoved) || !r.isListed():
 		return deleteDirectory
+	case r.getManifest().Suspicion.GetReason() == restoredReason:
+		return archiveDirectory // A recovery in progress holds directorySlot, and replaces r.
 	case running != nil:
 		return running.inspectCell()
 	case !r.isReplayed() && !r.isSuspect():

@@ -1,0 +1,39 @@
+MinorityOfRegionRecoversCell:
+  package: internal/control/recovery
+  original: 2*len(s.reachableNodes) <= r.Map.NodeCount()
+  replacement: 'false'
+  test_package: internal/node
+  tests: TestRecoveryIsRefusedWhileTheMajorityIsOnlyCutOff
+
+RecoveryIgnoresNodeThatSeesMajority:
+  package: internal/control/recovery
+  original: response.Objection != ""
+  replacement: 'false'
+  test_package: internal/node
+  tests: TestRecoveryIsRefusedWhileTheMajorityIsOnlyCutOff
+
+PausedNodeCountsAsStopped:
+  package: internal/rpc/peer
+  original: pool.IsStalled(ctx, node.Address, livenessTimeout)
+  replacement: 'false'
+  tests: TestCheckStoppedTellsAPausedProcessFromADeadOne
+
+DisputeDeletesCopyWithoutArchive:
+  package: internal/cell/move
+  original: len(relinquished) > 0
+  replacement: len(relinquished) < 0
+  test_package: internal/node
+  tests: TestSourceThatLostItsHandoffDoesNotServeTheBucket
+
+ArchiveTakesBackMovedSpan:
+  package: internal/cell/ownership
+  original: a.Span == b.Span && a.Epoch == b.Epoch
+  replacement: 'true'
+  tests: TestRevertChangesNoOwner
+
+OldCopyOfOneReplicaRuns:
+  package: internal/node/replicahost
+  original: actual.Compare(*expected) < 0
+  replacement: 'false'
+  test_package: internal/node
+  tests: TestOldCopyOfOneReplicaDoesNotElectALaggingOne
