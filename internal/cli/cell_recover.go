@@ -42,7 +42,12 @@ cell's replicas, even if they serve. They are archived in turn.`,
 		},
 	}
 	options.addFlags(command)
-	command.Flags().StringVar(&request.SourceNode, "from", "", "Use the replica on `NODE` (default: the most complete one)")
+	command.Flags().StringVar(
+		&request.SourceNode,
+		"from",
+		"",
+		"Use the replica on `NODE` (default: the most complete one)",
+	)
 	command.Flags().StringVar(&request.Archive, "from-archive", "", "Use the archived replica `NAME`")
 	command.Flags().Lookup("from-archive").NoOptDefVal = recovery.NewestArchive
 	return command

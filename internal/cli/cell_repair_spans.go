@@ -32,15 +32,28 @@ its plan, changes nothing and exits 3, unless --accept-loss-in names the new own
 				if err != nil {
 					return explainRefusal(env, "repair", err)
 				}
-				if err := printResult(env, plan, func(output io.Writer) error { return printSpanRepairPlan(output, plan) }); err != nil || plan.Applied || request.DryRun {
+				if err := printResult(
+					env,
+					plan,
+					func(output io.Writer) error { return printSpanRepairPlan(output, plan) },
+				); err != nil || plan.Applied ||
+					request.DryRun {
 					return err
 				}
-				return withExitCode(exitRefused, errors.New("the repair requires --accept-loss-in. Nothing was changed"))
+				return withExitCode(
+					exitRefused,
+					errors.New("the repair requires --accept-loss-in. Nothing was changed"),
+				)
 			})
 		},
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "Print the plan without applying it")
-	command.Flags().StringSliceVar(&request.LossyOwners, "accept-loss-in", nil, "The cells that may serve an outdated or empty span, as `CELL,...`")
+	command.Flags().StringSliceVar(
+		&request.LossyOwners,
+		"accept-loss-in",
+		nil,
+		"The cells that may serve an outdated or empty span, as `CELL,...`",
+	)
 	restrictToCommandLine(command, "accept-loss-in")
 	return command
 }
@@ -61,7 +74,12 @@ func printSpanRepairPlan(output io.Writer, plan *cellindexv1.SpanRepairPlan) err
 		if err != nil {
 			return err
 		}
-		rows.addRow(span.String(), repair.Owner, status.FormatEnum(repair.Outcome), repairLossesByOutcome[repair.Outcome])
+		rows.addRow(
+			span.String(),
+			repair.Owner,
+			status.FormatEnum(repair.Outcome),
+			repairLossesByOutcome[repair.Outcome],
+		)
 	}
 	if plan.Applied {
 		return printSections(output, []table{rows, {{"The spans are repaired."}}})

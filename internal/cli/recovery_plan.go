@@ -66,7 +66,12 @@ func (o *recoveryOptions) runRecovery(
 
 // printPlan returns a refusal if plan lacks only the operator's confirmation.
 func (o *recoveryOptions) printPlan(env *environment, plan *cellindexv1.CellRecoveryPlan) error {
-	if err := printResult(env, plan, func(output io.Writer) error { return printRecoveryPlan(output, plan) }); err != nil || plan.Applied || o.dryRun {
+	if err := printResult(
+		env,
+		plan,
+		func(output io.Writer) error { return printRecoveryPlan(output, plan) },
+	); err != nil || plan.Applied ||
+		o.dryRun {
 		return err
 	}
 	return withExitCode(exitRefused, fmt.Errorf("recovery of %s requires --discard. Nothing was changed", plan.Cell))
@@ -124,7 +129,12 @@ func tabulateRecoveredSpans(spans []*cellindexv1.SpanRecovery) (table, error) {
 		if err != nil {
 			return nil, err
 		}
-		rows.addRow(span.String(), status.FormatEnum(recovered.Outcome), cmp.Or(recovered.AwaitedCell, "-"), lossesByOutcome[recovered.Outcome])
+		rows.addRow(
+			span.String(),
+			status.FormatEnum(recovered.Outcome),
+			cmp.Or(recovered.AwaitedCell, "-"),
+			lossesByOutcome[recovered.Outcome],
+		)
 	}
 	return rows, nil
 }
@@ -132,7 +142,17 @@ func tabulateRecoveredSpans(spans []*cellindexv1.SpanRecovery) (table, error) {
 func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 	source := plan.Source
 	if plan.Applied {
-		return table{{fmt.Sprintf("%s restarted as incarnation %d from %s. Any write after log index %d is lost.", plan.Cell, plan.Incarnation, source.Node, source.LastIndex)}}
+		return table{
+			{
+				fmt.Sprintf(
+					"%s restarted as incarnation %d from %s. Any write after log index %d is lost.",
+					plan.Cell,
+					plan.Incarnation,
+					source.Node,
+					source.LastIndex,
+				),
+			},
+		}
 	}
 	flags := "--from " + source.Node
 	if source.Archive != "" {
@@ -140,8 +160,21 @@ func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 	}
 	flags += " --discard=" + strings.Join(plan.DiscardedNodes, ",")
 	return table{
-		{fmt.Sprintf("%s would restart as incarnation %d from the %s replica on %s.", plan.Cell, plan.Incarnation, source.Condition, source.Node)},
-		{fmt.Sprintf("Any write after log index %d would be lost, even if it was acknowledged. To proceed:", source.LastIndex)},
+		{
+			fmt.Sprintf(
+				"%s would restart as incarnation %d from the %s replica on %s.",
+				plan.Cell,
+				plan.Incarnation,
+				source.Condition,
+				source.Node,
+			),
+		},
+		{
+			fmt.Sprintf(
+				"Any write after log index %d would be lost, even if it was acknowledged. To proceed:",
+				source.LastIndex,
+			),
+		},
 		{fmt.Sprintf("  cellindex cell recover %s %s", plan.Cell, flags)},
 	}
 }
@@ -149,7 +182,16 @@ func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 func summarizeRecreation(plan *cellindexv1.CellRecoveryPlan) table {
 	voters := strings.Join(plan.Voters, ", ")
 	if plan.Applied {
-		return table{{fmt.Sprintf("%s restarted empty on %s, as incarnation %d. Its buckets are lost.", plan.Cell, voters, plan.Incarnation)}}
+		return table{
+			{
+				fmt.Sprintf(
+					"%s restarted empty on %s, as incarnation %d. Its buckets are lost.",
+					plan.Cell,
+					voters,
+					plan.Incarnation,
+				),
+			},
+		}
 	}
 	return table{
 		{fmt.Sprintf("%s would restart empty on %s.", plan.Cell, voters)},

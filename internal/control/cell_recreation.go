@@ -13,13 +13,24 @@ import (
 )
 
 // RecreateCell implements cellindexv1.AdminServiceServer.
-func (c *Controller) RecreateCell(ctx context.Context, request *cellindexv1.RecreateCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
+func (c *Controller) RecreateCell(
+	ctx context.Context,
+	request *cellindexv1.RecreateCellRequest,
+) (*cellindexv1.CellRecoveryPlan, error) {
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
 		lost, err := l.findDataCell(request.Cell)
 		if err != nil {
 			return nil, err
 		}
-		plan, spanEffects, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRecreation(ctx, lost.ID, request)
+		plan, spanEffects, err := recovery.Region{
+			Pool:  l.Pool,
+			Map:   l.routingMap,
+			Cells: l.cells,
+		}.PlanRecreation(
+			ctx,
+			lost.ID,
+			request,
+		)
 		if err != nil {
 			return nil, err
 		}
@@ -43,7 +54,10 @@ func (c *Controller) RecreateCell(ctx context.Context, request *cellindexv1.Recr
 
 // placeLostCell chooses the nodes of a cell as if it had no replicas.
 func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
-	otherCells := slices.DeleteFunc(l.newPlanner().dataLayout.Cells(), func(cell placement.Cell) bool { return cell.ID == id })
+	otherCells := slices.DeleteFunc(
+		l.newPlanner().dataLayout.Cells(),
+		func(cell placement.Cell) bool { return cell.ID == id },
+	)
 	return placement.NewLayout(l.describeNodes(isDataNode), otherCells, int(l.state.ReplicaCount)).PlaceCell(id, 0)
 }
 
@@ -52,7 +66,10 @@ func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 func (l *leader) startIncarnation(
 	ctx context.Context, cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
 ) (incarnation uint64, err error) {
-	if err := l.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) { change.SetCells = []routing.Cell{cell} }); err != nil {
+	if err := l.update(
+		ctx,
+		func(_ *peerpb.ControlState, change *routing.Change) { change.SetCells = []routing.Cell{cell} },
+	); err != nil {
 		return 0, err
 	}
 	if err := l.distributeMap(ctx); err != nil {

@@ -14,13 +14,19 @@ import (
 )
 
 // RepairSpans implements cellindexv1.AdminServiceServer. recordOwners then updates the map.
-func (c *Controller) RepairSpans(ctx context.Context, request *cellindexv1.RepairSpansRequest) (*cellindexv1.SpanRepairPlan, error) {
+func (c *Controller) RepairSpans(
+	ctx context.Context,
+	request *cellindexv1.RepairSpansRequest,
+) (*cellindexv1.SpanRepairPlan, error) {
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.SpanRepairPlan, error) {
 		return l.repairSpans(ctx, request)
 	})
 }
 
-func (l *leader) repairSpans(ctx context.Context, request *cellindexv1.RepairSpansRequest) (*cellindexv1.SpanRepairPlan, error) {
+func (l *leader) repairSpans(
+	ctx context.Context,
+	request *cellindexv1.RepairSpansRequest,
+) (*cellindexv1.SpanRepairPlan, error) {
 	repairs, err := l.planSpanRepairs(ctx)
 	if err != nil {
 		return nil, newRefusal(err.Error(), nil)
@@ -30,7 +36,13 @@ func (l *leader) repairSpans(ctx context.Context, request *cellindexv1.RepairSpa
 		return plan, nil
 	}
 	for _, repair := range repairs {
-		l.Logger.Warn("an operator is repairing a span", "span", repair.Span, "owner", repair.Cell, "epoch", repair.Epoch, "outcome", repair.Outcome)
+		l.Logger.Warn(
+			"an operator is repairing a span",
+			"span", repair.Span,
+			"owner", repair.Cell,
+			"epoch", repair.Epoch,
+			"outcome", repair.Outcome,
+		)
 		if err := l.applySpanRepair(ctx, repair); err != nil {
 			return nil, err
 		}
@@ -63,9 +75,14 @@ func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error
 
 // fetchOwnership is linearizable, unlike the report of cell, which can be from a deposed leader.
 func (l *leader) fetchOwnership(ctx context.Context, cell routing.CellID) (*ownership.State, error) {
-	message, err := callDataCell(ctx, l.region, cell, func(ctx context.Context, client peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
-		return client.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(cell)})
-	})
+	message, err := callDataCell(
+		ctx,
+		l.region,
+		cell,
+		func(ctx context.Context, client peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
+			return client.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(cell)})
+		},
+	)
 	if err != nil {
 		return nil, fmt.Errorf("read the spans of %s: %w", cell, err)
 	}
@@ -75,7 +92,10 @@ func (l *leader) fetchOwnership(ctx context.Context, cell routing.CellID) (*owne
 func describeSpanRepairs(repairs []ownership.Repair) *cellindexv1.SpanRepairPlan {
 	plan := &cellindexv1.SpanRepairPlan{}
 	for _, repair := range repairs {
-		plan.Spans = append(plan.Spans, &cellindexv1.SpanRepair{Span: repair.Span.Proto(), Owner: repair.Cell.String(), Outcome: repair.Outcome})
+		plan.Spans = append(
+			plan.Spans,
+			&cellindexv1.SpanRepair{Span: repair.Span.Proto(), Owner: repair.Cell.String(), Outcome: repair.Outcome},
+		)
 		if repair.Outcome != cellindexv1.SpanRecovery_KEPT {
 			plan.LossyOwners = union(plan.LossyOwners, []string{repair.Cell.String()})
 		}
@@ -86,11 +106,21 @@ func describeSpanRepairs(repairs []ownership.Repair) *cellindexv1.SpanRepairPlan
 // applySpanRepair does not report a failure as a refusal, because earlier assignments remain.
 func (l *leader) applySpanRepair(ctx context.Context, repair ownership.Repair) error {
 	for _, assignment := range repair.Assignments {
-		_, err := callDataCell(ctx, l.region, assignment.Recipient, func(ctx context.Context, cell peerpb.TransferServiceClient) (*peerpb.AssignSpanResponse, error) {
-			return cell.AssignSpan(ctx, assignment.Proto())
-		})
+		_, err := callDataCell(
+			ctx,
+			l.region,
+			assignment.Recipient,
+			func(ctx context.Context, cell peerpb.TransferServiceClient) (*peerpb.AssignSpanResponse, error) {
+				return cell.AssignSpan(ctx, assignment.Proto())
+			},
+		)
 		if err != nil {
-			return fmt.Errorf("repair span %v in %v: %s; repeat the command", repair.Span, assignment.Recipient, err.Error())
+			return fmt.Errorf(
+				"repair span %v in %v: %s; repeat the command",
+				repair.Span,
+				assignment.Recipient,
+				err.Error(),
+			)
 		}
 	}
 	return nil

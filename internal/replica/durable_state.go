@@ -49,7 +49,13 @@ func ApplyLog(log *raftlog.Log, store *storage.Store) error {
 // writeBaseState applies descriptor and effects as the entry (index, term), and
 // restarts the log after it. No log holds that entry, so a replica that lacks it
 // gets a snapshot.
-func writeBaseState(log *raftlog.Log, store *storage.Store, index, term uint64, descriptor *peerpb.CellDescriptor, effects kv.Batch) error {
+func writeBaseState(
+	log *raftlog.Log,
+	store *storage.Store,
+	index, term uint64,
+	descriptor *peerpb.CellDescriptor,
+	effects kv.Batch,
+) error {
 	var descriptorEffects kv.Batch
 	if err := writeDescriptor(&descriptorEffects, descriptor); err != nil {
 		return err
@@ -72,14 +78,22 @@ func alignLogWithStore(log *raftlog.Log, store *storage.Store) (*raftpb.HardStat
 	appliedIndex, appliedTerm := store.Applied()
 	if !containsEntry(log, appliedIndex, appliedTerm) {
 		if appliedIndex+1 < log.FirstIndex() {
-			return nil, fmt.Errorf("%w: the store ends at index %d and the log starts at %d", kv.ErrCorruption, appliedIndex, log.FirstIndex())
+			return nil, fmt.Errorf(
+				"%w: the store ends at index %d and the log starts at %d",
+				kv.ErrCorruption,
+				appliedIndex,
+				log.FirstIndex(),
+			)
 		}
 		if err := log.Reset(appliedIndex, appliedTerm); err != nil {
 			return nil, err
 		}
 	}
 	logged := log.HardState()
-	state := &raftpb.HardState{Term: new(appliedTerm), Commit: new(min(max(logged.GetCommit(), appliedIndex), log.LastIndex()))}
+	state := &raftpb.HardState{
+		Term:   new(appliedTerm),
+		Commit: new(min(max(logged.GetCommit(), appliedIndex), log.LastIndex())),
+	}
 	if logged.GetTerm() >= appliedTerm {
 		state.Term, state.Vote = new(logged.GetTerm()), new(logged.GetVote())
 	}

@@ -40,12 +40,9 @@ func (t *term) resolveDisputes(peer routing.CellID) {
 			if err := t.advanceDispute(dispute); err != nil && t.ctx.Err() == nil {
 				t.config.Logger.Warn(
 					"cannot resolve a disputed span yet",
-					"cell",
-					state.Cell,
-					"span",
-					dispute.Span,
-					"error",
-					err,
+					"cell", state.Cell,
+					"span", dispute.Span,
+					"error", err,
 				)
 			}
 		}

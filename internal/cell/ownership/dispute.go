@@ -113,7 +113,9 @@ func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished
 		case record.Cell == peer.Cell:
 			return nil, nil, newRefusal("%v must first resolve its dispute of span %v", peer.Cell, rival.Span)
 		case record.Cell == s.Cell && rival.Peer == s.Cell && dispute.prefersCopy(rival.Copy, record.Epoch):
-			next.addDispute(Dispute{Record: record.passTo(peer.Cell), Peer: peer.Cell, Copy: dispute.Copy, IsOffer: true})
+			next.addDispute(
+				Dispute{Record: record.passTo(peer.Cell), Peer: peer.Cell, Copy: dispute.Copy, IsOffer: true},
+			)
 		default:
 			next.setRecord(record)
 		}
@@ -154,7 +156,8 @@ func (s *State) listRelinquished(dispute Dispute, peer *State) (spans []routing.
 		if !dispute.HasData || record.Cell == s.Cell {
 			continue
 		}
-		if record.Cell == peer.Cell && !peer.coversSpan(record.Span, func(known *Record) bool { return known.Epoch >= record.Epoch }) {
+		if record.Cell == peer.Cell &&
+			!peer.coversSpan(record.Span, func(known *Record) bool { return known.Epoch >= record.Epoch }) {
 			return nil, newRefusal("%v does not confirm epoch %d of span %v", peer.Cell, record.Epoch, record.Span)
 		}
 		spans = append(spans, record.Span)

@@ -42,7 +42,11 @@ type UnreachableCellError struct {
 }
 
 func (e *UnreachableCellError) Error() string {
-	return fmt.Sprintf("%v has no reachable replica, and can own a span of %v since an earlier recovery", e.Unreachable, e.Recovered)
+	return fmt.Sprintf(
+		"%v has no reachable replica, and can own a span of %v since an earlier recovery",
+		e.Unreachable,
+		e.Recovered,
+	)
 }
 
 // Recovery is the first state of a new incarnation of a cell.
@@ -73,7 +77,10 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 	table.addOtherCopies(evidence)
 
 	fragments := table.listFragments()
-	ownsEmptySpan := slices.ContainsFunc(fragments, func(f fragment) bool { return f.Cell == survivor.Cell && !f.HasData })
+	ownsEmptySpan := slices.ContainsFunc(
+		fragments,
+		func(f fragment) bool { return f.Cell == survivor.Cell && !f.HasData },
+	)
 	if len(evidence.Unreachable) > 0 && (ownsEmptySpan || len(records)+len(survivor.Disputes) == 0) {
 		return Recovery{}, &UnreachableCellError{survivor.Cell, evidence.Unreachable[0]}
 	}
@@ -107,7 +114,10 @@ func (r *Recovery) addFragment(f fragment) {
 	case f.Cell == self || f.isRelevant:
 		r.State.Records = append(r.State.Records, f.Record)
 	}
-	if outcome := f.predictOutcome(self); f.Peer != noCell || (f.Cell == self && outcome != cellindexv1.SpanRecovery_KEPT) {
+	if outcome := f.predictOutcome(
+		self,
+	); f.Peer != noCell ||
+		(f.Cell == self && outcome != cellindexv1.SpanRecovery_KEPT) {
 		span := &cellindexv1.SpanRecovery{Span: f.Span.Proto(), Outcome: outcome}
 		if f.Peer != noCell {
 			span.AwaitedCell = f.Peer.String()
@@ -166,7 +176,10 @@ func (s *State) listActivatedRecords() ([]Record, error) {
 func (e Evidence) listMoves(survivor *State) (moves []Move) {
 	for _, route := range e.Routes {
 		if route.MoveDestination != noCell {
-			moves = append(moves, Move{Span: route.Span, Source: route.Cell, Destination: route.MoveDestination, Epoch: route.Epoch + 1})
+			moves = append(
+				moves,
+				Move{Span: route.Span, Source: route.Cell, Destination: route.MoveDestination, Epoch: route.Epoch + 1},
+			)
 		}
 	}
 	for _, state := range e.listStates() {

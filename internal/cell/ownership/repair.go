@@ -41,13 +41,18 @@ func PlanRepairs(routes []routing.Route, states []*State) (repairs []Repair, err
 		if claims.secondOwner != noCell && !claims.isMoving {
 			return nil, newRefusal("%v and %v both serve span %v", claims.secondOwner, claims.owner, row.span)
 		}
-		if claims.isMoving || claims.mappedCell == noCell || (claims.ownerEpoch > claims.rivalEpoch && !claims.isDisputed) {
+		if claims.isMoving || claims.mappedCell == noCell ||
+			(claims.ownerEpoch > claims.rivalEpoch && !claims.isDisputed) {
 			continue
 		}
 		repair := Repair{Route: routing.Route{Span: row.span, Epoch: max(claims.ownerEpoch, claims.rivalEpoch) + 1}}
 		repair.Cell, repair.Outcome = claims.chooseOwner()
 		for _, state := range states {
-			assignment := Assignment{Recipient: state.Cell, Route: repair.Route, ExpectedClaims: state.listClaims(row.span)}
+			assignment := Assignment{
+				Recipient:      state.Cell,
+				Route:          repair.Route,
+				ExpectedClaims: state.listClaims(row.span),
+			}
 			if state.Cell == repair.Cell {
 				repair.Assignments = append(repair.Assignments, assignment)
 			} else if state.IsDisputed(row.span) {
@@ -93,12 +98,18 @@ func tabulateClaims(routes []routing.Route, states []*State) []spanRow[regionCla
 	var table spanTable[regionClaims]
 	claims := slices.Clone(routes)
 	for _, route := range routes {
-		table.update(route.Span, func(c *regionClaims) { c.mappedCell, c.isMoving = route.Cell, route.MoveDestination != noCell })
+		table.update(
+			route.Span,
+			func(c *regionClaims) { c.mappedCell, c.isMoving = route.Cell, route.MoveDestination != noCell },
+		)
 	}
 	for _, state := range states {
 		claims = append(claims, state.listClaims(routing.FullSpan)...)
 		for _, record := range state.ListOwned() {
-			table.update(record.Span, func(c *regionClaims) { c.secondOwner, c.owner, c.ownerEpoch = c.owner, record.Cell, record.Epoch })
+			table.update(
+				record.Span,
+				func(c *regionClaims) { c.secondOwner, c.owner, c.ownerEpoch = c.owner, record.Cell, record.Epoch },
+			)
 		}
 	}
 	for _, claim := range claims {

@@ -22,7 +22,11 @@ const maxConcurrentSurveys = 8
 
 // correctOwnership returns the effects that recover the ownership of survivor,
 // and describes them in summary.
-func (r Region) correctOwnership(ctx context.Context, survivor ownership.ReplicaState, summary *cellindexv1.CellRecoveryPlan) (kv.Batch, error) {
+func (r Region) correctOwnership(
+	ctx context.Context,
+	survivor ownership.ReplicaState,
+	summary *cellindexv1.CellRecoveryPlan,
+) (kv.Batch, error) {
 	evidence, err := r.collectEvidence(ctx, survivor.Cell)
 	if err != nil {
 		return nil, err
@@ -77,7 +81,10 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 
 // readStoppedCell returns the state of the most complete replica. If there is none
 // that it can read, it returns an empty state, and whether a replica can still return.
-func (r Region) readStoppedCell(ctx context.Context, stopped *status.Cell) (_ ownership.ReplicaState, isUnreachable bool) {
+func (r Region) readStoppedCell(
+	ctx context.Context,
+	stopped *status.Cell,
+) (_ ownership.ReplicaState, isUnreachable bool) {
 	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool {
 		return stopped.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(stopped.ID), node)
 	})

@@ -83,8 +83,12 @@ func (s survey) planRecovery(sourceNode string) (plan, error) {
 	}
 	current := s.findNewestDescriptor()
 	if intact := s.listIntactVoters(current); len(intact) > len(current.ListVoters())/2 {
-		return plan{}, fmt.Errorf("%s needs no recovery: the replicas on %s are a majority of its %d voters, and none is suspect",
-			s.cell, strings.Join(intact, ", "), len(current.ListVoters()))
+		return plan{}, fmt.Errorf(
+			"%s needs no recovery: the replicas on %s are a majority of its %d voters, and none is suspect",
+			s.cell,
+			strings.Join(intact, ", "),
+			len(current.ListVoters()),
+		)
 	}
 	return s.newPlan(source), nil
 }
@@ -113,15 +117,26 @@ func (s survey) newPlan(source replicaCopy) plan {
 // is readable, or may be once it has started.
 func (s survey) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 	if source, found := s.findMostCompleteCopy(""); found {
-		return nil, fmt.Errorf("%s has a readable replica on %s, which 'cellindex cell recover' can keep", s.cell, source.node.Name)
+		return nil, fmt.Errorf(
+			"%s has a readable replica on %s, which 'cellindex cell recover' can keep",
+			s.cell,
+			source.node.Name,
+		)
 	}
 	for _, c := range s.copies {
 		if c.canBecomeReadable() {
-			return nil, fmt.Errorf("the replica of %s on %s is not known to be damaged: %s", s.cell, c.node.Name, c.OpenError)
+			return nil, fmt.Errorf(
+				"the replica of %s on %s is not known to be damaged: %s",
+				s.cell,
+				c.node.Name,
+				c.OpenError,
+			)
 		}
 	}
 	return &cellindexv1.CellRecoveryPlan{
-		Cell: s.cell.String(), Replicas: s.describeReplicas(s.addMappedVoters(nil)), DiscardedNodes: sortAndCompact(s.mappedNodes),
+		Cell:           s.cell.String(),
+		Replicas:       s.describeReplicas(s.addMappedVoters(nil)),
+		DiscardedNodes: sortAndCompact(s.mappedNodes),
 	}, nil
 }
 
@@ -159,7 +174,8 @@ func (s survey) findNewestDescriptor() (newest *peerpb.CellDescriptor) {
 // listIntactVoters returns the nodes whose voters run, or may once they have restarted.
 func (s survey) listIntactVoters(current *peerpb.CellDescriptor) (nodes []string) {
 	for _, c := range s.copies {
-		if c.Manifest.Suspicion == nil && c.Manifest.Cell.Incarnation == current.Incarnation && current.FindMember(c.Manifest.ReplicaId).IsVoter() {
+		if c.Manifest.Suspicion == nil && c.Manifest.Cell.Incarnation == current.Incarnation &&
+			current.FindMember(c.Manifest.ReplicaId).IsVoter() {
 			nodes = append(nodes, c.node.Name)
 		}
 	}
@@ -181,8 +197,13 @@ func (s survey) newIncarnation(current *peerpb.CellDescriptor, source replicaCop
 	voters := current.ListVoters()
 	for _, voter := range voters {
 		node, isReachable := s.reachableNodes[voter.Node]
-		if isReachable && peerpb.FindMemberOn(descriptor.Members, voter.Node) == nil && voter.Role != peerpb.Member_OUTGOING_VOTER && len(descriptor.Members) < len(voters) {
-			descriptor.Members = append(descriptor.Members, newMember(descriptor.NextReplicaId, node, peerpb.Member_LEARNER))
+		if isReachable && peerpb.FindMemberOn(descriptor.Members, voter.Node) == nil &&
+			voter.Role != peerpb.Member_OUTGOING_VOTER &&
+			len(descriptor.Members) < len(voters) {
+			descriptor.Members = append(
+				descriptor.Members,
+				newMember(descriptor.NextReplicaId, node, peerpb.Member_LEARNER),
+			)
 			descriptor.NextReplicaId++
 		}
 	}
@@ -201,7 +222,11 @@ func (s survey) describeReplicas(members []*peerpb.Member) (replicas []*cellinde
 		if slices.ContainsFunc(s.copies, func(c replicaCopy) bool { return c.node.Name == member.Node }) {
 			continue
 		}
-		absent := &cellindexv1.CellRecoveryPlan_Replica{Node: member.Node, Id: member.ReplicaId, Condition: conditionUnreachable}
+		absent := &cellindexv1.CellRecoveryPlan_Replica{
+			Node:      member.Node,
+			Id:        member.ReplicaId,
+			Condition: conditionUnreachable,
+		}
 		if _, isReachable := s.reachableNodes[member.Node]; isReachable {
 			absent.Condition = conditionMissing
 		}

@@ -27,11 +27,23 @@ func (s *survey) addEmptyNode(number uint64) routing.Node {
 }
 
 func (s *survey) addCopy(number, lastTerm, lastIndex uint64, suspicion *peerpb.Suspicion) {
-	descriptor := &peerpb.CellDescriptor{CellId: 7, Incarnation: 1, Version: 1, NextReplicaId: 4, Members: []*peerpb.Member{
-		{ReplicaId: 1, Node: "node-1"}, {ReplicaId: 2, Node: "node-2"}, {ReplicaId: 3, Node: "node-3"},
-	}}
+	descriptor := &peerpb.CellDescriptor{
+		CellId:        7,
+		Incarnation:   1,
+		Version:       1,
+		NextReplicaId: 4,
+		Members: []*peerpb.Member{
+			{ReplicaId: 1, Node: "node-1"}, {ReplicaId: 2, Node: "node-2"}, {ReplicaId: 3, Node: "node-3"},
+		},
+	}
 	manifest := &peerpb.ReplicaManifest{ReplicaId: number, Cell: descriptor, Suspicion: suspicion}
-	s.copies = append(s.copies, replicaCopy{&peerpb.ReplicaInspection{Manifest: manifest, LastTerm: lastTerm, LastIndex: lastIndex}, s.addEmptyNode(number)})
+	s.copies = append(
+		s.copies,
+		replicaCopy{
+			&peerpb.ReplicaInspection{Manifest: manifest, LastTerm: lastTerm, LastIndex: lastIndex},
+			s.addEmptyNode(number),
+		},
+	)
 }
 
 func TestPlanKeepsTheSurvivorAndAddsLearnersOnReachableNodes(t *testing.T) {
@@ -41,9 +53,13 @@ func TestPlanKeepsTheSurvivorAndAddsLearnersOnReachableNodes(t *testing.T) {
 
 	actual, err := s.planRecovery("")
 	require.NoError(t, err)
-	require.Equal(t, &peerpb.CellDescriptor{CellId: 7, Incarnation: 2, Version: 2, NextReplicaId: 5, Members: []*peerpb.Member{
-		{ReplicaId: 3, Node: "node-3"}, {ReplicaId: 4, Node: "node-1", Role: peerpb.Member_LEARNER},
-	}}, actual.descriptor)
+	require.Equal(
+		t,
+		&peerpb.CellDescriptor{CellId: 7, Incarnation: 2, Version: 2, NextReplicaId: 5, Members: []*peerpb.Member{
+			{ReplicaId: 3, Node: "node-3"}, {ReplicaId: 4, Node: "node-1", Role: peerpb.Member_LEARNER},
+		}},
+		actual.descriptor,
+	)
 	require.Equal(t, []string{"node-1", "node-2"}, actual.summary.DiscardedNodes)
 	conditions := map[string]string{}
 	for _, replica := range actual.summary.Replicas {
@@ -72,7 +88,12 @@ func TestPlanIsRefusedWhileAMajorityIsIntact(t *testing.T) {
 	s.copies[1].OpenError = "waiting for witnesses"
 
 	_, err := s.planRecovery("")
-	require.EqualError(t, err, "cell-007 needs no recovery: the replicas on node-1, node-3 are a majority of its 3 voters, and none is suspect")
+	require.EqualError(
+		t,
+		err,
+		"cell-007 needs no recovery: "+
+			"the replicas on node-1, node-3 are a majority of its 3 voters, and none is suspect",
+	)
 }
 
 func TestPlanIsRefusedWithoutAReadableCopy(t *testing.T) {

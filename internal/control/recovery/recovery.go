@@ -27,7 +27,11 @@ type Region struct {
 }
 
 // RecoverCell implements the method of cellindexv1.RecoveryServiceServer.
-func (r Region) RecoverCell(ctx context.Context, id routing.CellID, request *cellindexv1.RecoverCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
+func (r Region) RecoverCell(
+	ctx context.Context,
+	id routing.CellID,
+	request *cellindexv1.RecoverCellRequest,
+) (*cellindexv1.CellRecoveryPlan, error) {
 	if request.Archive != "" {
 		return r.recoverArchive(ctx, id, request)
 	}
@@ -77,7 +81,11 @@ func (r Region) startIncarnation(ctx context.Context, recovery plan) (*cellindex
 
 // PlanRecreation checks request. It returns the plan, which lacks the incarnation
 // and the voters, and the effects that give the result of cell.InitialEffects its spans.
-func (r Region) PlanRecreation(ctx context.Context, id routing.CellID, request *cellindexv1.RecreateCellRequest) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
+func (r Region) PlanRecreation(
+	ctx context.Context,
+	id routing.CellID,
+	request *cellindexv1.RecreateCellRequest,
+) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
 	summary, err := r.planWithoutReplicas(ctx, id)
 	if err != nil {
 		return nil, nil, err

@@ -31,9 +31,12 @@ func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
 	require.NoError(t, err)
 	nodes := []string{"node-1"}
 	routingMap, err := routing.NewMap(routing.MapConfig{
-		RegionID: "test", Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher, Routes: routing.InitialRoutes(1),
-		Nodes: []routing.Node{{Name: "node-1", Address: "node-1:1"}},
-		Cells: []routing.Cell{{ID: 0, Nodes: nodes}, {ID: 1, Nodes: nodes}, {ID: 2, Nodes: nodes}},
+		RegionID: "test",
+		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
+		Hasher:   hasher,
+		Routes:   routing.InitialRoutes(1),
+		Nodes:    []routing.Node{{Name: "node-1", Address: "node-1:1"}},
+		Cells:    []routing.Cell{{ID: 0, Nodes: nodes}, {ID: 1, Nodes: nodes}, {ID: 2, Nodes: nodes}},
 	})
 	require.NoError(t, err)
 	owner := &ownership.State{Cell: 2, Records: []ownership.Record{{Span: routing.FullSpan, Cell: 2, Epoch: 3}}}
@@ -42,7 +45,10 @@ func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
 
 	network, server := transporttest.NewNetwork(), grpc.NewServer()
 	manifest := &peerpb.ReplicaManifest{Cell: &peerpb.CellDescriptor{}}
-	peerpb.RegisterHostServiceServer(server, fakeHost{replica: &peerpb.ReplicaInspection{Manifest: manifest, LastIndex: 9, State: state}})
+	peerpb.RegisterHostServiceServer(
+		server,
+		fakeHost{replica: &peerpb.ReplicaInspection{Manifest: manifest, LastIndex: 9, State: state}},
+	)
 	listener, err := network.Listen("node-1:1")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()

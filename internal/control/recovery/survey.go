@@ -45,10 +45,11 @@ func (c replicaCopy) canBecomeReadable() bool {
 
 // canReplicaReturn reports whether a mapped node can have a replica that the survey has not read.
 func (s survey) canReplicaReturn() bool {
-	return slices.ContainsFunc(s.copies, replicaCopy.canBecomeReadable) || slices.ContainsFunc(s.mappedNodes, func(node string) bool {
-		_, isReachable := s.reachableNodes[node]
-		return !isReachable
-	})
+	return slices.ContainsFunc(s.copies, replicaCopy.canBecomeReadable) ||
+		slices.ContainsFunc(s.mappedNodes, func(node string) bool {
+			_, isReachable := s.reachableNodes[node]
+			return !isReachable
+		})
 }
 
 // surveyRegion asks every node, because the map may not list the cell's latest members.
@@ -67,11 +68,16 @@ type inspectMethod func(
 func (r Region) surveyDirectories(
 	ctx context.Context, cell routing.CellID, nodes []routing.Node, inspect inspectMethod,
 ) survey {
-	inspections := peer.CallAll(ctx, r.Pool, nodes, inspectionTimeout,
+	inspections := peer.CallAll(
+		ctx,
+		r.Pool,
+		nodes,
+		inspectionTimeout,
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.InspectReplicasResponse, error) {
 			waitUntilConnected(ctx, connection)
 			return inspect(peerpb.NewHostServiceClient(connection), ctx, r.newTarget(node, cell))
-		})
+		},
+	)
 	mapped, _ := r.Map.Cell(cell)
 	result := survey{cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}}
 	for _, node := range nodes {

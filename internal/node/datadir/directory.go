@@ -73,7 +73,11 @@ func (d *Directory) loadIdentity(nodeName string) error {
 	case stored == nil:
 		return d.createIdentity(nodeName)
 	case stored.FormatVersion > FormatVersion:
-		return fmt.Errorf("format version is %d, but this build reads at most %d: run a newer cellindex", stored.FormatVersion, FormatVersion)
+		return fmt.Errorf(
+			"format version is %d, but this build reads at most %d: run a newer cellindex",
+			stored.FormatVersion,
+			FormatVersion,
+		)
 	case stored.NodeName != nodeName:
 		return fmt.Errorf("it belongs to node %q, but this node is %q", stored.NodeName, nodeName)
 	case !isIntact || stored.FormatVersion < FormatVersion:

@@ -48,7 +48,11 @@ func TestOpenRefusesAnotherNodesDirectory(t *testing.T) {
 	fs := vfs.NewMem()
 	require.NoError(t, openDirectory(t, fs).Close())
 	_, err := Open(fs, testPath, "node-2")
-	require.EqualError(t, err, `open data directory /var/lib/cellindex: it belongs to node "node-1", but this node is "node-2"`)
+	require.EqualError(
+		t,
+		err,
+		`open data directory /var/lib/cellindex: it belongs to node "node-1", but this node is "node-2"`,
+	)
 }
 
 func TestOpenRefusesANewerFormat(t *testing.T) {
@@ -66,7 +70,11 @@ func TestRegionBindingIsDurable(t *testing.T) {
 
 	directory := reopenAfterPowerLoss(t, fs)
 	require.NoError(t, directory.BindRegion(t.Context(), "east"))
-	require.EqualError(t, directory.BindRegion(t.Context(), "west"), `node node-1 belongs to region "east", not to region "west"`)
+	require.EqualError(
+		t,
+		directory.BindRegion(t.Context(), "west"),
+		`node node-1 belongs to region "east", not to region "west"`,
+	)
 }
 
 func TestCorruptIdentityIsRepairedFromItsCopy(t *testing.T) {

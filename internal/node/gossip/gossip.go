@@ -77,7 +77,9 @@ func Open(config Config) (*Agent, error) {
 	config.Host.ExpectLogMarks(ledger.LogMarks())
 	agent := &Agent{config: config, ledger: ledger, newerMapAnnounced: make(chan struct{}, 1)}
 	if !found {
-		if err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt"); err != nil {
+		if err := agent.abandonDirectoryID(
+			"the generation files of the data directory are missing or corrupt",
+		); err != nil {
 			ledger.Close()
 			return nil, err
 		}
@@ -103,7 +105,12 @@ func (a *Agent) Close() error { return a.ledger.Close() }
 // directory binds itself to the region of the first peer that calls it by name.
 func (a *Agent) Exchange(ctx context.Context, request *peerpb.GossipRequest) (*peerpb.GossipResponse, error) {
 	if request.Recipient != a.config.Self.Name {
-		return nil, status.Errorf(codes.FailedPrecondition, "recipient is %q, but this node is %q", request.Recipient, a.config.Self.Name)
+		return nil, status.Errorf(
+			codes.FailedPrecondition,
+			"recipient is %q, but this node is %q",
+			request.Recipient,
+			a.config.Self.Name,
+		)
 	}
 	if err := a.config.Directory.BindRegion(ctx, request.Sender.GetRegionId()); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())

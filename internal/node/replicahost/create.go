@@ -39,7 +39,12 @@ func (h *Host) createVoter(
 ) error {
 	self := peerpb.FindMemberOn(descriptor.GetMembers(), h.config.Self.Name)
 	if self == nil {
-		return status.Errorf(codes.InvalidArgument, "%s has no member on node %q", routing.CellID(descriptor.GetCellId()), h.config.Self.Name)
+		return status.Errorf(
+			codes.InvalidArgument,
+			"%s has no member on node %q",
+			routing.CellID(descriptor.GetCellId()),
+			h.config.Self.Name,
+		)
 	}
 	if err := h.directorySlot.Acquire(ctx, 1); err != nil {
 		return err
@@ -52,16 +57,30 @@ func (h *Host) createVoter(
 }
 
 // CreateLearner implements peerpb.HostServiceServer.
-func (h *Host) CreateLearner(ctx context.Context, request *peerpb.CreateLearnerRequest) (*peerpb.CreateLearnerResponse, error) {
+func (h *Host) CreateLearner(
+	ctx context.Context,
+	request *peerpb.CreateLearnerRequest,
+) (*peerpb.CreateLearnerResponse, error) {
 	cell, err := h.checkTarget(request.Target)
 	if err != nil {
 		return nil, err
 	}
 	switch member := request.Cell.FindMember(request.ReplicaId); {
 	case request.BootId != h.bootID:
-		return nil, status.Errorf(codes.FailedPrecondition, "boot ID is %#x, expected %#x: the node has restarted", request.BootId, h.bootID)
+		return nil, status.Errorf(
+			codes.FailedPrecondition,
+			"boot ID is %#x, expected %#x: the node has restarted",
+			request.BootId,
+			h.bootID,
+		)
 	case member.GetNode() != h.config.Self.Name || member.IsVoter() || request.Cell.CellId != uint32(cell):
-		return nil, status.Errorf(codes.InvalidArgument, "replica %d is not a learner of %s on node %q", request.ReplicaId, cell, h.config.Self.Name)
+		return nil, status.Errorf(
+			codes.InvalidArgument,
+			"replica %d is not a learner of %s on node %q",
+			request.ReplicaId,
+			cell,
+			h.config.Self.Name,
+		)
 	}
 	if err := h.directorySlot.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -69,7 +88,8 @@ func (h *Host) CreateLearner(ctx context.Context, request *peerpb.CreateLearnerR
 	defer h.directorySlot.Release(1)
 	current := h.getCurrentManifest(cell)
 	incarnation := current.GetCell().GetIncarnation()
-	if incarnation < request.Cell.Incarnation || (incarnation == request.Cell.Incarnation && current.GetReplicaId() < request.ReplicaId) {
+	if incarnation < request.Cell.Incarnation ||
+		(incarnation == request.Cell.Incarnation && current.GetReplicaId() < request.ReplicaId) {
 		err = h.createReplica(request.Cell, request.ReplicaId, "", func(*replicaFiles) error { return nil })
 	}
 	return &peerpb.CreateLearnerResponse{}, err
@@ -93,7 +113,11 @@ func (h *Host) createReplica(
 	if current := h.findCurrentReplica(name.Cell); current != nil {
 		name.Sequence = current.name.Sequence + 1
 	}
-	manifest := &peerpb.ReplicaManifest{Owner: newTarget(directory, h.config.Self.Name, name.Cell), ReplicaId: replicaID, Cell: descriptor}
+	manifest := &peerpb.ReplicaManifest{
+		Owner:     newTarget(directory, h.config.Self.Name, name.Cell),
+		ReplicaId: replicaID,
+		Cell:      descriptor,
+	}
 	err := directory.CreateReplica(name, func(path string) error {
 		files, err := h.createFiles(path, storePath)
 		if err != nil {

@@ -83,7 +83,10 @@ func (r *hostedReplica) listPeers() []routing.Node {
 			}
 		}
 	}
-	return slices.DeleteFunc(sortAndCompactNodes(peers), func(node routing.Node) bool { return node.Name == r.host.config.Self.Name })
+	return slices.DeleteFunc(
+		sortAndCompactNodes(peers),
+		func(node routing.Node) bool { return node.Name == r.host.config.Self.Name },
+	)
 }
 
 func sortAndCompactNodes(nodes []routing.Node) []routing.Node {
@@ -105,12 +108,27 @@ func newTarget(directory *datadir.Directory, node string, cell routing.CellID) *
 // may once have had this address.
 func (h *Host) checkTarget(target *peerpb.HostTarget) (routing.CellID, error) {
 	cell := routing.CellID(target.GetCellId())
-	if expected := newTarget(h.config.Directory, h.config.Self.Name, cell); expected.RegionId == "" || !target.EqualVT(expected) {
-		return 0, status.Errorf(codes.FailedPrecondition, "call is for %s, expected %s", formatTarget(target), formatTarget(expected))
+	if expected := newTarget(
+		h.config.Directory,
+		h.config.Self.Name,
+		cell,
+	); expected.RegionId == "" ||
+		!target.EqualVT(expected) {
+		return 0, status.Errorf(
+			codes.FailedPrecondition,
+			"call is for %s, expected %s",
+			formatTarget(target),
+			formatTarget(expected),
+		)
 	}
 	return cell, nil
 }
 
 func formatTarget(target *peerpb.HostTarget) string {
-	return fmt.Sprintf("%s on node %q of region %q", routing.CellID(target.GetCellId()), target.GetNode(), target.GetRegionId())
+	return fmt.Sprintf(
+		"%s on node %q of region %q",
+		routing.CellID(target.GetCellId()),
+		target.GetNode(),
+		target.GetRegionId(),
+	)
 }

@@ -19,7 +19,10 @@ import (
 )
 
 // InspectReplicas implements peerpb.HostServiceServer.
-func (h *Host) InspectReplicas(ctx context.Context, target *peerpb.HostTarget) (*peerpb.InspectReplicasResponse, error) {
+func (h *Host) InspectReplicas(
+	ctx context.Context,
+	target *peerpb.HostTarget,
+) (*peerpb.InspectReplicasResponse, error) {
 	response := &peerpb.InspectReplicasResponse{}
 	if h.config.Directory.RegionID() == "" && target.Node == h.config.Self.Name {
 		return response, nil // The node has an empty data directory.
@@ -160,7 +163,10 @@ func (h *Host) restartAsIncarnation(source *hostedReplica, request *peerpb.Recov
 	err := source.rewriteFiles(recovered, request)
 	if err == nil {
 		manifest = recovered
-		source.logger.Warn("an operator started a new incarnation from this replica", "incarnation", request.Cell.Incarnation)
+		source.logger.Warn(
+			"an operator started a new incarnation from this replica",
+			"incarnation", request.Cell.Incarnation,
+		)
 	}
 	restarted := h.newHostedReplica(source.name, manifest)
 	restarted.admit() // The operator has accepted that it may be an old copy.
@@ -189,7 +195,12 @@ func (f *replicaFiles) startIncarnation(request *peerpb.RecoverReplicaRequest) e
 		return err
 	}
 	if inspection.LastIndex != request.LastIndex {
-		return status.Errorf(codes.Aborted, "the log ends at index %d, expected %d as when it was inspected", inspection.LastIndex, request.LastIndex)
+		return status.Errorf(
+			codes.Aborted,
+			"the log ends at index %d, expected %d as when it was inspected",
+			inspection.LastIndex,
+			request.LastIndex,
+		)
 	}
 	return replica.Recover(f.log, f.store, request.Cell, request.Effects)
 }

@@ -67,14 +67,19 @@ const (
 
 // chooseRepair decides from the report of a silent member's node, which is nil
 // if the node has no replica of the cell.
-func chooseRepair(descriptor *peerpb.CellDescriptor, progress *peerpb.MemberProgress, report *peerpb.ReplicaReport) repairAction {
+func chooseRepair(
+	descriptor *peerpb.CellDescriptor,
+	progress *peerpb.MemberProgress,
+	report *peerpb.ReplicaReport,
+) repairAction {
 	isSameIncarnation := report.GetIncarnation() == descriptor.Incarnation
 	switch {
 	case isSameIncarnation && report.ReplicaId > progress.ReplicaId:
 		// The descriptor predates the node's replica.
 		return noRepair
 	case isSameIncarnation && report.ReplicaId == progress.ReplicaId:
-		isFailingRepeatedly := report.State == peerpb.ReplicaReport_QUARANTINED && report.FailureCount >= rebuildFailureCount
+		isFailingRepeatedly := report.State == peerpb.ReplicaReport_QUARANTINED &&
+			report.FailureCount >= rebuildFailureCount
 		if report.State != peerpb.ReplicaReport_SUSPECT && !isFailingRepeatedly {
 			return noRepair
 		}
@@ -88,7 +93,11 @@ func chooseRepair(descriptor *peerpb.CellDescriptor, progress *peerpb.MemberProg
 	return rebuildReplica
 }
 
-func (i *instance) repairMember(descriptor *peerpb.CellDescriptor, progress *peerpb.MemberProgress, peer probeResult) error {
+func (i *instance) repairMember(
+	descriptor *peerpb.CellDescriptor,
+	progress *peerpb.MemberProgress,
+	peer probeResult,
+) error {
 	ctx, cancel := context.WithTimeout(i.ctx, repairTimeout)
 	defer cancel()
 	switch chooseRepair(descriptor, progress, peer.report) {
@@ -99,7 +108,12 @@ func (i *instance) repairMember(descriptor *peerpb.CellDescriptor, progress *pee
 		if _, err := i.replica.ReplaceMember(ctx, replica.NoControlEpoch, progress.ReplicaId, target); err != nil {
 			return err
 		}
-		i.logger.Warn("rebuilding a lost replica in place", "peer", peer.node.Name, "lost_replica", progress.ReplicaId, "detail", peer.report.GetDetail())
+		i.logger.Warn(
+			"rebuilding a lost replica in place",
+			"peer", peer.node.Name,
+			"lost_replica", progress.ReplicaId,
+			"detail", peer.report.GetDetail(),
+		)
 		i.requestInspection()
 	}
 	return nil
@@ -114,12 +128,19 @@ func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replic
 		return err
 	}
 	status := i.replica.Status()
-	index := slices.IndexFunc(status.Members, func(progress *peerpb.MemberProgress) bool { return progress.ReplicaId == replicaID })
+	index := slices.IndexFunc(
+		status.Members,
+		func(progress *peerpb.MemberProgress) bool { return progress.ReplicaId == replicaID },
+	)
 	if index < 0 || chooseRepair(status.Cell, status.Members[index], peer.report) != createLearner {
 		return nil
 	}
 	if actual := max(peer.protocolVersion, peerpb.ProtocolV1); actual < status.Cell.ProtocolVersion {
-		return fmt.Errorf("protocol version is %d, expected at least %d: upgrade the node", actual, status.Cell.ProtocolVersion)
+		return fmt.Errorf(
+			"protocol version is %d, expected at least %d: upgrade the node",
+			actual,
+			status.Cell.ProtocolVersion,
+		)
 	}
 	if hasActiveMemberOn(status, peer.node.Name) {
 		// The replica to be rebuilt has recovered. Its successor would stop it for good,

@@ -45,7 +45,10 @@ func openLedgerFile(fs vfs.FS, directory string) (_ *ledgerFile, newest *ledgerC
 		}
 	}()
 	for i := range file.slots {
-		slot, err := fs.OpenReadWrite(fs.PathJoin(directory, fmt.Sprintf("generation.%d", i)), vfs.WriteCategoryUnspecified)
+		slot, err := fs.OpenReadWrite(
+			fs.PathJoin(directory, fmt.Sprintf("generation.%d", i)),
+			vfs.WriteCategoryUnspecified,
+		)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -56,7 +56,12 @@ func TestOldCopyIsRefuted(t *testing.T) {
 	for range 5 {
 		require.NoError(t, restored.Advance())
 	}
-	require.EqualValues(t, 2, presentClaim(t, witness, restored.Claim()), "counting past a witness must not hide the rollback")
+	require.EqualValues(
+		t,
+		2,
+		presentClaim(t, witness, restored.Claim()),
+		"counting past a witness must not hide the rollback",
+	)
 
 	require.NoError(t, restored.Renew())
 	advanceAndPresent(t, restored, witness)

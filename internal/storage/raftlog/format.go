@@ -72,7 +72,12 @@ func decodeSegmentHeader(content []byte) (header segmentHeader, err error) {
 		return header, fmt.Errorf("%w: segment header has a wrong checksum", kv.ErrCorruption)
 	}
 	if _, err := binary.Decode(content, binary.LittleEndian, &header); err != nil || header.Magic != segmentMagic {
-		return header, fmt.Errorf("%w: magic number is %#x, expected %#x", kv.ErrCorruption, header.Magic, uint64(segmentMagic))
+		return header, fmt.Errorf(
+			"%w: magic number is %#x, expected %#x",
+			kv.ErrCorruption,
+			header.Magic,
+			uint64(segmentMagic),
+		)
 	}
 	if header.Version > formatVersion {
 		return header, fmt.Errorf("%w: version is %d, expected at most %d",
@@ -164,7 +169,13 @@ func decodeOperation(payload []byte) (operation, []byte, error) {
 	}
 	length := numbers[3]
 	if kind < operationEntry || kind > operationReset || length > uint64(len(rest)) {
-		return operation{}, nil, fmt.Errorf("%w: operation has kind %d and length %d, with %d bytes left", kv.ErrCorruption, kind, length, len(rest))
+		return operation{}, nil, fmt.Errorf(
+			"%w: operation has kind %d and length %d, with %d bytes left",
+			kv.ErrCorruption,
+			kind,
+			length,
+			len(rest),
+		)
 	}
 	return operation{kind, [3]uint64(numbers[:3]), rest[:length]}, rest[length:], nil
 }

@@ -103,7 +103,17 @@ func TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState(t *testing.T) {
 			require.True(t, after.matches(t, openLog(t, fs.LosePower())), "seed %d", seed)
 			for _, disk := range crashed {
 				actual := openLog(t, disk)
-				require.True(t, before.matches(t, actual) || after.matches(t, actual), "seed %d: log has entries %d to %d in term %d, expected %v or %v", seed, actual.FirstIndex(), actual.LastIndex(), actual.HardState().GetTerm(), before, after)
+				require.True(
+					t,
+					before.matches(t, actual) || after.matches(t, actual),
+					"seed %d: log has entries %d to %d in term %d, expected %v or %v",
+					seed,
+					actual.FirstIndex(),
+					actual.LastIndex(),
+					actual.HardState().GetTerm(),
+					before,
+					after,
+				)
 			}
 
 			// Continue from one of the crashes, or from the completed operation.

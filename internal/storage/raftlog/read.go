@@ -76,7 +76,13 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		location, index := &locations[i], low+uint64(i)
 		data := slices.Clip(content[location.offset-start:][:location.size])
 		if actual := ComputeChecksum(data); actual != location.checksum {
-			return nil, fmt.Errorf("read log entry %d: %w: checksum is %#08x, expected %#08x", index, kv.ErrCorruption, actual, location.checksum)
+			return nil, fmt.Errorf(
+				"read log entry %d: %w: checksum is %#08x, expected %#08x",
+				index,
+				kv.ErrCorruption,
+				actual,
+				location.checksum,
+			)
 		}
 		entries[i] = &raftpb.Entry{Index: &index, Term: &location.term, Type: &location.entryType, Data: data}
 	}

@@ -18,7 +18,14 @@ func TestVerifyFilesFindsDamageInAnOpenLog(t *testing.T) {
 	for _, damaged := range log.segments {
 		for _, offset := range damaged.listVulnerableOffsets() {
 			flipByte(t, damaged.file, offset)
-			require.ErrorIs(t, log.VerifyFiles(t.Context(), nil), kv.ErrCorruption, "segment %d, offset %d", damaged.sequence, offset)
+			require.ErrorIs(
+				t,
+				log.VerifyFiles(t.Context(), nil),
+				kv.ErrCorruption,
+				"segment %d, offset %d",
+				damaged.sequence,
+				offset,
+			)
 			flipByte(t, damaged.file, offset)
 		}
 	}
