@@ -74,7 +74,8 @@ func (c Case) Run(ctx context.Context, config verify.Config, dataBytes int64) (*
 		GarbageGracePeriod: time.Millisecond,
 	}
 	config.Region.DataDirectory = filepath.Join(config.Region.DataDirectory, c.Name)
-	config.Region.NodeArguments = c.nodeArguments
+	// At the default rate, the final comparison of the replicas would take minutes per GiB.
+	config.Region.NodeArguments = append([]string{"--scrub-rate=1GiB"}, c.nodeArguments...)
 	return verify.RunExperiment(ctx, config, func(ctx context.Context, experiment *verify.Experiment) error {
 		ctx, cancel := context.WithTimeout(ctx, caseTimeout)
 		defer cancel()

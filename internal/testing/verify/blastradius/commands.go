@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
@@ -79,26 +81,38 @@ func (t *trial) requireInitialPlacement(ctx context.Context, period string) erro
 func (t *trial) removeMostOfRegion(ctx context.Context) error {
 	const removal = "cell remove cell-001 cell-002 cell-003 cell-004 cell-005"
 	const drain = "node drain node-1 node-2 node-3 node-4 node-5 node-6"
-	for _, commandLine := range []string{drain, removal, removal + " --confirm-count 4"} {
-		if err := t.requireExitCode(ctx, devcluster.RefusalExitCode, commandLine); err != nil {
-			return err
+	for _, step := range []struct {
+		commandLine, outputPattern string
+		exitCode                   int
+	}{
+		{drain, "--confirm-count 6", devcluster.RefusalExitCode},
+		{removal, "(?s)100% of the buckets.*--confirm-count 5", devcluster.RefusalExitCode},
+		{removal + " --confirm-count 4", "--confirm-count 5", devcluster.RefusalExitCode},
+		{removal + " --confirm-count 5 --dry-run", "100% of the buckets", 0},
+		{removal + " --confirm-count 5", "succeeded", 0},
+	} {
+		result := t.runWhenCellsServe(ctx, step.commandLine)
+		output := result.Stdout + result.Stderr
+		if result.ExitCode != step.exitCode || !regexp.MustCompile(step.outputPattern).MatchString(output) {
+			return fmt.Errorf("%q exited %d with the output %q, expected %d and %q",
+				step.commandLine, result.ExitCode, output, step.exitCode, step.outputPattern)
 		}
-	}
-	var plan cellindexv1.Operation
-	if err := t.RunJSONCommand(ctx, &plan, strings.Fields(removal+" --confirm-count 5 --dry-run")...); err != nil {
-		return err
-	}
-	if plan.ExposureAfter.GetBucketFraction() <= plan.ExposureBefore.GetBucketFraction() {
-		return fmt.Errorf("planned exposure is %v, expected more than %v", plan.ExposureAfter, plan.ExposureBefore)
-	}
-	if err := t.requireExitCode(ctx, 0, removal+" --confirm-count 5"); err != nil {
-		return err
 	}
 	_, err := t.waitUntil(ctx, "the status reports lost isolation", func(status *cellindexv1.RegionStatus) bool {
 		isLostIsolation := func(problem *cellindexv1.Problem) bool { return problem.Code == "isolation_lost" }
 		return len(status.Cells) == 1 && slices.ContainsFunc(status.Problems, isLostIsolation)
 	})
 	return err
+}
+
+// runWhenCellsServe repeats a removal that is refused because a cell is between two leaders.
+func (t *trial) runWhenCellsServe(ctx context.Context, commandLine string) devcluster.CommandResult {
+	for {
+		result, _ := t.RunCommand(ctx, strings.Fields(commandLine)...)
+		if !strings.Contains(result.Stderr, "is not serving, so") || !concurrent.Sleep(ctx, time.Second) {
+			return result
+		}
+	}
 }
 
 // loseCanary requires the command on which a rollout depends to fail.
