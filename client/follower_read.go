@@ -109,7 +109,7 @@ func (s *session) handleFollowerReplyLocked(c *call, reply *callpb.Reply) {
 			s.progress = previous
 		}
 		s.client.counters.followerReads.Add(1)
-	case failure.Reason == cellindexv1.Error_OVERLOADED:
+	case failure.Reason == cellindexv1.Error_OVERLOADED, failure.Reason == cellindexv1.Error_RATE_LIMITED:
 		s.repeatAttemptLocked(c)
 	default:
 		s.failFollowerReadLocked(c)

@@ -10,6 +10,8 @@ import (
 const (
 	// resultReportInterval lets a busy session merge equal results before it sends them.
 	resultReportInterval = 50 * time.Millisecond
+	// maxResultAge keeps an idle client from reporting an incident long after its end.
+	maxResultAge = time.Minute
 	// A call that is canceled within minCountedCancelDelay says nothing about the region.
 	minCountedCancelDelay = 100 * time.Millisecond
 )
@@ -26,9 +28,9 @@ type CallResult struct {
 // resultReport is the part of a session that tells the cell's leader how calls ended.
 // It adds a few bytes to a later call, and never sends a message of its own.
 type resultReport struct {
-	results           callpb.Results
-	overloadedAccount string
-	nextReportTime    time.Duration
+	results                        callpb.Results
+	overloadedAccount              string
+	lastResultTime, nextReportTime time.Duration
 }
 
 // describeResult reports false for a call that its caller abandoned early.
@@ -45,6 +47,7 @@ func (r *resultReport) addCall(c *call, now time.Duration, observe func(CallResu
 	if !isCounted {
 		return
 	}
+	r.lastResultTime = now
 	r.results.Add(callpb.NewResult(result.Method, result.Failure, result.Duration))
 	if result.Failure == cellindexv1.Error_OVERLOADED && len(c.account) <= callpb.MaxReportedAccountSize {
 		r.overloadedAccount = c.account
@@ -56,8 +59,11 @@ func (r *resultReport) addCall(c *call, now time.Duration, observe func(CallResu
 
 // moveTo adds the report to message if it is due. message must be sent before the next addCall.
 func (r *resultReport) moveTo(message *callpb.Call, now time.Duration) {
-	if now >= r.nextReportTime && len(r.results) > 0 {
-		message.Results, message.OverloadedAccount = r.results, r.overloadedAccount
-		*r = resultReport{results: r.results[:0], nextReportTime: now + resultReportInterval}
+	if now < r.nextReportTime || len(r.results) == 0 {
+		return
 	}
+	if now-r.lastResultTime < maxResultAge {
+		message.Results, message.OverloadedAccount = r.results, r.overloadedAccount
+	}
+	*r = resultReport{results: r.results[:0], nextReportTime: now + resultReportInterval}
 }

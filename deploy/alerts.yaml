@@ -80,7 +80,7 @@ groups:
       - alert: CellindexRackDown
         expr: cellindex:problem{code="rack_unreachable"}
         for: 5m
-        labels: {severity: page}
+        labels: {severity: ticket}
         annotations:
           summary: "No node of {{ $labels.subject }} answers."
       - alert: CellindexNodeDown

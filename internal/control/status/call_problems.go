@@ -46,20 +46,14 @@ func findCallProblems(cells []*Cell, resultsByCell map[routing.CellID]*clientRes
 
 // describeFailures ignores the calls that an operator's limit refuses on purpose.
 func describeFailures(cell *cellindexv1.CellStatus, results *clientResults) (mainReason, description string) {
-	var failedCount uint64
-	countsByReason := map[string]uint64{}
-	for result, count := range results.counts {
-		reason := result.Failure()
-		if reason != cellindexv1.Error_REASON_UNSPECIFIED && reason != cellindexv1.Error_RATE_LIMITED {
-			countsByReason[reason.String()] += count
-			failedCount += count
-		}
-	}
-	callRate, failureRate := FindCalls(cell.Calls, AllMethods).CallsPerSecond, toRate(failedCount)
+	unintended := callCounts{failureCounts: maps.Clone(results.all.failureCounts)}
+	delete(unintended.failureCounts, cellindexv1.Error_RATE_LIMITED.String())
+	failures := unintended.newSummary(AllMethods)
+	callRate, failureRate := FindCalls(cell.Calls, AllMethods).CallsPerSecond, failures.FailedCallsPerSecond
 	if failureRate < max(minSignificantRate, minFailedFraction*callRate) {
 		return "", ""
 	}
-	mainReason = findMostFrequent(countsByReason)
+	mainReason = failures.MainFailureReason
 	return mainReason, fmt.Sprintf("%.0f%% of %.0f calls/s fail with %s", 100*failureRate/callRate, callRate, mainReason)
 }
 

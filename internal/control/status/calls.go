@@ -14,21 +14,64 @@ import (
 // AllMethods is the method of the summary that covers every call.
 const AllMethods = "all"
 
+// callCounts describes a set of calls. The zero value is empty.
+type callCounts struct {
+	latencies latency.Counts
+	// failureCounts is keyed by the name of the reason.
+	failureCounts map[string]uint64
+}
+
+func (c *callCounts) addResult(result callpb.Result, count uint64) {
+	if result.Failure() == cellindexv1.Error_REASON_UNSPECIFIED {
+		c.latencies[result.Latency()] += count
+		return
+	}
+	if c.failureCounts == nil {
+		c.failureCounts = map[string]uint64{}
+	}
+	c.failureCounts[result.Failure().String()] += count
+}
+
+func (c *callCounts) newSummary(method string) *cellindexv1.CallSummary {
+	var failedCount uint64
+	for _, count := range c.failureCounts {
+		failedCount += count
+	}
+	seconds := peerpb.ClientResultWindow.Seconds()
+	return &cellindexv1.CallSummary{
+		Method:               method,
+		CallsPerSecond:       float64(c.latencies.CountBelow(latency.BucketCount)+failedCount) / seconds,
+		FailedCallsPerSecond: float64(failedCount) / seconds,
+		MainFailureReason:    findMostFrequent(c.failureCounts),
+		P50Seconds:           c.latencies.EstimateQuantile(0.5).Seconds(),
+		P99Seconds:           c.latencies.EstimateQuantile(0.99).Seconds(),
+	}
+}
+
 // clientResults sums what clients have recently reported about one or more cells.
 type clientResults struct {
-	counts         map[callpb.Result]uint64
+	all            callCounts
+	byMethod       map[callpb.Method]*callCounts
 	overloadCounts map[string]uint64
 }
 
 func newClientResults() *clientResults {
-	return &clientResults{map[callpb.Result]uint64{}, map[string]uint64{}}
+	return &clientResults{byMethod: map[callpb.Method]*callCounts{}, overloadCounts: map[string]uint64{}}
 }
 
 func (r *clientResults) addReport(report *peerpb.ClientResults) {
-	for result, count := range report.GetCounts() {
-		if callpb.Result(result).IsKnown() {
-			r.counts[callpb.Result(result)] += count
+	for encoded, count := range report.GetCounts() {
+		result := callpb.Result(encoded)
+		if !result.IsKnown() {
+			continue
 		}
+		counts := r.byMethod[result.Method()]
+		if counts == nil {
+			counts = &callCounts{}
+			r.byMethod[result.Method()] = counts
+		}
+		counts.addResult(result, count)
+		r.all.addResult(result, count)
 	}
 	for account, count := range report.GetOverloadCounts() {
 		r.overloadCounts[account] += count
@@ -52,45 +95,14 @@ func sumClientResults(reports Reports) (region *clientResults, byCell map[routin
 
 // summarizeByMethod returns nothing without calls. Otherwise AllMethods is first.
 func (r *clientResults) summarizeByMethod() (summaries []*cellindexv1.CallSummary) {
-	if len(r.counts) == 0 {
-		return nil
+	if len(r.byMethod) > 0 {
+		summaries = append(summaries, r.all.newSummary(AllMethods))
 	}
-	methods := map[callpb.Method]bool{}
-	for result := range r.counts {
-		methods[result.Method()] = true
-	}
-	summaries = append(summaries, r.summarizeMethod(AllMethods))
-	for _, method := range slices.Sorted(maps.Keys(methods)) {
-		summaries = append(summaries, r.summarizeMethod(method.String()))
+	for _, method := range slices.Sorted(maps.Keys(r.byMethod)) {
+		summaries = append(summaries, r.byMethod[method].newSummary(method.String()))
 	}
 	return summaries
 }
-
-func (r *clientResults) summarizeMethod(method string) *cellindexv1.CallSummary {
-	var latencies latency.Counts
-	var failedCount uint64
-	failureCounts := map[string]uint64{}
-	for result, count := range r.counts {
-		switch {
-		case method != AllMethods && result.Method().String() != method:
-		case result.Failure() == cellindexv1.Error_REASON_UNSPECIFIED:
-			latencies[result.Latency()] += count
-		default:
-			failureCounts[result.Failure().String()] += count
-			failedCount += count
-		}
-	}
-	return &cellindexv1.CallSummary{
-		Method:               method,
-		CallsPerSecond:       toRate(latencies.CountBelow(latency.BucketCount) + failedCount),
-		FailedCallsPerSecond: toRate(failedCount),
-		MainFailureReason:    findMostFrequent(failureCounts),
-		P50Seconds:           latencies.EstimateQuantile(0.5).Seconds(),
-		P99Seconds:           latencies.EstimateQuantile(0.99).Seconds(),
-	}
-}
-
-func toRate(count uint64) float64 { return float64(count) / peerpb.ClientResultWindow.Seconds() }
 
 // findMostFrequent returns "" if counts is empty.
 func findMostFrequent(counts map[string]uint64) (found string) {

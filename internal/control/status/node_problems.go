@@ -10,8 +10,9 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-// findNodeProblems reports a rack instead of its nodes where it can.
+// findNodeProblems reports a rack instead of its nodes where it can. Nothing depends on a drained node.
 func findNodeProblems(nodes []*cellindexv1.NodeStatus) (rackProblems, nodeProblems []*cellindexv1.Problem) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), (*cellindexv1.NodeStatus).GetDrained)
 	for _, rack := range GroupByRack(nodes) {
 		if len(rack.Nodes) > 1 && !slices.ContainsFunc(rack.Nodes, (*cellindexv1.NodeStatus).GetReachable) {
 			message := fmt.Sprintf("none of its %d nodes answers; they host %s",

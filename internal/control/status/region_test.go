@@ -2,8 +2,10 @@ package status
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -139,6 +141,16 @@ func TestRebuildInPlaceIsOneProblem(t *testing.T) {
 func BenchmarkEvaluateFullRegion(b *testing.B) {
 	routingMap := newTestMap(b, 1000, 8192)
 	reports := newTestReports(routingMap, "node-7")
+	results := &peerpb.ClientResults{Counts: map[uint32]uint64{}}
+	for _, method := range []string{"GetObject", "PutObject", "DeleteObject", "ListObjects"} {
+		for i := range time.Duration(20) {
+			maps.Copy(results.Counts, newResultCounts(method, 0, i*time.Millisecond).Counts)
+		}
+	}
+	reports["node-0"].Calls = &peerpb.CallReport{ClientResults: map[uint32]*peerpb.ClientResults{}}
+	for _, cell := range routingMap.DataCells() {
+		reports["node-0"].Calls.ClientResults[uint32(cell.ID)] = results
+	}
 	for b.Loop() {
 		b.ReportMetric(float64(Evaluate(routingMap, reports).SizeVT()), "response-bytes")
 	}

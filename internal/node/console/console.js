@@ -10,8 +10,12 @@ async function refreshPage() {
     }
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
     document.title = page.title;
+    const scrollOffsets = Array.from(document.querySelectorAll("section"), (section) => [section.id, section.scrollLeft]);
     for (const id of ["headline", "state"]) {
       document.getElementById(id).replaceWith(page.getElementById(id));
+    }
+    for (const [id, offset] of scrollOffsets) {
+      document.getElementById(id)?.scrollTo(offset, 0);
     }
   } catch {
     document.title = "cellindex: no answer";
