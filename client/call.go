@@ -109,6 +109,7 @@ type call struct {
 	callback   Callback
 	key        routing.Key
 	account    string
+	method     string
 	isMutation bool
 	// These and the other times are values of Client.now.
 	startTime, expiryTime time.Duration
@@ -166,6 +167,7 @@ func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, 
 		request:    request,
 		callback:   callback,
 		account:    request.Account(),
+		method:     request.Method(),
 		isMutation: request.IsMutation(),
 		startTime:  now,
 		expiryTime: now + min(timeout, maxCallTimeout),
@@ -222,7 +224,7 @@ func (c *call) summarizeFailure(last *cellindexv1.Error) *cellindexv1.Error {
 	if last.Outcome == cellindexv1.Error_REJECTED {
 		return last
 	}
-	operation := c.request.Method()
+	operation := c.method
 	if bucket := c.request.Bucket(); bucket != "" {
 		operation = fmt.Sprintf("%s in bucket %q", operation, bucket)
 	}

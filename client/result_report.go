@@ -35,7 +35,7 @@ type resultReport struct {
 
 // describeResult reports false for a call that its caller abandoned early.
 func (c *call) describeResult(now time.Duration) (result CallResult, isCounted bool) {
-	result = CallResult{Method: c.request.Method(), Cell: c.cell, Duration: now - c.startTime}
+	result = CallResult{Method: c.method, Cell: c.cell, Duration: now - c.startTime}
 	if c.failure.GetOutcome() != cellindexv1.Error_REJECTED {
 		result.Failure = c.failure.GetReason()
 	}

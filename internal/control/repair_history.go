@@ -46,7 +46,8 @@ func (h *repairHistory) recordPending(pending []pendingReplacement, findCell fun
 	}
 	for key, repair := range previous {
 		repair.State, repair.EndTime, repair.WaitReason = cellindexv1.Operation_CANCELED, timestamppb.Now(), ""
-		if cell := findCell(key.cell); cell != nil && cell.Status.Serving && cell.Descriptor.FindMember(key.replicaID) == nil {
+		cell := findCell(key.cell)
+		if cell != nil && cell.Status.Serving && cell.Descriptor.FindMember(key.replicaID) == nil {
 			repair.State = cellindexv1.Operation_SUCCEEDED
 		}
 		h.ended = append(h.ended, repair)

@@ -14,12 +14,13 @@ import (
 
 // handleObservability adds the metrics, the console and the profiler to mux.
 func (n *Node) handleObservability(mux *http.ServeMux) {
-	mux.Handle("GET /metrics", processmetrics.NewHandler(n.config.BuildVersion, n.config.Credentials, metrics.NodeCollector{
+	collector := metrics.NodeCollector{
 		GetReport:         n.Report,
 		GetAdmissionStats: n.calls.Stats,
 		GetStoreStats:     n.host.CollectStoreStats,
 		Calls:             n.callStats,
-	}))
+	}
+	mux.Handle("GET /metrics", processmetrics.NewHandler(n.config.BuildVersion, n.config.Credentials, collector))
 
 	service := &status.Service{NodeName: n.self.Name, Maps: n.maps, Pool: n.pool}
 	snapshots := &status.SnapshotCache{TakeSnapshot: service.TakeSnapshot}

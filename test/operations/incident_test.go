@@ -43,7 +43,8 @@ func startMonitoredRegion(t *testing.T) *monitoredRegion {
 	t.Cleanup(func() { frontEnd.Close() })
 	const accountCount = 32
 	for i := range accountCount {
-		_, err := frontEnd.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: fmt.Sprint(i), Bucket: "photos"})
+		request := &cellindexv1.CreateBucketRequest{Account: fmt.Sprint(i), Bucket: "photos"}
+		_, err := frontEnd.CreateBucket(t.Context(), request)
 		require.NoError(t, err)
 	}
 	r.repeatInBackground(10*time.Millisecond, func() {

@@ -45,7 +45,8 @@ func startPrometheus(t *testing.T, region *devtest.Region) *prometheusServer {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "prometheus.yaml")
-	require.NoError(t, os.WriteFile(configPath, []byte(strings.NewReplacer(replacements...).Replace(string(example))), 0o600))
+	config := strings.NewReplacer(replacements...).Replace(string(example))
+	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
 
 	process := &devcluster.Process{Name: "prometheus", LogFile: filepath.Join(directory, "log"), Command: []string{
 		executable, "--config.file", configPath, "--storage.tsdb.path", directory, "--web.listen-address", "127.0.0.1:0",

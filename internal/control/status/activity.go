@@ -78,11 +78,12 @@ func DescribeOperation(operation *cellindexv1.Operation) Activity {
 }
 
 func describeMove(move *cellindexv1.Move) Activity {
+	progress := fmt.Sprintf("%d of %d records copied", move.CopiedRecordCount, move.RecordCount)
 	activity := Activity{
 		ID:         move.Id,
 		Subject:    fmt.Sprintf("%s to %s (%s)", move.Source, move.Destination, move.Reason),
 		State:      FormatEnum(move.State),
-		Detail:     cmp.Or(move.CancelReason, fmt.Sprintf("%d of %d records copied", move.CopiedRecordCount, move.RecordCount)),
+		Detail:     cmp.Or(move.CancelReason, progress),
 		DoneCount:  move.CopiedRecordCount,
 		TotalCount: move.RecordCount,
 		StartTime:  move.StartTime.AsTime(),

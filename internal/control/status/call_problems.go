@@ -20,7 +20,9 @@ const (
 )
 
 // findCallProblems reports what the clients of serving cells experience.
-func findCallProblems(cells []*Cell, resultsByCell map[routing.CellID]*clientResults) (problems []*cellindexv1.Problem) {
+func findCallProblems(
+	cells []*Cell, resultsByCell map[routing.CellID]*clientResults,
+) (problems []*cellindexv1.Problem) {
 	overloadsByAccount := map[string][]string{}
 	for _, cell := range cells {
 		if !cell.Status.Serving || cell.Status.RefusesWrites || len(cell.Status.Calls) == 0 {

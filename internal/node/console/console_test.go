@@ -73,8 +73,8 @@ func TestPageInBrowser(t *testing.T) {
 	server := httptest.NewServer(NewHandler(&status.SnapshotCache{TakeSnapshot: takeSnapshot}))
 	defer server.Close()
 	arguments := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1700", "--dump-dom",
-		"--virtual-time-budget=7000"}
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1700",
+		"--dump-dom", "--virtual-time-budget=7000"}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}

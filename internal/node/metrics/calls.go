@@ -38,7 +38,8 @@ var (
 
 // sendCallMetrics omits empty histograms, so a follower exports only that of its log.
 func sendCallMetrics(output chan<- prometheus.Metric, statistics *callstats.Node) {
-	output <- prometheus.MustNewConstMetric(processDelaySeconds, prometheus.GaugeValue, statistics.ProcessDelay().Seconds())
+	processDelay := statistics.ProcessDelay()
+	output <- prometheus.MustNewConstMetric(processDelaySeconds, prometheus.GaugeValue, processDelay.Seconds())
 	for id, cell := range statistics.Cells() {
 		sendHistogram(output, queueSeconds, cell.Queue.Load(), id.String())
 		sendHistogram(output, readSeconds, cell.Read.Load(), id.String())
