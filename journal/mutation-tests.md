@@ -14,11 +14,11 @@ applied once, or only under the `long` tag, so nothing showed when a rule had no
 | Switches in the product | Not built. The shipped binary would contain the bugs |
 | One text replacement per rule, found anywhere in its package and compiled with `-overlay` | Chosen. Checking that all still apply takes 0.3 s, so `make test` does it |
 
-Each mutant names its test. A timeout does not count as detection: two mutants made a test hang, and now name tests that fail at once.
+Each mutant names its test. A timeout does not count as detection: four mutants made a test hang, and now name tests that fail at once.
 
 ## What the first run found
 
-Of 75 mutants, 22 survived the tests of their package. Most were in follower reads, leases and the handling of stale messages. Random faults
+Of 75 mutants, 21 survived the tests of their package. Most were in follower reads, leases and the handling of stale messages. Random faults
 rarely build the one schedule that such a bug needs, so the new tests isolate one replica and play its peers message by message
 (`internal/replica/message_test.go`). All of them passed on the unchanged code: the rules held, and had no test.
 

@@ -23,6 +23,7 @@ type client struct {
 	id                  uint64
 	cells               placement
 	writeMode, readMode uint8
+	callTimeout         time.Duration
 	streams             []*stream
 	record              func(bench.Completion)
 
@@ -37,12 +38,13 @@ type pendingCall struct {
 
 func dialClient(o options, cells placement, record func(bench.Completion)) (*client, error) {
 	c := &client{
-		id:        rand.Uint64() &^ callIndexMask,
-		cells:     cells,
-		writeMode: uint8(o.writeMode),
-		readMode:  uint8(o.readMode),
-		record:    record,
-		pending:   map[uint64]pendingCall{},
+		id:          rand.Uint64() &^ callIndexMask,
+		cells:       cells,
+		writeMode:   uint8(o.writeMode),
+		readMode:    uint8(o.readMode),
+		callTimeout: o.callTimeout,
+		record:      record,
+		pending:     map[uint64]pendingCall{},
 	}
 	streams, err := dialStreams(o.addresses, c.handleReply)
 	if err != nil {
@@ -64,7 +66,7 @@ func (c *client) run(rate float64, end time.Time) {
 		c.sendCall(callID, scheduledAt)
 		scheduledAt = scheduledAt.Add(drawInterval())
 	}
-	for c.hasPendingCalls() && time.Since(end) < bench.DefaultCallTimeout {
+	for c.hasPendingCalls() && time.Since(end) < c.callTimeout {
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.failPendingCalls()

@@ -43,14 +43,14 @@ func (c coordinator) queryNodes(query message, nodeCount int) (replies []message
 	for _, node := range c.streams[:nodeCount] {
 		node.send(query, 0)
 	}
-	timeout := time.After(bench.DefaultCallTimeout)
+	timeout := time.After(connectTimeout)
 	for len(replies) < nodeCount {
 		select {
 		case reply := <-c.replies:
 			replies = append(replies, reply)
 		case <-timeout:
 			return nil, fmt.Errorf("%d of %d nodes replied within %s",
-				len(replies), nodeCount, bench.DefaultCallTimeout)
+				len(replies), nodeCount, connectTimeout)
 		}
 	}
 	return replies, nil
@@ -58,6 +58,10 @@ func (c coordinator) queryNodes(query message, nodeCount int) (replies []message
 
 // agreeOnStartTime returns the end of the warm-up, with a monotonic reading.
 func (c coordinator) agreeOnStartTime(o options) (time.Time, error) {
+	// A node accepts connections before it has opened its logs, which must not use up the measured time.
+	if _, err := c.queryNodes(message{kind: kindCPUTime}, len(c.streams)); err != nil {
+		return time.Time{}, fmt.Errorf("wait for the nodes: %w", err)
+	}
 	proposal := time.Now().Add(o.startDelay + o.warmup)
 	replies, err := c.queryNodes(message{kind: kindStartTime, id: uint64(proposal.UnixNano())}, 1)
 	if err != nil {

@@ -29,6 +29,7 @@ type options struct {
 	clientCount                  int
 	share                        bench.Share
 	startDelay, warmup, duration time.Duration
+	callTimeout                  time.Duration
 	writeMode, readMode          uint
 	resultPath                   string
 }
@@ -47,6 +48,7 @@ func parseOptions(arguments []string) (o options) {
 	flags.DurationVar(&o.startDelay, "start-delay", 0, "Time for the other generators to connect before the warm-up")
 	flags.DurationVar(&o.warmup, "warmup", 2*time.Second, "Load before the measured time")
 	flags.DurationVar(&o.duration, "duration", 10*time.Second, "Measured time")
+	flags.DurationVar(&o.callTimeout, "call-timeout", bench.DefaultCallTimeout, "Time to wait for the last replies")
 	flags.UintVar(&o.writeMode, "mode", writeReplicaLog,
 		"Writes: 0 echo, 1 replicate, 2 sync a log per replica, 3 sync a log per node, 4 as 3 with one follower")
 	flags.UintVar(&o.readMode, "read-mode", readUnconfirmed,
@@ -74,7 +76,7 @@ func (o options) validate() error {
 		return fmt.Errorf("-clients is %d and -rate is %g, expected at least %d clients and a positive rate",
 			o.clientCount, o.rate, o.share.Count)
 	}
-	config := bench.RunConfig{Rate: o.rate, Warmup: o.warmup, Duration: o.duration, Timeout: bench.DefaultCallTimeout}
+	config := bench.RunConfig{Rate: o.rate, Warmup: o.warmup, Duration: o.duration, Timeout: o.callTimeout}
 	return errors.Join(o.share.Validate(), config.Validate())
 }
 

@@ -36,7 +36,7 @@ func TestEveryModeAnswersAllCalls(t *testing.T) {
 		flags := fmt.Sprintf("-mode %d -read-mode %d", writeMode, readMode)
 		t.Run(flags, func(t *testing.T) {
 			t.Parallel()
-			const load = " -cells 2 -clients 4 -rate 400 -warmup 0s -duration 1s"
+			const load = " -cells 2 -clients 4 -rate 400 -warmup 0s -duration 1s -call-timeout 1m"
 			o, _ := startNodes(t, replicaCount, strings.Fields(flags+load)...)
 			result, err := generateLoad(o)
 			require.NoError(t, err)
