@@ -34,7 +34,8 @@ func (h head) encode(buffer []byte) []byte {
 
 func decodeHead(value []byte) (head, error) {
 	if len(value) != headSize && len(value) != datedHeadSize {
-		return head{}, fmt.Errorf("the head record has %d bytes, expected %d or %d", len(value), headSize, datedHeadSize)
+		return head{}, fmt.Errorf("the head record has %d bytes, expected %d or %d",
+			len(value), headSize, datedHeadSize)
 	}
 	decoded := head{
 		sequence: ownership.Sequence(binary.BigEndian.Uint64(value)),

@@ -109,7 +109,8 @@ func (r *retention) addToReport(report *peerpb.CellReport, now time.Time) {
 }
 
 func newCellSettings(settings *cellindexv1.RetentionSettings) *peerpb.CellSettings {
-	return &peerpb.CellSettings{GarbageGracePeriod: int64(settings.GarbageGracePeriod.AsDuration()), Retention: settings}
+	gracePeriod := settings.GarbageGracePeriod.AsDuration()
+	return &peerpb.CellSettings{GarbageGracePeriod: int64(gracePeriod), Retention: settings}
 }
 
 // WriteRetention replaces the stored settings of a cell.

@@ -83,7 +83,8 @@ func waitUntilRestorable(ctx context.Context, env *environment, timeout time.Dur
 			progress += fmt.Sprintf("; %s: %s", first.Cell, escapeText(first.Problem))
 		}
 		if time.Now().After(deadline) {
-			return withExitCode(exitWaitTimeout, fmt.Errorf("backup is enabled, but after %v only %s", timeout, progress))
+			return withExitCode(exitWaitTimeout,
+				fmt.Errorf("backup is enabled, but after %v only %s", timeout, progress))
 		}
 		if progress != printed {
 			fmt.Fprintln(env.stderr, progress)
@@ -105,7 +106,8 @@ freed, so do not restore from them. Without --confirm, the command exits 3.`,
 			if !isConfirmed {
 				return newConfirmationError("disabling the backup, which makes every earlier state unrestorable,")
 			}
-			return updateAndPrintRetention(command.Context(), env, &cellindexv1.UpdateRetentionRequest{BackupUrl: new("")})
+			request := &cellindexv1.UpdateRetentionRequest{BackupUrl: new("")}
+			return updateAndPrintRetention(command.Context(), env, request)
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Give up every earlier state")
@@ -134,7 +136,8 @@ func newBackupStatusCommand(env *environment) *cobra.Command {
 
 func fetchBackupStatus(ctx context.Context, env *environment) (*cellindexv1.BackupStatus, error) {
 	return callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.BackupStatus, error) {
-		return cellindexv1.NewBackupServiceClient(connection).GetBackupStatus(ctx, &cellindexv1.GetBackupStatusRequest{})
+		backups := cellindexv1.NewBackupServiceClient(connection)
+		return backups.GetBackupStatus(ctx, &cellindexv1.GetBackupStatusRequest{})
 	})
 }
 

@@ -39,11 +39,15 @@ exits 3 if the time is not restorable. Ctrl-C does not stop a confirmed restore.
 			if err != nil {
 				return newUsageError("--time", timeText, "an RFC 3339 time such as 2027-01-08T14:30:00Z")
 			}
-			return newDataRunner(env, bucketAddress, func(ctx context.Context, _ *client.Client, address dataAddress) error {
+			restore := func(ctx context.Context, _ *client.Client, address dataAddress) error {
 				return restoreBucket(ctx, env, &cellindexv1.RestoreBucketRequest{
-					Account: address.account, Bucket: address.bucket, Time: timestamppb.New(instant), DryRun: !isConfirmed,
+					Account: address.account,
+					Bucket:  address.bucket,
+					Time:    timestamppb.New(instant),
+					DryRun:  !isConfirmed,
 				})
-			})(command, arguments)
+			}
+			return newDataRunner(env, bucketAddress, restore)(command, arguments)
 		},
 	}
 	command.Flags().StringVar(&timeText, "time", "", "The `RFC3339` time whose state to restore")

@@ -54,7 +54,8 @@ func (s BackupService) RestoreBucket(
 		plan, err := peerpb.NewCellBackupServiceClient(connection).RestoreBucket(ctx, order, grpc.Peer(&recipient))
 		if grpcstatus.Code(err) == codes.FailedPrecondition && wasInterrupted && !request.DryRun {
 			// A refusal would promise that nothing was changed.
-			return nil, fmt.Errorf("the restore was interrupted and cannot continue: %s", grpcstatus.Convert(err).Message())
+			return nil, fmt.Errorf("the restore was interrupted and cannot continue: %s",
+				grpcstatus.Convert(err).Message())
 		}
 		if recipient.Addr != nil && cellindexv1.AsError(err).GetReason() != cellindexv1.Error_NOT_LEADER {
 			wasInterrupted = true
@@ -106,14 +107,14 @@ func (s BackupService) RestoreCell(
 	}
 	defer restoration.source.Close()
 	reconnectToCell(ctx, s.Controller.config, restoration.id)
-	plan, err := runCommand(ctx, s.Controller, restoration.plan)
+	plan, err := runCommand(ctx, s.Controller, restoration.planPlacement)
 	if err != nil || request.DryRun {
 		return plan, err
 	}
 	if err := restoration.stageStores(ctx, s.Controller.config); err != nil {
 		return nil, grpcstatus.Error(codes.Unknown, err.Error())
 	}
-	return runCommand(ctx, s.Controller, restoration.start)
+	return runCommand(ctx, s.Controller, restoration.startCell)
 }
 
 // reconnectToCell keeps a node that has just restarted from counting as unreachable
@@ -142,9 +143,9 @@ func (c *cellRestoration) openBackup(_ context.Context, l *leader) (*backup.Regi
 	}
 }
 
-func (c *cellRestoration) plan(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
+func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
 	if earliest := c.settings.EarliestRestoreTime.AsTime(); c.source.Time.Before(earliest) {
-		return nil, newRefusal(fmt.Sprintf("the backup of %v ends before %s, and can reference locations that are freed",
+		return nil, newRefusal(fmt.Sprintf("the backup of %v ends before %s, and can reference freed locations",
 			c.id, earliest.Format(time.RFC3339)), nil)
 	}
 	plan, _, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRestoration(ctx, c.source)
@@ -177,9 +178,10 @@ func (c *cellRestoration) stageStores(ctx context.Context, config Config) error 
 	return stagings.Wait()
 }
 
-// start plans again, because replicas can return and moves can end while the stores are staged.
-func (c *cellRestoration) start(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
-	plan, effects, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRestoration(ctx, c.source)
+// startCell plans again, because replicas can return and moves can end while the stores are staged.
+func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
+	observed := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}
+	plan, effects, err := observed.PlanRestoration(ctx, c.source)
 	if err != nil {
 		return nil, err
 	}

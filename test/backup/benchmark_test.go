@@ -91,7 +91,8 @@ func BenchmarkBackupCost(b *testing.B) {
 		load := benchtest.Load{Dataset: dataset, Rate: *callRate, Duration: *loadDuration}
 		summary := region.StartLoad(load).WaitForResult().Summarize(0)
 		require.Zero(b, summary.ErrorCount, summary.ErrorSamples)
-		b.Logf("%s: p99 %.3f ms, %.1f µs of CPU per call", name, summary.Total.Region.P99, summary.CPUMicrosecondsPerCall)
+		b.Logf("%s: p99 %.3f ms, %.1f µs of CPU per call",
+			name, summary.Total.Region.P99, summary.CPUMicrosecondsPerCall)
 	}
 	store := newS3Store(b)
 	for range *roundCount {

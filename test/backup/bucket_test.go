@@ -1,7 +1,10 @@
 package backup_test
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -76,6 +79,35 @@ func TestBucketIsRestoredAfterItWasMovedAndDeleted(t *testing.T) {
 	// A longer window must not reach back to the freed locations.
 	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1h")
 	f.requireFailure(3, "the restore window starts at", restoreArguments(secondTime)...)
+}
+
+func TestImportedVersionsAreRestoredFromBeforeACellRestore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{CellCount: 1}}))
+	f.RequireCLI("backup", "enable", newDirectoryStore(t).url)
+	importVersions := func(versionIDs ...string) {
+		var lines []byte
+		for _, id := range versionIDs {
+			lines = fmt.Appendf(lines, `{"key": "k", "versionId": %q, "size": 1, "etag": "e"}`+"\n", id)
+		}
+		path := filepath.Join(t.TempDir(), "versions.jsonl")
+		require.NoError(t, os.WriteFile(path, lines, 0o600))
+		f.RequireCLI("bucket", "import", "acme/photos", path)
+	}
+	importVersions("second", "first")
+	expected, importTime := f.RequireCLI("bucket", "export", "acme/photos", "-"), formatNow()
+	f.RequireCLI("object", "delete", "acme/photos/k", "--version-id", "first")
+	f.RequireCLI("object", "delete", "acme/photos/k", "--version-id", "second")
+	f.RequireCLI("bucket", "delete", "acme/photos")
+	importVersions("first", "other")
+	f.waitForBackup()
+	f.destroyDisks("node-1", "node-2", "node-3")
+	f.restoreCell(lostCell)
+
+	f.RequireCLI("bucket", "restore", "acme/photos", "--time", importTime, "--confirm")
+	require.Equal(t, expected, f.RequireCLI("bucket", "export", "acme/photos", "-"))
+	f.RequireCLI("object", "get", "acme/photos/k", "--version-id", "first")
+	f.RequireCLI("object", "get", "acme/photos/k", "--version-id", "second")
 }
 
 func TestGarbageOutlivesAStalledBackup(t *testing.T) {

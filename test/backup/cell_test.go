@@ -151,7 +151,9 @@ func TestSourceKeepsAMovedBucketUntilTheDestinationHasBackedItUp(t *testing.T) {
 	f.RequireCLI("backup", "enable", store.url)
 	store.stop()
 	f.startMove(bucket, lostCell)
-	f.waitUntil(func() bool { return strings.Contains(f.RequireCLI("bucket", "locate", account+"/"+bucket), "cell-001") })
+	f.waitUntil(func() bool {
+		return strings.Contains(f.RequireCLI("bucket", "locate", account+"/"+bucket), "cell-001")
+	})
 	require.Equal(t, []string{"old"}, f.listKeys(bucket))
 
 	f.destroyDisks(f.WaitForCell(lostCell).Voters...)
@@ -180,7 +182,8 @@ func TestGapIsReportedAndClosedByASnapshot(t *testing.T) {
 	status := f.fetchBackupStatus().Cells[0]
 	require.Empty(t, status.Problem)
 	require.True(t, status.RestorableFrom.AsTime().After(restartTime))
-	f.requireFailure(3, "lacks the log after", "bucket", "restore", account+"/"+bucket, "--time", timeInGap, "--confirm")
+	f.requireFailure(3, "lacks the log after",
+		"bucket", "restore", account+"/"+bucket, "--time", timeInGap, "--confirm")
 	f.destroyDisks("node-1", "node-2", "node-3")
 	f.restoreCell(lostCell)
 	require.Len(t, f.listKeys(bucket), objectCount)

@@ -110,7 +110,8 @@ func (f fixture) runCalls(count int, call func(ctx context.Context, index int) e
 
 func (f fixture) fillBucket(bucket string, objectCount, locationSize int) {
 	f.runCalls(objectCount, func(ctx context.Context, i int) error {
-		_, err := f.client.PutObject(ctx, newPut(bucket, fmt.Sprint("filler-", i), fmt.Sprintf("%0*d", locationSize, i)))
+		location := fmt.Sprintf("%0*d", locationSize, i)
+		_, err := f.client.PutObject(ctx, newPut(bucket, fmt.Sprint("filler-", i), location))
 		return err
 	})
 }
@@ -170,7 +171,9 @@ func (f fixture) startMove(bucket string, destination routing.CellID, flags ...s
 func (f fixture) listRunningMoves() []*cellindexv1.Move {
 	var listed cellindexv1.ListMovesResponse
 	require.NoError(f.t, protojson.Unmarshal([]byte(f.RequireCLI("move", "list", "--output", "json")), &listed))
-	return slices.DeleteFunc(listed.Moves, func(move *cellindexv1.Move) bool { return move.State >= cellindexv1.Move_SUCCEEDED })
+	return slices.DeleteFunc(listed.Moves, func(move *cellindexv1.Move) bool {
+		return move.State >= cellindexv1.Move_SUCCEEDED
+	})
 }
 
 // destroyDisks restarts nodes with empty data directories.

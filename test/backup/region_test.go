@@ -98,7 +98,8 @@ func TestVerificationFindsEveryDamagedOrMissingBlob(t *testing.T) {
 	segments, tables := listBlobs(t, store, "log"), listBlobs(t, store, "tables")
 	require.NotEmpty(t, tables)
 	innerSegment := segments[len(segments)-2:][:1]
-	for _, path := range slices.Concat(listBlobs(t, store, "snapshots"), listBlobs(t, store, "files"), tables, innerSegment) {
+	paths := slices.Concat(listBlobs(t, store, "snapshots"), listBlobs(t, store, "files"), tables, innerSegment)
+	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		damaged := append(slices.Clone(content), 0)[:max(len(content), 1)]
@@ -122,7 +123,8 @@ func TestBackupExpiresWhatTheWindowNoLongerNeeds(t *testing.T) {
 			return err != nil
 		}))
 	}
-	files, others := listBlobs(t, store, "files"), append(listBlobs(t, store, "snapshots"), listBlobs(t, store, "log")...)
+	files := listBlobs(t, store, "files")
+	others := append(listBlobs(t, store, "snapshots"), listBlobs(t, store, "log")...)
 	require.NotEmpty(t, others)
 	f.waitUntil(func() bool { return countExisting(others) == 0 && countExisting(files) < len(files) })
 	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1h")

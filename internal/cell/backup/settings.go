@@ -65,8 +65,8 @@ func UpdateSettings(
 	next.GarbagePaused = *request.GarbagePaused
 	if !next.GarbagePaused && next.SourceRegionId != "" {
 		if !request.SourceRegionRetired {
-			return nil, fmt.Errorf("this region is a restored copy of region %s, which may still reference its garbage; "+
-				"pass --confirm once that region and its backup are retired", next.SourceRegionId)
+			return nil, fmt.Errorf("this region is a restored copy of region %s, which may still reference "+
+				"its garbage; pass --confirm once that region and its backup are retired", next.SourceRegionId)
 		}
 		next.SourceRegionId = ""
 	}

@@ -220,7 +220,7 @@ func (s *shipper) readSegment(lastIndex uint64) (*segment, error) {
 	shipped := s.progress.getState()
 	next := &segment{lastTime: shipped.lastTime}
 	next.FirstIndex = shipped.lastIndex + 1
-	next.name = segmentName{position: position{s.leadership.incarnation, shipped.lastIndex}, firstIndex: next.FirstIndex}
+	next.name.position, next.name.firstIndex = position{s.leadership.incarnation, shipped.lastIndex}, next.FirstIndex
 	for next.name.index < lastIndex && !next.isFull() {
 		page, err := s.replica.ReadEffects(next.name.index + 1)
 		if errors.Is(err, replica.ErrTruncated) {

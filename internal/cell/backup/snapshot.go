@@ -101,7 +101,10 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 	if err := s.archive.snapshots.writeMessage(ctx, name.String(), snapshot); err != nil {
 		return err
 	}
-	s.progress.update(func(state *progressState) { state.snapshot, state.logSize = &name, state.logSize-coveredLogSize })
+	s.progress.update(func(state *progressState) {
+		state.snapshot = &name
+		state.logSize -= coveredLogSize
+	})
 	return s.archive.expire(ctx, getExpiryTime(s.leader.Retention(), name.time.toTime()), s.leadership)
 }
 

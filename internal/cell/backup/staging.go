@@ -94,13 +94,13 @@ func (r Reader) buildStore(ctx context.Context, source chain, path string) (*sto
 		return nil, err
 	}
 	checkpointPath := path + ".checkpoint"
-	err := runConcurrently(ctx, snapshot.Files, func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
+	download := func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
 		if r.IsDiskFull != nil && r.IsDiskFull() {
 			return errors.New("the disk is full")
 		}
 		return r.downloadFile(ctx, source.archive, file, checkpointPath)
-	})
-	if err != nil {
+	}
+	if err := runConcurrently(ctx, snapshot.Files, download); err != nil {
 		return nil, err
 	}
 	if err := r.Engine.InstallCheckpoint(checkpointPath, path); err != nil {

@@ -71,17 +71,17 @@ func (r *BucketRestore) ScanChanges(view kv.Reader, visit func(VersionChange) er
 	}
 	for _, space := range []keyspace{currentKeyspace, historyKeyspace} {
 		bounds := encodeSpanRange(space, routing.SingleKeySpan(r.Key()))
-		err := scanDifferences(r.earlier.reader, view, bounds, func(storageKey, earlierValue, currentValue []byte) error {
+		err := scanDifferences(r.earlier.reader, view, bounds, func(storageKey, before, after []byte) error {
 			key := storageKey[keyPrefixSize:]
 			var err error
 			if space == historyKeyspace {
 				key, _, err = decodeShiftedKey(nil, storageKey)
 			}
-			if err == nil && earlierValue != nil {
-				err = r.visitInsertion(&current, string(key), earlierValue, currentValue != nil, visit)
+			if err == nil && before != nil {
+				err = r.visitInsertion(&current, string(key), before, after != nil, visit)
 			}
-			if err == nil && currentValue != nil {
-				err = r.visitRemoval(string(key), currentValue, visit)
+			if err == nil && after != nil {
+				err = r.visitRemoval(string(key), after, visit)
 			}
 			return err
 		})
@@ -262,7 +262,8 @@ func (b *bucketWriter) claimSequence(key string, restored *version) error {
 			return err
 		}
 		if resolved != restored.sequence {
-			b.set(encodeAliasKey(b.routingKey, key, restored.formatID()), appendInteger(b.valueBuffer, restored.sequence))
+			aliasKey := encodeAliasKey(b.routingKey, key, restored.formatID())
+			b.set(aliasKey, appendInteger(b.valueBuffer, restored.sequence))
 		}
 	}
 	other, err := b.findLatest(key)

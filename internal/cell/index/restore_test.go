@@ -30,8 +30,10 @@ func (f *fixture) readVersions() (responses []*pb.Response, locations []string) 
 		if listed.DeleteMarker {
 			continue
 		}
-		response := f.execute(&pb.GetObjectRequest{Key: listed.Key, VersionId: listed.VersionId, Range: &pb.ByteRange{}})
-		responses, locations = append(responses, response), append(locations, string(response.GetGetObject().Object.Location))
+		request := &pb.GetObjectRequest{Key: listed.Key, VersionId: listed.VersionId, Range: &pb.ByteRange{}}
+		response := f.execute(request)
+		responses = append(responses, response)
+		locations = append(locations, string(response.GetGetObject().Object.Location))
 		for _, part := range response.GetGetObject().Parts {
 			locations = append(locations, string(part.Location))
 		}

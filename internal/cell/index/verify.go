@@ -24,7 +24,8 @@ func (b *bucketReader) verifyUsage() error {
 	var actual usage
 	for _, space := range []keyspace{currentKeyspace, historyKeyspace} {
 		scanned := entry{isLatest: space == currentKeyspace}
-		err := kv.Scan(b.reader, encodeSpanRange(space, routing.SingleKeySpan(b.routingKey)), func(_, value []byte) error {
+		bounds := encodeSpanRange(space, routing.SingleKeySpan(b.routingKey))
+		err := kv.Scan(b.reader, bounds, func(_, value []byte) error {
 			err := scanned.decode(value)
 			if !scanned.isNullPointer {
 				actual.countEntry(&scanned, +1)

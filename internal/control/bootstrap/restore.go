@@ -145,7 +145,8 @@ func newRestoredEffects(
 ) (_ map[routing.CellID]kv.Batch, gracePeriod time.Duration, _ error) {
 	var states []ownership.ReplicaState
 	for _, restored := range cells {
-		state, stateErr := cell.ParseReplicaState(restored.state, ownership.Incarnation(restored.point.GetIncarnation()))
+		incarnation := ownership.Incarnation(restored.point.GetIncarnation())
+		state, stateErr := cell.ParseReplicaState(restored.state, incarnation)
 		period, err := cell.ParseGarbageGracePeriod(restored.state)
 		if err := errors.Join(stateErr, err); err != nil {
 			return nil, 0, err
@@ -157,7 +158,10 @@ func newRestoredEffects(
 		return nil, 0, fmt.Errorf("the backup is incomplete: %w", err)
 	}
 	settings := &cellindexv1.RetentionSettings{
-		Revision: 1, GarbageGracePeriod: durationpb.New(gracePeriod), GarbagePaused: true, SourceRegionId: source.RegionID(),
+		Revision:           1,
+		GarbageGracePeriod: durationpb.New(gracePeriod),
+		GarbagePaused:      true,
+		SourceRegionId:     source.RegionID(),
 	}
 	effectsByCell := map[routing.CellID]kv.Batch{}
 	for i, restored := range cells {

@@ -42,7 +42,7 @@ func checkStore(t *testing.T, url string) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
-	for path, expected := range map[string]string{"a/log/1": "first", "a/log/2": "", "a/log/3": "third", "b/1": "other"} {
+	for path, expected := range map[string]string{"a/log/1": "first", "a/log/2": "", "a/log/3": "3", "b/1": "b"} {
 		require.NoError(t, store.Put(ctx, path, strings.NewReader(expected), int64(len(expected))))
 		content, err := store.Get(ctx, path)
 		require.NoError(t, err)

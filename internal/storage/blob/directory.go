@@ -30,7 +30,7 @@ type directoryStore struct {
 
 func openDirectory(location *url.URL) (Store, error) {
 	if location.Host != "" || !filepath.IsAbs(location.Path) || location.RawQuery != "" {
-		return nil, fmt.Errorf("the URL is %q, expected an absolute path and no query, as in file:///mnt/backup", location)
+		return nil, fmt.Errorf("the URL is %q, expected an absolute path only, as in file:///mnt/backup", location)
 	}
 	return directoryStore{filepath.Clean(location.Path)}, nil
 }

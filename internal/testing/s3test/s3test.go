@@ -37,7 +37,8 @@ func Start(t testing.TB) (url string, server *devcluster.Process) {
 		Name:    "versitygw",
 		LogFile: filepath.Join(t.TempDir(), "log"),
 		Command: []string{
-			"versitygw", "--quiet", "--port", address, "--access", accessKey, "--secret", secretKey, "posix", "--nometa", root,
+			"versitygw", "--quiet", "--port", address, "--access", accessKey, "--secret", secretKey,
+			"posix", "--nometa", root,
 		},
 	}
 	require.NoError(t, listener.Close())

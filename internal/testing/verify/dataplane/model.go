@@ -64,7 +64,9 @@ func (m *bucketModel) runStep(ctx context.Context) (err error) {
 			Account: account, Bucket: m.name, Key: key, ExpectedLocation: []byte(current), Location: m.storeBytes(),
 		})
 	default:
-		_, err = m.client.DeleteObject(ctx, &cellindexv1.DeleteObjectRequest{Account: account, Bucket: m.name, Key: key})
+		_, err = m.client.DeleteObject(ctx, &cellindexv1.DeleteObjectRequest{
+			Account: account, Bucket: m.name, Key: key,
+		})
 	}
 	if err != nil {
 		return err

@@ -59,7 +59,10 @@ func Run(ctx context.Context, config devcluster.Config, seed uint64, duration ti
 
 	e := &experiment{region: region}
 	injector := &faults.Injector{
-		Region: region, DeclareOutage: func(history.Outage) {}, Random: rand.New(rand.NewPCG(seed, 0)), Logger: config.Logger,
+		Region:        region,
+		DeclareOutage: func(history.Outage) {},
+		Random:        rand.New(rand.NewPCG(seed, 0)),
+		Logger:        config.Logger,
 	}
 	for i := range uint64(bucketCount) {
 		model := bucketModel{

@@ -31,7 +31,8 @@ type worker struct {
 func (w *worker) formatAddress() string { return account + "/" + w.name }
 
 func (w *worker) createBucket(ctx context.Context) error {
-	if _, err := w.client.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: account, Bucket: w.name}); err != nil {
+	_, err := w.client.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: account, Bucket: w.name})
+	if err != nil {
 		return err
 	}
 	return w.collectAndRecordState(ctx)
@@ -52,7 +53,8 @@ func (w *worker) writeAndRestore(ctx context.Context) error {
 	age := time.Duration(w.random.Int64N(int64(restoreWindow * 5 / 4)))
 	expected := w.findStateAt(time.Now().Add(-age))
 	instant := expected.time.Format(time.RFC3339Nano)
-	result, restoreErr := w.region.RunCommand(ctx, "bucket", "restore", w.formatAddress(), "--time", instant, "--confirm")
+	result, restoreErr := w.region.RunCommand(ctx,
+		"bucket", "restore", w.formatAddress(), "--time", instant, "--confirm")
 	if err := w.collectAndRecordState(ctx); err != nil {
 		return err
 	}
