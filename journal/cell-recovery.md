@@ -176,5 +176,8 @@ line, to look for the missing ones. A paused process shows itself because its ke
 | Export a bucket from the directory | Chosen too. It covers the refused cases, and lets an operator merge two histories |
 
 The two exemptions from the invariant on data cannot be closed without disputes that await every cell. A leader therefore archives a
-checkpoint before a dispute deletes a copy. What remains is a source that finishes a move on an answer sent before the recovery. It discards
-answers after 1 s.
+checkpoint before a dispute deletes a copy.
+
+A source could still finish a move on an answer sent before the recovery, after the plan had relied on its copy. A timeout on the answer
+does not bound the commit that follows, and an archive for every move would fill the disks. The recovery now reads each cell that has a move
+with the lost one through a barrier, which waits for a deletion in progress and voids earlier answers.

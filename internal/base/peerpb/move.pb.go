@@ -729,8 +729,11 @@ func (x *MoveDecision) GetCanceled() bool {
 }
 
 type GetOwnershipRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The caller recovers another cell. No copy that the response shows may then be
+	// deleted because of an earlier answer of that cell.
+	ForRecovery   bool `protobuf:"varint,2,opt,name=for_recovery,json=forRecovery,proto3" json:"for_recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +773,13 @@ func (x *GetOwnershipRequest) GetCell() uint32 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *GetOwnershipRequest) GetForRecovery() bool {
+	if x != nil {
+		return x.ForRecovery
+	}
+	return false
 }
 
 type RevokeMoveRequest struct {
@@ -1019,9 +1029,10 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\x14ActivateMoveResponse\"@\n" +
 	"\fMoveDecision\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1a\n" +
-	"\bcanceled\x18\x02 \x01(\bR\bcanceled\")\n" +
+	"\bcanceled\x18\x02 \x01(\bR\bcanceled\"L\n" +
 	"\x13GetOwnershipRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"\x8c\x01\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12!\n" +
+	"\ffor_recovery\x18\x02 \x01(\bR\vforRecovery\"\x8c\x01\n" +
 	"\x11RevokeMoveRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12+\n" +
 	"\x04move\x18\x02 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x126\n" +

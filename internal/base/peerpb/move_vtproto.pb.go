@@ -279,6 +279,7 @@ func (m *GetOwnershipRequest) CloneVT() *GetOwnershipRequest {
 	}
 	r := new(GetOwnershipRequest)
 	r.Cell = m.Cell
+	r.ForRecovery = m.ForRecovery
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -737,6 +738,9 @@ func (this *GetOwnershipRequest) EqualVT(that *GetOwnershipRequest) bool {
 		return false
 	}
 	if this.Cell != that.Cell {
+		return false
+	}
+	if this.ForRecovery != that.ForRecovery {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1488,6 +1492,16 @@ func (m *GetOwnershipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForRecovery {
+		i--
+		if m.ForRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Cell != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
 		i--
@@ -1952,6 +1966,9 @@ func (m *GetOwnershipRequest) SizeVT() (n int) {
 	_ = l
 	if m.Cell != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cell))
+	}
+	if m.ForRecovery {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3415,6 +3432,26 @@ func (m *GetOwnershipRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package move
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -15,6 +16,24 @@ func TestSourceKeepsItsCopyUntilTheDestinationHasActivated(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		resume := r.startUntil(bucketMove, "move is handed off")
 		repair := crashNodes(r.cells[2].Nodes()...)
+		resume()
+		time.Sleep(time.Minute)
+		require.Equal(t, ownership.HandedOff, r.reconcile(bucketMove, "").Phase)
+		repair()
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+	})
+}
+
+func TestSourceKeepsTheCopyThatARecoveryHasSeen(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		resume := r.startUntil(bucketMove, "move is activated")
+		repair := crashNodes(r.cells[2].Nodes()...)
+		seen, err := callLeader(t.Context(), r.config, 1,
+			func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
+				return source.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: 1, ForRecovery: true})
+			})
+		require.NoError(t, err)
+		require.Len(t, seen.Outgoing, 1)
 		resume()
 		time.Sleep(time.Minute)
 		require.Equal(t, ownership.HandedOff, r.reconcile(bucketMove, "").Phase)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -23,6 +24,7 @@ func (w *worker) runDestination(ctx context.Context) {
 }
 
 func (w *worker) followDecision(ctx context.Context) error {
+	recoveryCount := w.barrier.getRecoveryCount()
 	decision, err := callLeader(
 		ctx,
 		w.config,
@@ -35,7 +37,7 @@ func (w *worker) followDecision(ctx context.Context) error {
 	case err != nil:
 		return err
 	case decision.Canceled:
-		return w.leader.Discard(w.move).Wait(ctx)
+		return w.barrier.commitDeletion(ctx, recoveryCount, func() *cell.Proposal { return w.leader.Discard(w.move) })
 	case len(decision.Proof) > 0:
 		return w.leader.Activate(w.move, decision.Proof).Wait(ctx)
 	default:

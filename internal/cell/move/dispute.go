@@ -114,6 +114,9 @@ func (t *term) fetchOwnership(id routing.CellID) (*ownership.State, error) {
 // GetOwnership implements peerpb.TransferServiceServer.
 func (s *Service) GetOwnership(ctx context.Context, request *peerpb.GetOwnershipRequest) (*peerpb.Ownership, error) {
 	return handleAsLeader(ctx, s, request.Cell, func(ctx context.Context, t *term) (*peerpb.Ownership, error) {
+		if request.ForRecovery {
+			t.barrier.beginRecovery()
+		}
 		state, err := t.leader.Confirm(ctx)
 		if err != nil {
 			return nil, err

@@ -78,6 +78,7 @@ func (s *source) runAttempt(ctx context.Context) error {
 			return s.cancelIfPermanent(ctx, err)
 		}
 	}
+	recoveryCount := s.barrier.getRecoveryCount()
 	request := &peerpb.ActivateMoveRequest{Move: s.move.Proto(), Proof: s.getOutgoing().Proof}
 	_, err := callLeader(
 		ctx,
@@ -91,7 +92,7 @@ func (s *source) runAttempt(ctx context.Context) error {
 		return fmt.Errorf("activate the span in %v: %w", s.move.Destination, err)
 	}
 	s.logger.InfoContext(ctx, "move is activated")
-	return s.leader.Finish(s.move).Wait(ctx)
+	return s.barrier.commitDeletion(ctx, recoveryCount, func() *cell.Proposal { return s.leader.Finish(s.move) })
 }
 
 // cancelIfPermanent cancels the move if another attempt would not overcome failure.

@@ -23,6 +23,7 @@ type term struct {
 	tasks sync.WaitGroup
 	// disputePeers each have a goroutine. Only superviseWorkers accesses the map.
 	disputePeers map[routing.CellID]bool
+	barrier      recoveryBarrier
 
 	mutex   sync.Mutex
 	workers map[ownership.Move]*worker

@@ -6,19 +6,26 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
-// maxConcurrentSurveys is low, because a node inspects one replica at a time.
-const maxConcurrentSurveys = 8
+const (
+	// maxConcurrentSurveys is low, because a node inspects one replica at a time.
+	maxConcurrentSurveys = 8
+	ownershipTimeout     = 5 * time.Second
+)
 
 // correctOwnership returns the effects that recover the ownership of survivor,
 // and describes them in summary.
@@ -51,7 +58,11 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 		if other.ID == recovered || other.ID == routing.ControlCell {
 			continue
 		}
-		switch state, err := other.ParseOwnership(); {
+		state, err := other.ParseOwnership()
+		if err == nil && state != nil && r.hasMoveWith(state, recovered) {
+			state, err = r.fetchFinalOwnership(ctx, other.ID)
+		}
+		switch {
 		case err != nil:
 			return evidence, err
 		case state == nil:
@@ -77,6 +88,37 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 		}
 	}
 	return evidence, err
+}
+
+// hasMoveWith reports whether reported or the routing map shows a move between its cell and recovered.
+func (r Region) hasMoveWith(reported *ownership.State, recovered routing.CellID) bool {
+	isBetweenCells := func(source, destination routing.CellID) bool {
+		return (source == reported.Cell && destination == recovered) || (source == recovered && destination == reported.Cell)
+	}
+	for route := range r.Map.Routes() {
+		if isBetweenCells(route.Cell, route.MoveDestination) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(reported.ListMoves(), func(move ownership.Move) bool {
+		return isBetweenCells(move.Source, move.Destination)
+	})
+}
+
+// fetchFinalOwnership returns a state of cell id whose copies stay until the recovered cell has
+// answered. A report can show a copy that the end of a move is about to delete.
+func (r Region) fetchFinalOwnership(ctx context.Context, id routing.CellID) (*ownership.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, ownershipTimeout)
+	defer cancel()
+	request := &peerpb.GetOwnershipRequest{Cell: uint32(id), ForRecovery: true}
+	message, err := peer.CallLeader(ctx, peer.NewCaller(r.Pool), peer.TargetIn(r.Map, id),
+		func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.Ownership, error) {
+			return peerpb.NewTransferServiceClient(connection).GetOwnership(ctx, request)
+		})
+	if err != nil {
+		return nil, newRefusal("%s has a move with the cell, and did not answer; repeat the command: %v", id, err)
+	}
+	return ownership.ParseState(message)
 }
 
 // readStoppedCell returns the state of the most complete replica. If there is none
