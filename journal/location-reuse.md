@@ -28,14 +28,42 @@ The first option stays as a shortcut that avoids writing the record.
 | Delete, put back, delete again | The first record became due seconds after the second deletion | An index of garbage by key and location; only the newest record is delivered |
 | A skipped record stayed | The garbage count never returned to 0, and the record could repeat a newer one | The leader acknowledges such records through the log before it replies |
 | Two parts of one upload share a location (found by the model test) | Delivered twice | Records are ordered by part number too |
-| A PUT follows the delivery | The collector frees live bytes | The leader remembers its unacknowledged deliveries, and rejects the PUT |
+| A PUT follows the delivery | The collector frees live bytes | The cell records its unacknowledged deliveries, and rejects the PUT |
 | A PUT is evaluated while the fetch reads an older view | Both succeed | The leader keeps hashes of its last 16,384 to 32,768 offers, and the fetch withholds those |
 
-The memory of deliveries ends with the term. A durable version needs a log entry for each fetch and a storage lookup for
-each PUT while a page is outstanding. It would still accept the same PUT a moment after the acknowledgement, when a freed
-location may be in use again. So the guarantee is for a location that returns within the grace period.
+After the acknowledgement the same PUT is accepted, because a freed location may be in use again.
 
-Records of format version 1 name no key. Checking one would mean scanning its bucket, so they are delivered as before.
+## Deliveries that survive a failover
+
+The first version kept deliveries in the leader's memory, so a failover, a move or 65,536 further deliveries lost them.
+
+| Option | Decision |
+|---|---|
+| A stored key per delivered location | Rejected: two more writes per location, and a lookup for each PUT |
+| The hashes in the bucket record | Rejected: every batch rewrites that record, and a page adds 8 KB |
+| Load all deliveries at the start of a term | Rejected: unbounded work during a failover |
+| **The range of delivered records in the bucket record, and their hashes in a cache** | Chosen. About 18 bytes while a page is outstanding |
+
+A page with records now commits one log entry, which replaces the separate removal of obsolete records and the read confirmation.
+A PUT reads nothing more, except the first one of a term in a bucket with an outstanding page, which loads that page. Beyond 65,536
+unacknowledged records, or 4,000 of one bucket after a failover, PUTs in the affected buckets look in the index of releases.
+
+## Records of format version 1
+
+They name no key, and were at first delivered unchecked.
+
+| Option | Decision |
+|---|---|
+| Never deliver them | Rejected: it leaks all garbage of the last grace period |
+| A migration that assigns keys | Rejected: an unreferenced location has no key, and can still be put back afterwards |
+| Scan the bucket for each page | Rejected: 100 million rows for 1,000 records |
+| **Scan it once for 65,536 records, in steps across calls** | Chosen. Offers during the scan withhold their locations |
+
+## The index of releases is not amortized
+
+It costs one stored key per released location. A key per batch cannot be found by object key, so each page would scan a whole
+grace period of its bucket's garbage. Writing the key only for a location that was put back needs the read that PUT must not have.
+Neither was built.
 
 ## Write IDs
 

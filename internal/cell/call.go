@@ -7,6 +7,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
 )
@@ -36,8 +37,8 @@ type Call struct {
 	leader *Leader
 	// lookahead is set for a deletion that is evaluated again after a long scan.
 	lookahead *lookahead
-	// obsoleteRecordIDs must be acknowledged before the reply to a FetchGarbage.
-	obsoleteRecordIDs [][]byte
+	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
+	garbagePage *index.GarbagePage
 	// currentFollower is the replica whose store was current after the call began.
 	currentFollower *Cell
 	// next links the reads that share a confirmation.

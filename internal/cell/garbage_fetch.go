@@ -1,63 +1,67 @@
 package cell
 
 import (
-	"crypto/rand"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/replica"
 )
 
-const (
-	// maxGarbageFetchDuration ends a page early on a slow disk, well before its caller's timeout.
-	maxGarbageFetchDuration = time.Second
-	obsoleteRemovalTimeout  = 5 * time.Second
-)
+// maxGarbageFetchDuration ends a page early on a slow disk, well before its caller's timeout.
+const maxGarbageFetchDuration = time.Second
 
-// fetchGarbage returns the page of call, and makes the completion of call remove
-// the page's obsolete records first.
+// fetchGarbage reads the page of call. A page with records has no response before its garbageDelivery.
 func fetchGarbage(view kv.Reader, scope index.Scope, call *Call) (*cellindexv1.Response, error) {
 	startTime := time.Now()
 	isOverdue := func() bool { return time.Since(startTime) > maxGarbageFetchDuration }
 	page, err := index.FetchGarbage(view, scope, call.Request.GetFetchGarbage(), isOverdue)
-	call.obsoleteRecordIDs = page.ObsoleteIDs
-	return page.Response.Envelope(), err
-}
-
-// obsoleteRemoval is a FetchGarbage call whose reply waits until the cell has
-// acknowledged its obsoleteRecordIDs.
-type obsoleteRemoval struct {
-	fetch *Call
-	// resume confirms and completes fetch.
-	resume func()
-}
-
-// submitAcknowledgement sends an ordinary mutation, which therefore respects a move.
-func (r obsoleteRemoval) submitAcknowledgement() {
-	request := &cellindexv1.AcknowledgeGarbageRequest{
-		RecordIds:      r.fetch.obsoleteRecordIDs,
-		RequestId:      rand.Text(),
-		CommitDeadline: int64(r.fetch.result.SpanTime + obsoleteRemovalTimeout),
+	if err != nil {
+		return nil, err
 	}
-	r.fetch.cell.Submit(&Call{
-		Request:           request.Envelope(),
-		Key:               routing.Key(request.RecordIds[0]),
-		GeneratedID:       true,
-		GeneratedDeadline: true,
-		Completer:         r,
-	})
+	if page.HasRecords() {
+		call.garbagePage = page
+	}
+	return (&cellindexv1.FetchGarbageResponse{NextCursor: page.NextCursor}).Envelope(), nil
 }
 
-// CompleteCall implements Completer for the acknowledgement.
-func (r obsoleteRemoval) CompleteCall(result *Result) {
-	processedCount := int(result.Response.GetAcknowledgeGarbage().GetProcessedCount())
-	if recordCount := len(r.fetch.obsoleteRecordIDs); processedCount < recordCount {
-		r.fetch.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
-			"only %d of %d obsolete garbage records were removed; repeat the call", processedCount, recordCount))
+// garbageDelivery is the replica.Command that answers a FetchGarbage call whose garbagePage
+// was read by leader. Its commit also confirms that read.
+type garbageDelivery struct {
+	call   *Call
+	leader *Leader
+}
+
+// Prefetch has nothing to add to the reads of fetchGarbage.
+func (d garbageDelivery) Prefetch(kv.Reader) {}
+
+func (d garbageDelivery) Evaluate(transaction kv.Transaction) error {
+	l, page, result := d.leader, d.call.garbagePage, &d.call.result
+	result.Response = nil
+	if l.cell.leader.Load() != l {
+		*result = Result{Error: ConvertError(&replica.NotLeaderError{})}
+		return nil
+	}
+	entry, span := l.beginEntry(), page.GetSpan()
+	record := entry.state.FindOwned(span.First)
+	if record == nil || !record.Span.Covers(span) || entry.state.IsFenced(span) {
+		result.Error = errFenced
+		return nil
+	}
+	scope := l.newWriteScope(span.First, record)
+	return result.setOutcome(entry.evaluator.DeliverGarbage(entry.journal.wrap(transaction), scope, page))
+}
+
+func (d garbageDelivery) Complete(err error) {
+	d.call.garbagePage = nil
+	if err == nil {
+		d.call.complete()
 		return
 	}
-	// The replica may hold its lock while it completes a mutation.
-	go r.resume()
+	failure := ConvertError(err)
+	if failure.Reason == cellindexv1.Error_OUTCOME_UNKNOWN {
+		failure = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, failure.Message) // A fetch can be repeated.
+	}
+	d.call.fail(failure)
 }

@@ -43,9 +43,8 @@ type Leader struct {
 	// entry is accessed only by Evaluate and FinishBatch, which never overlap.
 	entry entry
 
-	deliveries index.Deliveries
-	load       loadTracker
-	contents   atomic.Pointer[peerpb.CellContents]
+	load     loadTracker
+	contents atomic.Pointer[peerpb.CellContents]
 
 	// mutex guards the fields below, and orders them with stores to applied.
 	mutex sync.Mutex
@@ -66,8 +65,9 @@ type entry struct {
 	headBuffer [datedHeadSize]byte
 	// lastProposalSequence is the last entry of the term with a Proposal other than a tick.
 	lastProposalSequence ownership.Sequence
-	// buckets is the one field that reads use too. It has its own lock.
+	// Reads use only these fields, which have their own locks.
 	buckets index.BucketCache
+	offers  index.OfferLog
 }
 
 func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
@@ -139,7 +139,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		Span:               record.Span,
 		Time:               cellTime + record.TimeOffset,
 		GarbageGracePeriod: l.retention.getGarbageDelay(cellTime) + record.SkippedTime,
-		Deliveries:         &l.deliveries,
+		Offers:             &l.entry.offers,
 	}
 }
 
@@ -148,6 +148,7 @@ func (l *Leader) newWriteScope(key routing.Key, record *ownership.Record) index.
 	scope := l.newScope(key, record, l.entry.time)
 	// Only the wall clock survives the loss of a cell's state. No bucket sustains a write per microsecond.
 	scope.WallTime, scope.MinIdentifier = l.entry.wallTime, uint64(max(l.entry.wallTime.UnixMicro(), 0))
+	scope.UsesFormatVersion1 = !l.SupportsProtocol(peerpb.ProtocolV2)
 	return scope
 }
 

@@ -7,7 +7,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -80,7 +79,6 @@ func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry,
 		return err
 	}
 	scope.Lookahead = m.lookahead.getValidHistories(m.leader)
-	scope.OmitsGarbageKeys = !m.cell.SupportsProtocol(peerpb.ProtocolV2)
 	scope.Revision = index.Revision(entry.sequence)
 	entry.buckets.RecordMutation(scope.Revision, m.Key, m.Request)
 	err := m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrap(transaction), scope, m.Request))

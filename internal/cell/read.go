@@ -33,8 +33,8 @@ func (l *Leader) serveReads(term *replica.TermState, reads []*Call, mode readMod
 		switch {
 		case call.result.Error == errNeedsLongScan:
 			l.cell.continueInBackground(call, func() { l.serveReads(term, []*Call{call}, backgroundRead) })
-		case len(call.obsoleteRecordIDs) > 0:
-			obsoleteRemoval{call, func() { l.confirmReads(term, []*Call{call}) }}.submitAcknowledgement()
+		case call.garbagePage != nil:
+			l.getReplica().Propose(garbageDelivery{call, l})
 		default:
 			answered = append(answered, call)
 		}

@@ -102,7 +102,10 @@ func (e *entry) setState(writer kv.Writer, next *ownership.State) error {
 	}
 	e.state = next
 	e.journal.trackMoves(next)
-	e.buckets.Invalidate(index.Revision(e.sequence)) // Another cell may have changed the buckets of a span.
+	// Another cell may have changed the buckets of a span.
+	e.buckets.Invalidate(index.Revision(e.sequence))
+	e.offers.Invalidate(index.Revision(e.sequence))
+	e.evaluator.InvalidateDeliveries()
 	return writeMessage(writer, ownershipKey, next.Proto())
 }
 

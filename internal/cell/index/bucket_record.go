@@ -22,6 +22,8 @@ type bucketRecord struct {
 	creationTimeMs int64
 	lastSequence   sequence
 	usage          usage
+	// delivered is stored only if it is not empty.
+	delivered deliveredRange
 }
 
 // tally counts items and their total size.
@@ -55,7 +57,11 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	}
 	buffer = appendInteger(buffer, r.usage.deleteMarkerCount)
 	buffer = appendInteger(buffer, r.usage.uploadCount)
-	return appendInteger(buffer, r.usage.completionCount)
+	buffer = appendInteger(buffer, r.usage.completionCount)
+	if r.delivered.isEmpty() {
+		return buffer
+	}
+	return r.delivered.encode(buffer)
 }
 
 // decode overwrites r. The names alias encoded.
@@ -67,10 +73,14 @@ func (r *bucketRecord) decode(encoded []byte) error {
 		current: d.readTally(), noncurrent: d.readTally(), parts: d.readTally(), garbage: d.readTally(),
 		deleteMarkerCount: d.readInteger(), uploadCount: d.readInteger(), completionCount: d.readInteger(),
 	}
+	r.delivered = deliveredRange{}
+	if d.hasMore() {
+		r.delivered = d.readDeliveredRange()
+	}
 	return d.finish("bucket record", encoded)
 }
 
-// decodeHeader is like decode, but skips lastSequence and usage, which no listing returns.
+// decodeHeader is like decode, but skips the fields from lastSequence on, which no listing returns.
 func (r *bucketRecord) decodeHeader(encoded []byte) error {
 	d := decoder{remaining: encoded}
 	r.readHeader(&d)

@@ -1,130 +1,235 @@
 package index
 
 import (
+	"errors"
 	"hash/maphash"
-	"slices"
-	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// These bound Deliveries at about 3 MiB.
 const (
-	maxDeliveryCount    = 1 << 16
-	maxRecentOfferCount = 1 << 15
+	// maxCachedDeliveryCount bounds the buckets and records of a deliveryCache, at about 10 MiB.
+	maxCachedDeliveryCount = 1 << 16
+	// maxLoadedDeliveryCount bounds the scan that a cache miss adds to a batch.
+	maxLoadedDeliveryCount = 4 * maxPageSize
 )
 
-// Deliveries remembers the garbage records that a leader has delivered and that
-// are not yet acknowledged. A collector may be freeing their bytes, so a write that
-// offers one of their locations is rejected. Other writes pay no storage read for that.
-//
-// The zero Deliveries is ready for concurrent use. A nil one remembers nothing.
-type Deliveries struct {
-	mutex sync.Mutex
-	// records is keyed by the result of hashDelivery.
-	records map[uint64]recordPosition
-	// recentOffers lists every offer after minRevision, oldest first. A fetch does not
-	// see those that were evaluated after its view, and withholds their locations.
-	recentOffers []recentOffer
-	minRevision  Revision
+// deliveredRange contains every garbage record of a bucket that is delivered and not
+// acknowledged. A collector may be freeing their bytes, so a write that offers one of their
+// locations is rejected. The range is part of the bucket record, which every write reads anyway.
+type deliveredRange struct {
+	// firstChunk is 0 if the range is empty.
+	firstChunk sequence
+	last       recordPosition
 }
 
-type recentOffer struct {
-	hash     uint64
-	revision Revision
+func (r deliveredRange) isEmpty() bool { return r.firstChunk == 0 }
+
+func (r deliveredRange) contains(record recordPosition) bool {
+	return !r.isEmpty() && record.chunk >= r.firstChunk && !record.isAfter(r.last)
 }
 
-func hashDelivery(routingKey routing.Key, key string, location []byte) uint64 {
-	type delivery struct {
-		routingKey   routing.Key
-		key          string
-		locationHash uint64
+func (r *deliveredRange) extendTo(record recordPosition) {
+	if r.isEmpty() || record.chunk < r.firstChunk {
+		r.firstChunk = record.chunk
 	}
-	return maphash.Comparable(fingerprintSeed, delivery{routingKey, key, maphash.Bytes(fingerprintSeed, location)})
+	if record.isAfter(r.last) {
+		r.last = record
+	}
 }
 
-// deliver returns and remembers the candidates that no write has offered after the
-// revision at which they were read.
-func (d *Deliveries) deliver(candidates []*dueRecord, revision Revision) (delivered []*dueRecord, _ error) {
-	if d == nil || len(candidates) == 0 {
-		return candidates, nil
+func (r deliveredRange) encode(buffer []byte) []byte {
+	buffer = appendInteger(appendInteger(buffer, r.firstChunk), r.last.chunk)
+	return appendInteger(append(buffer, r.last.ordinal), r.last.partNumber)
+}
+
+func (d *decoder) readDeliveredRange() deliveredRange {
+	return deliveredRange{d.readSequence(), recordPosition{d.readSequence(), d.readByte(), int32(d.readInteger())}}
+}
+
+// deliveredRecords holds all records in a deliveredRange, by the result of hashDelivery.
+// It is nil if they exceed a limit.
+type deliveredRecords map[uint64]recordPosition
+
+func hashDelivery(key string, location []byte) uint64 {
+	hashes := [...]uint64{maphash.String(fingerprintSeed, key), maphash.Bytes(fingerprintSeed, location)}
+	return maphash.Comparable(fingerprintSeed, hashes)
+}
+
+// deliveryCache spares a write the search for its location in the deliveredRange.
+type deliveryCache struct {
+	buckets     map[routing.Key]deliveredRecords
+	recordCount int
+}
+
+func (c *deliveryCache) isFull() bool { return len(c.buckets)+c.recordCount >= maxCachedDeliveryCount }
+
+// getRecords reads the store only for records that another leader delivered.
+func (c *deliveryCache) getRecords(bucket *bucketReader) (deliveredRecords, error) {
+	records, isCached := c.buckets[bucket.routingKey]
+	if isCached || c.isFull() {
+		return records, nil
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if revision < d.minRevision {
-		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
-			"the cell took over %d writes while it read the page; repeat the call", maxRecentOfferCount/2)
+	records, err := bucket.loadDeliveredRecords()
+	if err != nil {
+		return nil, err
 	}
-	isOffered := map[uint64]bool{}
-	for i := len(d.recentOffers) - 1; i >= 0 && d.recentOffers[i].revision > revision; i-- {
-		isOffered[d.recentOffers[i].hash] = true
+	if c.buckets == nil {
+		c.buckets = map[routing.Key]deliveredRecords{}
 	}
-	for _, candidate := range candidates {
-		hash := hashDelivery(candidate.id.routingKey, candidate.key, candidate.message.Location)
-		if !isOffered[hash] {
-			d.addRecordLocked(hash, candidate.id.position())
-			delivered = append(delivered, candidate)
+	c.buckets[bucket.routingKey] = records
+	c.recordCount += len(records)
+	return records, nil
+}
+
+func (c *deliveryCache) removeBucket(routingKey routing.Key) {
+	c.recordCount -= len(c.buckets[routingKey])
+	delete(c.buckets, routingKey)
+}
+
+func (b *bucketReader) loadDeliveredRecords() (deliveredRecords, error) {
+	records := deliveredRecords{}
+	if b.delivered.isEmpty() {
+		return records, nil
+	}
+	addRecord := func(key, location []byte, record recordPosition) {
+		if b.delivered.contains(record) {
+			records[hashDelivery(string(key), location)] = record
 		}
 	}
-	return delivered, nil
+	err := kv.LimitScans(b.reader, 2*maxLoadedDeliveryCount, func() error {
+		return b.scanGarbage(b.delivered.firstChunk, b.delivered.last.chunk+1, addRecord, func(sequence) error {
+			if len(records) > maxLoadedDeliveryCount {
+				return kv.ErrScanLimit
+			}
+			return nil
+		})
+	})
+	if errors.Is(err, kv.ErrScanLimit) {
+		return deliveredRecords(nil), nil
+	}
+	return records, err
 }
 
-func (d *Deliveries) addRecordLocked(hash uint64, record recordPosition) {
-	if d.records == nil {
-		d.records = map[uint64]recordPosition{}
+func (c *deliveryCache) addRecord(bucket *bucketWriter, delivered *dueRecord) error {
+	records, err := c.getRecords(&bucket.bucketReader)
+	position, hash := delivered.id.position(), hashDelivery(delivered.key, delivered.message.Location)
+	if !bucket.delivered.contains(position) {
+		bucket.delivered.extendTo(position)
+		bucket.modified = true
 	}
-	if len(d.records) == maxDeliveryCount {
-		for evicted := range d.records {
-			delete(d.records, evicted)
-			break
+	switch _, isCached := records[hash]; {
+	case records == nil:
+	case isCached:
+		records[hash] = position
+	case c.isFull():
+		c.removeBucket(bucket.routingKey)
+		c.buckets[bucket.routingKey] = nil
+	default:
+		records[hash] = position
+		c.recordCount++
+	}
+	return err
+}
+
+func (c *deliveryCache) removeRecord(id recordID, key, location []byte) {
+	records, hash := c.buckets[id.routingKey], hashDelivery(string(key), location)
+	if records[hash] == id.position() {
+		delete(records, hash)
+		c.recordCount--
+	}
+}
+
+// clearAcknowledgedRange empties the deliveredRange of bucket if none of its records remains.
+func (c *deliveryCache) clearAcknowledgedRange(bucket *bucketWriter) error {
+	if bucket.delivered.isEmpty() {
+		return nil
+	}
+	if c.buckets[bucket.routingKey] == nil {
+		c.removeBucket(bucket.routingKey) // The remaining records may be within the limits.
+	}
+	if bucket.usage.garbage.count > 0 {
+		records, err := c.getRecords(&bucket.bucketReader)
+		if records == nil || len(records) > 0 {
+			return err
 		}
 	}
-	d.records[hash] = record
+	c.removeBucket(bucket.routingKey)
+	bucket.delivered, bucket.modified = deliveredRange{}, true
+	return nil
 }
 
-func (d *Deliveries) remove(id recordID, key, location []byte) {
-	if d == nil {
-		return
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if hash := hashDelivery(id.routingKey, string(key), location); d.records[hash] == id.position() {
-		delete(d.records, hash)
-	}
-}
-
-// addOffer returns the delivered record with the same hash, if any.
-func (d *Deliveries) addOffer(added recentOffer) (record recordPosition, found bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if len(d.recentOffers) == maxRecentOfferCount {
-		const droppedCount = maxRecentOfferCount / 2
-		d.minRevision = d.recentOffers[droppedCount-1].revision
-		d.recentOffers = slices.Delete(d.recentOffers, 0, droppedCount)
-	}
-	d.recentOffers = append(d.recentOffers, added)
-	record, found = d.records[added.hash]
-	return record, found
-}
-
-// checkOffer rejects a delivered location. It confirms a match in the store, because
-// another cell may have taken the acknowledgement while it owned the bucket.
-func (d *Deliveries) checkOffer(bucket *bucketReader, offered offer, revision Revision) error {
-	if d == nil || len(offered.location) == 0 {
+// checkOffer rejects a location whose newest garbage record is in the deliveredRange of bucket.
+func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer) error {
+	if bucket.delivered.isEmpty() || len(offered.location) == 0 {
 		return nil
 	}
-	hash := hashDelivery(bucket.routingKey, offered.key, offered.location)
-	delivered, found := d.addOffer(recentOffer{hash, revision})
-	if !found {
-		return nil
+	records, err := c.getRecords(bucket)
+	_, hasRecord := records[hashDelivery(offered.key, offered.location)]
+	keylessRecord, hasKeylessRecord := records[hashDelivery("", offered.location)]
+	if err != nil || (records != nil && !hasRecord && !hasKeylessRecord) {
+		return err
 	}
 	states := locationStates{}
 	state := states.track(offered.location)
-	if err := bucket.findReleases(offered.key, states); err != nil || state.lastRelease != delivered {
+	state.addRelease(keylessRecord)
+	if err := bucket.findReleases(offered.key, states); err != nil || !bucket.delivered.contains(state.lastRelease) {
+		return err
+	}
+	// The range also contains the records that a concurrent offer kept from being delivered.
+	if err := bucket.findReferences(offered.key, states); err != nil || state.isReferenced {
 		return err
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_LOCATION_COLLECTED,
 		"location %s of key %s has been delivered as garbage; write the bytes to a new location",
 		quoteValue(string(offered.location)), quoteValue(offered.key))
 }
+
+// DeliverGarbage is the mutation that must commit before the reply to the FetchGarbage
+// that read page. It removes the page's obsolete records, which could otherwise outlive a
+// newer record and repeat it, and adds the others to the deliveredRange of their buckets.
+// Errors are as for Evaluate.
+func (e *Evaluator) DeliverGarbage(
+	transaction kv.Transaction, scope Scope, page *GarbagePage,
+) (*cellindexv1.Response, error) {
+	var obsoleteIDs []recordID
+	for _, record := range page.records {
+		if record.isObsolete {
+			obsoleteIDs = append(obsoleteIDs, record.id)
+		}
+	}
+	removedCount, err := e.removeRecords(transaction, obsoleteIDs)
+	if err != nil {
+		return nil, err
+	}
+	if removedCount < len(obsoleteIDs) {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
+			"only %d of %d obsolete garbage records were removed; repeat the call", removedCount, len(obsoleteIDs))
+	}
+	if err := scope.Offers.markOfferedRecords(page.records, page.revision); err != nil {
+		return nil, err
+	}
+	response := &cellindexv1.FetchGarbageResponse{NextCursor: page.NextCursor}
+	for _, record := range page.records {
+		if record.isObsolete || record.isOffered {
+			continue
+		}
+		response.Records = append(response.Records, record.message)
+		if scope.UsesFormatVersion1 {
+			continue
+		}
+		bucket, err := e.loadBucket(transaction, record.id.routingKey)
+		if err != nil {
+			return nil, err
+		}
+		if err := e.deliveries.addRecord(bucket, record); err != nil {
+			return nil, err
+		}
+	}
+	return response.Envelope(), nil
+}
+
+// InvalidateDeliveries must follow each change of garbage records that e has not evaluated.
+func (e *Evaluator) InvalidateDeliveries() { e.deliveries = deliveryCache{} }

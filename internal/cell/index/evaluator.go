@@ -22,6 +22,8 @@ type Evaluator struct {
 	writers []*bucketWriter
 	// pendingGarbageSize is the total size of the writers' pendingGarbage.
 	pendingGarbageSize int
+	// deliveries outlasts the batch.
+	deliveries deliveryCache
 }
 
 // Evaluate writes the effects of a valid mutation to transaction. The effects
@@ -39,9 +41,10 @@ func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *c
 		return nil, err
 	}
 	offered := findOffer(request)
-	if err := scope.Deliveries.checkOffer(&bucket.bucketReader, offered, scope.Revision); err != nil {
+	if err := e.deliveries.checkOffer(&bucket.bucketReader, offered); err != nil {
 		return nil, err
 	}
+	scope.Offers.addOffer(scope.Key, offered.location, scope.Revision)
 	bucket.setScope(scope)
 	previousGarbageSize := len(bucket.pendingGarbage)
 	response, err := bucket.evaluate(request)
@@ -104,11 +107,11 @@ type bucketWriter struct {
 	bucketReader
 	writer kv.Writer
 	// These are from the Scope of the mutation being evaluated.
-	spanTime         time.Duration
-	wallTimeMs       int64
-	minIdentifier    uint64
-	omitsGarbageKeys bool
-	lookahead        Lookahead
+	spanTime           time.Duration
+	wallTimeMs         int64
+	minIdentifier      uint64
+	usesFormatVersion1 bool
+	lookahead          Lookahead
 
 	// modified is set if the bucketRecord may differ from the stored one.
 	modified bool
@@ -121,7 +124,7 @@ type bucketWriter struct {
 }
 
 func (b *bucketWriter) setScope(scope Scope) {
-	b.omitsGarbageKeys, b.lookahead = scope.OmitsGarbageKeys, scope.Lookahead
+	b.usesFormatVersion1, b.lookahead = scope.UsesFormatVersion1, scope.Lookahead
 	b.spanTime, b.wallTimeMs, b.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
 }
 

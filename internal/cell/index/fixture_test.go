@@ -43,10 +43,10 @@ func newEmptyFixture(t require.TestingT) *fixture {
 		t:     t,
 		store: kvtest.NewStore(),
 		scope: Scope{
-			Span:       routing.FullSpan,
-			Time:       time.Minute,
-			WallTime:   time.UnixMilli(1_800_000_000_000),
-			Deliveries: new(Deliveries),
+			Span:     routing.FullSpan,
+			Time:     time.Minute,
+			WallTime: time.UnixMilli(1_800_000_000_000),
+			Offers:   new(OfferLog),
 		},
 	}
 }
@@ -91,16 +91,16 @@ func (f *fixture) tryInScope(scope Scope, request *pb.Request) (*pb.Response, er
 	return indextest.ReceiveResponse(response), err
 }
 
-// read acknowledges the obsolete records of a FetchGarbage, as a cell does.
+// read delivers the page of a FetchGarbage, as a cell does.
 func (f *fixture) read(view kv.Reader, scope Scope, request *pb.Request) (*pb.Response, error) {
 	if request.GetFetchGarbage() == nil {
 		return f.reader.Read(view, scope, request)
 	}
 	page, err := FetchGarbage(view, scope, request.GetFetchGarbage(), func() bool { return f.isOverdue })
-	if len(page.ObsoleteIDs) > 0 {
-		f.execute(&pb.AcknowledgeGarbageRequest{RecordIds: page.ObsoleteIDs})
+	if err != nil {
+		return nil, err
 	}
-	return page.Response.Envelope(), err
+	return f.evaluator.DeliverGarbage(f.store, scope, page)
 }
 
 func (f *fixture) try(body pb.RequestBody) (*pb.Response, error) {
@@ -196,7 +196,7 @@ func (f *fixture) moveToNewStore() (keyCount int) {
 			return nil
 		}))
 	}
-	f.store, f.reader, f.evaluator = destination, Reader{}, Evaluator{}
+	f.store, f.reader, f.evaluator, f.scope.Offers = destination, Reader{}, Evaluator{}, new(OfferLog)
 	return keyCount
 }
 

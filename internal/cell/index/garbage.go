@@ -171,7 +171,7 @@ func (b *bucketWriter) addGarbage(key string, item garbageItem) {
 		b.pendingChunk = b.allocateSequence()
 	}
 	item.ordinal = byte(b.pendingGarbageCount)
-	if !b.omitsGarbageKeys {
+	if !b.usesFormatVersion1 {
 		item.key = []byte(key)
 		b.writer.Set(encodeReleaseKey(b.routingKey, b.pendingChunk, &item), nil)
 	}

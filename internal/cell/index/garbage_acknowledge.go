@@ -12,8 +12,7 @@ import (
 // can leave a different chunk of 512 KiB to be written again.
 const maxRewrittenChunkSize = 8 << 20
 
-// acknowledgeGarbage processes the leading record IDs that lie in span. It
-// rewrites each chunk once, whatever the order of the IDs.
+// acknowledgeGarbage processes the leading record IDs that lie in scope.Span.
 func (e *Evaluator) acknowledgeGarbage(
 	transaction kv.Transaction, scope Scope, request *cellindexv1.AcknowledgeGarbageRequest,
 ) (*cellindexv1.Response, error) {
@@ -25,7 +24,18 @@ func (e *Evaluator) acknowledgeGarbage(
 	if outside >= 0 {
 		ids = ids[:outside]
 	}
+	processedCount, err := e.removeRecords(transaction, ids)
+	if err != nil {
+		return nil, err
+	}
+	return (&cellindexv1.AcknowledgeGarbageResponse{ProcessedCount: int32(processedCount)}).Envelope(), nil
+}
+
+// removeRecords returns the number of leading IDs that it has processed. It rewrites
+// each chunk once, whatever the order of ids.
+func (e *Evaluator) removeRecords(transaction kv.Transaction, ids []recordID) (int, error) {
 	processedCount, rewrittenSize := len(ids), 0
+	buckets := map[*bucketWriter]bool{}
 	for _, group := range groupByChunk(ids) {
 		if rewrittenSize >= maxRewrittenChunkSize {
 			// The caller may send some removed IDs again, which has no effect.
@@ -34,15 +44,21 @@ func (e *Evaluator) acknowledgeGarbage(
 		}
 		bucket, err := e.loadBucket(transaction, group.ids[0].routingKey)
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		writtenSize, err := bucket.removeRecords(group.ids, scope.Deliveries)
+		writtenSize, err := bucket.removeRecords(group.ids, &e.deliveries)
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		rewrittenSize += writtenSize
+		buckets[bucket] = true
 	}
-	return (&cellindexv1.AcknowledgeGarbageResponse{ProcessedCount: int32(processedCount)}).Envelope(), nil
+	for bucket := range buckets {
+		if err := e.deliveries.clearAcknowledgedRange(bucket); err != nil {
+			return 0, err
+		}
+	}
+	return processedCount, nil
 }
 
 // prefetchChunks reads what acknowledgeGarbage rewrites.
@@ -88,7 +104,7 @@ func parseRecordIDs(encoded [][]byte) (ids []recordID, err error) {
 
 // removeRecords removes records of one chunk, and the chunk with its last record.
 // It returns the size of the value that it wrote, if any.
-func (b *bucketWriter) removeRecords(ids []recordID, deliveries *Deliveries) (writtenSize int, _ error) {
+func (b *bucketWriter) removeRecords(ids []recordID, deliveries *deliveryCache) (writtenSize int, _ error) {
 	storageKey := encodeSequenceKey(garbageKeyspace, b.routingKey, ids[0].chunk)
 	encoded, found, err := b.reader.Get(storageKey)
 	if err != nil || !found {
@@ -122,7 +138,7 @@ func (b *bucketWriter) removeRecords(ids []recordID, deliveries *Deliveries) (wr
 	return len(remaining), nil
 }
 
-func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *Deliveries) error {
+func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *deliveryCache) error {
 	if (item.upload == 0) != (id.partNumber == 0) || item.records.count == 0 {
 		return nil // No record has this ID.
 	}
@@ -140,7 +156,7 @@ func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *
 	if item.records.count == 0 && item.hasKey() {
 		b.writer.Delete(encodeReleaseKey(b.routingKey, id.chunk, item))
 	}
-	deliveries.remove(id, item.key, location)
+	deliveries.removeRecord(id, item.key, location)
 	b.usage.garbage.subtract(removed)
 	b.modified = true
 	return nil

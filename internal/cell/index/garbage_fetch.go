@@ -15,70 +15,77 @@ import (
 // within its grace period.
 const maxSkippedBucketCount = 4096
 
-// GarbagePage is the result of FetchGarbage.
+// GarbagePage is the result of FetchGarbage. Evaluator.DeliverGarbage turns it into a response.
 type GarbagePage struct {
-	Response *cellindexv1.FetchGarbageResponse
-	// ObsoleteIDs are the records that Response omits, because their key references
-	// the location again or has a newer record of it. Each stays obsolete, since the
-	// removal of that reference writes a new record. The caller must acknowledge them
-	// before it sends Response, or they could outlive the newer record and repeat it.
-	ObsoleteIDs [][]byte
+	NextCursor []byte
+	// records is sorted by ID, and was read at revision.
+	records  []*dueRecord
+	revision Revision
+}
+
+// HasRecords is false for a page that needs no delivery.
+func (p *GarbagePage) HasRecords() bool { return len(p.records) > 0 }
+
+// GetSpan returns the routing keys to which the delivery of a page with records can write.
+func (p *GarbagePage) GetSpan() routing.Span {
+	return routing.Span{First: p.records[0].id.routingKey, Last: p.records[len(p.records)-1].id.routingKey}
 }
 
 // dueRecord is a record whose grace period has ended.
 type dueRecord struct {
-	id         recordID
-	key        string
-	message    *cellindexv1.GarbageRecord
+	id      recordID
+	key     string
+	message *cellindexv1.GarbageRecord
+	// isObsolete means that the location is referenced again or has a newer record. It
+	// stays true, since the removal of that reference writes a new record.
 	isObsolete bool
+	// isOffered means that a write has offered the location since it was checked.
+	isOffered bool
 }
 
 // garbageFetch collects one page of due records.
 type garbageFetch struct {
+	GarbagePage
 	view  kv.Reader
 	start recordID
 	limit int
 	// Chunks up to dueTime have passed their grace period.
-	dueTime    time.Duration
-	records    []*dueRecord
-	nextCursor []byte
+	dueTime time.Duration
 }
 
-// FetchGarbage answers a valid request from view, which must be a consistent
-// snapshot. It reads the references of each record's key, so it ends the page
+// FetchGarbage reads the page of a valid request from view, which must be a consistent
+// snapshot. It searches for references to each record's location, so it ends the page
 // early once isOverdue returns true.
 func FetchGarbage(
 	view kv.Reader, scope Scope, request *cellindexv1.FetchGarbageRequest, isOverdue func() bool,
-) (GarbagePage, error) {
+) (*GarbagePage, error) {
 	requested, start, err := parseGarbagePosition(request)
 	if err != nil {
-		return GarbagePage{}, err
+		return nil, err
 	}
 	fetch := garbageFetch{
-		view:    view,
-		start:   start,
-		limit:   min(cmp.Or(int(request.MaxRecords), maxPageSize), maxPageSize),
-		dueTime: scope.Time - scope.GarbageGracePeriod,
+		GarbagePage: GarbagePage{revision: scope.Revision},
+		view:        view,
+		start:       start,
+		limit:       min(cmp.Or(int(request.MaxRecords), maxPageSize), maxPageSize),
+		dueTime:     scope.Time - scope.GarbageGracePeriod,
 	}
 	owned, _ := requested.Intersect(scope.Span)
 	chunks, err := view.NewIterator(encodeSpanRange(garbageKeyspace, owned))
 	if err != nil {
-		return GarbagePage{}, err
+		return nil, err
 	}
 	if err := cmp.Or(fetch.scanChunks(chunks), chunks.Close()); err != nil {
-		return GarbagePage{}, err
+		return nil, err
 	}
 	if !fetch.hasEnded() && owned.Last != requested.Last {
 		fetch.endBefore(recordID{routingKey: owned.Last.Next()})
 	}
-	if err := fetch.markObsoleteRecords(isOverdue); err != nil {
-		return GarbagePage{}, err
-	}
-	return fetch.buildPage(scope)
+	return &fetch.GarbagePage, fetch.markObsoleteRecords(scope, isOverdue)
 }
 
 // markObsoleteRecords reads each key once, however many records it has in the page.
-func (f *garbageFetch) markObsoleteRecords(isOverdue func() bool) error {
+func (f *garbageFetch) markObsoleteRecords(scope Scope, isOverdue func() bool) error {
 	type objectAddress struct {
 		routingKey routing.Key
 		key        string
@@ -91,12 +98,11 @@ func (f *garbageFetch) markObsoleteRecords(isOverdue func() bool) error {
 	var bucket bucketReader
 	for i, record := range f.records {
 		address := objectAddress{record.id.routingKey, record.key}
-		if record.key == "" || unchecked[address] == nil {
+		if unchecked[address] == nil {
 			continue
 		}
 		if i > 0 && isOverdue() {
-			f.records = f.records[:i]
-			f.endBefore(record.id)
+			f.truncateRecords(i)
 			return nil
 		}
 		if !bucket.isStored() || bucket.routingKey != address.routingKey {
@@ -104,7 +110,14 @@ func (f *garbageFetch) markObsoleteRecords(isOverdue func() bool) error {
 				return err
 			}
 		}
-		if err := bucket.markObsoleteRecords(record.key, unchecked[address]); err != nil {
+		isComplete, err := true, error(nil)
+		if record.key == "" {
+			isComplete, err = bucket.markKeylessRecords(unchecked[address], scope, isOverdue)
+		} else {
+			err = bucket.markObsoleteRecords(record.key, unchecked[address])
+		}
+		if err != nil || !isComplete {
+			f.truncateRecords(i)
 			return err
 		}
 		delete(unchecked, address)
@@ -120,27 +133,9 @@ func (b *bucketReader) markObsoleteRecords(key string, records []*dueRecord) err
 	}
 	err := cmp.Or(b.findReferences(key, states), b.findReleases(key, states))
 	for _, record := range records {
-		state := states[string(record.message.Location)]
-		record.isObsolete = state.isReferenced || state.lastRelease.isAfter(record.id.position())
+		record.isObsolete = states[string(record.message.Location)].supersedes(record.id.position())
 	}
 	return err
-}
-
-func (f *garbageFetch) buildPage(scope Scope) (GarbagePage, error) {
-	page := GarbagePage{Response: &cellindexv1.FetchGarbageResponse{NextCursor: f.nextCursor}}
-	var candidates []*dueRecord
-	for _, record := range f.records {
-		if record.isObsolete {
-			page.ObsoleteIDs = append(page.ObsoleteIDs, record.message.RecordId)
-		} else {
-			candidates = append(candidates, record)
-		}
-	}
-	delivered, err := scope.Deliveries.deliver(candidates, scope.Revision)
-	for _, record := range delivered {
-		page.Response.Records = append(page.Response.Records, record.message)
-	}
-	return page, err
 }
 
 func parseGarbagePosition(request *cellindexv1.FetchGarbageRequest) (routing.Span, recordID, error) {
@@ -155,9 +150,14 @@ func parseGarbagePosition(request *cellindexv1.FetchGarbageRequest) (routing.Spa
 	return span, start, err
 }
 
-func (f *garbageFetch) endBefore(next recordID) { f.nextCursor = next.encode() }
+func (f *garbageFetch) endBefore(next recordID) { f.NextCursor = next.encode() }
 
-func (f *garbageFetch) hasEnded() bool { return f.nextCursor != nil }
+func (f *garbageFetch) truncateRecords(count int) {
+	f.endBefore(f.records[count].id)
+	f.records = f.records[:count]
+}
+
+func (f *garbageFetch) hasEnded() bool { return f.NextCursor != nil }
 
 func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 	var chunk garbageChunk

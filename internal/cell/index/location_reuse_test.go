@@ -23,9 +23,13 @@ func TestReferencedLocationIsNeverDelivered(t *testing.T) {
 		"put:A enable put:A suspend delete":   nil,
 		"enable put:A delete:v1 put:A delete": nil,
 	} {
-		h := buildHistory(t, steps)
-		require.Equal(t, expected, h.listGarbageLocations(), steps)
-		require.EqualValues(t, len(expected), h.getUsage().GarbageRecordCount, steps)
+		for _, usesFormatVersion1 := range []bool{false, true} {
+			h := buildHistory(t, "")
+			h.scope.UsesFormatVersion1 = usesFormatVersion1
+			h.applySteps(steps)
+			require.Equal(t, expected, h.listGarbageLocations(), steps)
+			require.EqualValues(t, len(expected), h.getUsage().GarbageRecordCount, steps)
+		}
 	}
 }
 
@@ -34,8 +38,10 @@ func TestReferencedLocationIsNeverDelivered(t *testing.T) {
 func TestReusedLocationsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &comparison{fixture: newFixture(t), model: newModel(), keys: []string{"j", "k"}, reusedLocationCount: 4}
+		c.scope.UsesFormatVersion1 = rapid.Bool().Draw(t, "starts in format version 1")
 		t.Repeat(map[string]func(*rapid.T){
-			"mutate": c.compareMutations,
+			"upgrade": func(*rapid.T) { c.scope.UsesFormatVersion1 = false },
+			"mutate":  c.compareMutations,
 			"collect": func(t *rapid.T) {
 				for _, holder := range append(c.listVersions(), c.uploads...) {
 					for _, referenced := range holder.extents {
@@ -65,18 +71,53 @@ func TestGracePeriodStartsAtTheLastRelease(t *testing.T) {
 }
 
 func TestDeliveredLocationIsRejectedUntilItsAcknowledgement(t *testing.T) {
-	h := buildHistory(t, "put:A put:B")
-	delivered := h.fetchGarbage(0)
-	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("k", "A"))
-	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPart(h.createUpload("k"), 1, "A"))
-	h.requireRejection(pb.Error_LOCATION_COLLECTED, newUpdate("B", "A"))
-	require.EqualValues(t, 1, h.getUsage().GarbageRecordCount)
+	for _, usesFormatVersion1 := range []bool{false, true} {
+		h := buildHistory(t, "")
+		h.scope.UsesFormatVersion1 = usesFormatVersion1
+		h.applySteps("put:A put:B")
+		h.scope.UsesFormatVersion1 = false
+		delivered := h.fetchGarbage(0)
+		for range 2 {
+			h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("k", "A"))
+			h.requireRejection(pb.Error_LOCATION_COLLECTED, newPart(h.createUpload("k"), 1, "A"))
+			h.requireRejection(pb.Error_LOCATION_COLLECTED, newUpdate("B", "A"))
+			require.EqualValues(t, 1, h.getUsage().GarbageRecordCount)
+			h.moveToNewStore()
+		}
+		h.acknowledgeGarbage(delivered...)
+		h.applySteps("put:A delete put:A")
+	}
+}
 
-	remembered := h.scope.Deliveries
-	h.scope.Deliveries = nil // Another cell takes the acknowledgement.
+func TestDeliveredLocationsAreRejectedBeyondTheCacheLimits(t *testing.T) {
+	const recordCount = maxCachedDeliveryCount + 10
+	f := newFixture(t)
+	for i := range recordCount + 1 {
+		f.putObject("k", fmt.Sprint(i))
+	}
+	delivered := f.fetchGarbage(0)
+	require.Len(t, delivered, recordCount)
+	for range 2 {
+		for _, i := range []int{0, maxLoadedDeliveryCount + 1, recordCount - 1} {
+			f.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("k", fmt.Sprint(i)))
+		}
+		f.putObject("k", "new")
+		f.evaluator.Flush(f.store)
+		f.evaluator.InvalidateDeliveries()
+	}
+}
+
+func TestDeliveriesAddNoReadToAPut(t *testing.T) {
+	h := buildHistory(t, "put:A put:B")
+	expected := h.measureCost(newPut("k", "C"))
+	delivered := h.fetchGarbage(0)
+	require.Equal(t, expected, h.measureCost(newPut("k", "D")), "before the acknowledgement")
+	h.moveToNewStore()
+	h.putObject("k", "E")
+	require.Equal(t, expected, h.measureCost(newPut("k", "F")), "after the first write of a new leader")
 	h.acknowledgeGarbage(delivered...)
-	h.scope.Deliveries = remembered
-	h.applySteps("put:A delete put:A")
+	h.moveToNewStore()
+	require.Equal(t, expected, h.measureCost(newPut("k", "G")), "after the acknowledgement")
 }
 
 func TestFetchWithholdsALocationThatAnUncommittedWriteOffers(t *testing.T) {
@@ -94,6 +135,7 @@ func TestFetchWithholdsALocationThatAnUncommittedWriteOffers(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, actual.GetFetchGarbage().Records, 1)
 	require.Equal(t, "B", string(actual.GetFetchGarbage().Records[0].Location))
+	h.applySteps("put:A")
 
 	for range maxRecentOfferCount {
 		h.putObject("other", "C")
@@ -108,9 +150,9 @@ func (f *fixture) newResolution(location string) *pb.ResolveLocationRequest {
 
 func TestGarbageOfFormatVersion1IsResolvedAndDelivered(t *testing.T) {
 	h := buildHistory(t, "")
-	h.scope.OmitsGarbageKeys = true
+	h.scope.UsesFormatVersion1 = true
 	h.applySteps("put:A put:B")
-	h.scope.OmitsGarbageKeys = false
+	h.scope.UsesFormatVersion1 = false
 	h.applySteps("delete")
 	for _, location := range []string{"A", "B"} {
 		actual := h.execute(h.newResolution(location)).GetResolveLocation()

@@ -15,6 +15,11 @@ type locationState struct {
 
 func (s *locationState) isReleased() bool { return s.lastRelease != recordPosition{} }
 
+// supersedes reports whether a garbage record of the location is obsolete.
+func (s *locationState) supersedes(record recordPosition) bool {
+	return s.isReferenced || s.lastRelease.isAfter(record)
+}
+
 func (s *locationState) addRelease(record recordPosition) {
 	if record.isAfter(s.lastRelease) {
 		s.lastRelease = record
@@ -74,10 +79,37 @@ func (b *bucketReader) findReferences(key string, states locationStates) error {
 	}
 	uploads := encodeShiftedRange(uploadKeyspace, b.routingKey, key, key+"\x00")
 	return kv.Scan(b.reader, uploads, func(_, value []byte) error {
-		upload, err := decodeUpload(value)
-		if err != nil {
-			return err
+		return b.visitUploadLocations(value, states.addReference)
+	})
+}
+
+func (b *bucketReader) visitUploadLocations(encodedUpload []byte, visit locationVisitor) error {
+	upload, err := decodeUpload(encodedUpload)
+	if err != nil {
+		return err
+	}
+	return b.visitLocations(nil, upload.sequence, visit)
+}
+
+// scanGarbage visits the records of the chunks in [start, end). It calls beginChunk
+// before each chunk, and treats its error like kv.Scan.
+func (b *bucketReader) scanGarbage(
+	start, end sequence, visit func(key, location []byte, record recordPosition), beginChunk func(sequence) error,
+) error {
+	bounds := kv.Range{
+		Start: encodeSequenceKey(garbageKeyspace, b.routingKey, start),
+		End:   encodeSequenceKey(garbageKeyspace, b.routingKey, end),
+	}
+	var chunk garbageChunk
+	return kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
+		_, number, err := decodeSequenceKey(storageKey)
+		err = cmp.Or(err, chunk.decode(value), beginChunk(number))
+		for i := 0; err == nil && i < len(chunk.items); i++ {
+			item := &chunk.items[i]
+			err = b.visitLocations(item.location, item.upload, func(location []byte, partNumber int32) {
+				visit(item.key, location, recordPosition{number, item.ordinal, partNumber})
+			})
 		}
-		return b.visitLocations(nil, upload.sequence, states.addReference)
+		return err
 	})
 }

@@ -27,11 +27,11 @@ type Scope struct {
 	MinIdentifier uint64
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
-	// OmitsGarbageKeys makes a mutation write garbage items in format version 1,
-	// because a member of the cell may not read a later one.
-	OmitsGarbageKeys bool
-	// Deliveries may be nil. FetchGarbage adds to it, and mutations consult it.
-	Deliveries *Deliveries
+	// UsesFormatVersion1 makes a mutation omit the keys of garbage items and the
+	// deliveredRange, because a member of the cell may not read them.
+	UsesFormatVersion1 bool
+	// Mutations add to Offers. It may be nil if no garbage is fetched.
+	Offers *OfferLog
 	// Lookahead may be nil. It spares a deletion the scan of a key's history.
 	Lookahead Lookahead
 	// Only ListBuckets uses BucketCache, which may be nil.
