@@ -1,4 +1,4 @@
-// Package largecell_test measures a cell that is much larger than its nodes' memory.
+// Package largecell_test measures one-core nodes that hold far more data than memory.
 package largecell_test
 
 import (
@@ -17,21 +17,26 @@ import (
 )
 
 var (
-	objectCount   = flag.Int("objects", 100_000_000, "Objects in the cell")
+	objectCount   = flag.Int("objects", 48_000_000, "Objects in all cells")
+	cellCount     = flag.Int("cells", 20, "Cells, and so replicas per node")
 	dataDirectory = flag.String("data-dir", "", "Directory that keeps the loaded region for later runs")
 	parentCgroup  = flag.String("cgroup", "", "Directory of a memory cgroup, in which each node gets its own")
 )
 
 const (
 	dataToMemoryRatio = 10
-	// uniformGets selects each object equally often, because buckets have the same skew in size.
-	uniformGets = "mix: {get: 1, put: 0, delete: 0, list: 0}\nkey_popularity_skew: 0\nbucket_popularity_skew: 0.8\n"
+	nodeCount         = 3
+	// ratePerNode is that of the deep layout.
+	ratePerNode = 500
+	// uniformKeys selects each object equally often, because buckets have the same skew in size.
+	uniformKeys = "key_popularity_skew: 0\nbucket_popularity_skew: 0.8\n"
+	uniformGets = uniformKeys + "mix: {get: 1, put: 0, delete: 0, list: 0}\n"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
 // BenchmarkCappedMemory counts the reads of the whole disk, which should be
-// otherwise idle. To save space, one of the three replicas stays down. Use -benchtime 1x.
+// otherwise idle. Use -benchtime 1x.
 func BenchmarkCappedMemory(b *testing.B) {
 	if *parentCgroup == "" {
 		b.Skip("-cgroup is not set")
@@ -39,7 +44,8 @@ func BenchmarkCappedMemory(b *testing.B) {
 	region, dataSize := startLoadedRegion(b)
 	b.Logf("%.1f bytes of disk per object, %d MiB of memory per node",
 		float64(dataSize)/float64(*objectCount), dataSize/dataToMemoryRatio>>20)
-	for _, node := range region.Nodes[:2] {
+	region.PinDataNodes(1)
+	for _, node := range region.ListDataNodes() {
 		node.Stop()
 		evictFromPageCache(b, node.DataDirectory)
 		limitMemory(b, node, dataSize/dataToMemoryRatio)
@@ -53,6 +59,7 @@ func BenchmarkCappedMemory(b *testing.B) {
 		{"get", uniformGets + "absent_get_fraction: 0"},
 		{"absent-get", uniformGets + "absent_get_fraction: 1"},
 		{"list", "mix: {get: 0, put: 0, delete: 0, list: 1}"},
+		{"standard-mix", uniformKeys},
 	} {
 		b.Run(shape.name, func(b *testing.B) { measureWorkload(b, region, shape.workload) })
 	}
@@ -61,16 +68,19 @@ func BenchmarkCappedMemory(b *testing.B) {
 func startLoadedRegion(b *testing.B) (region *benchtest.Region, dataSize uint64) {
 	_, isLoaded, err := devcluster.LoadLayout(*dataDirectory)
 	require.NoError(b, err)
-	layout := devcluster.Layout{CellCount: 1}
+	layout := devcluster.Layout{NodeCount: nodeCount, CellCount: *cellCount}
 	region = benchtest.Start(b, devcluster.Config{Layout: layout, DataDirectory: *dataDirectory})
-	region.Nodes[2].Stop()
 	if !isLoaded {
 		region.Preload(benchtest.Dataset{ObjectCount: *objectCount})
 	}
-	status := region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
-		return status.Cells[0].DiskBytes > uint64(*objectCount)
+	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
+		dataSize = 0
+		for _, cell := range status.Cells {
+			dataSize += cell.DiskBytes
+		}
+		return devcluster.IsFullyReplicated(status) && dataSize > uint64(*objectCount)
 	})
-	return region, status.Cells[0].DiskBytes
+	return region, dataSize
 }
 
 func measureWorkload(b *testing.B, region *benchtest.Region, workload string) {
@@ -78,10 +88,10 @@ func measureWorkload(b *testing.B, region *benchtest.Region, workload string) {
 	require.NoError(b, os.WriteFile(path, []byte(workload), 0o600))
 	const phaseDuration = 15 * time.Second
 	run := region.StartLoad(benchtest.Load{
-		Dataset:     benchtest.Dataset{WorkloadFile: path, ObjectCount: *objectCount},
-		Concurrency: 64,
-		Warmup:      phaseDuration, // Fills the caches.
-		Duration:    phaseDuration,
+		Dataset:  benchtest.Dataset{WorkloadFile: path, ObjectCount: *objectCount},
+		Rate:     nodeCount * ratePerNode,
+		Warmup:   phaseDuration, // Fills the caches.
+		Duration: phaseDuration,
 	})
 	run.SleepUntilOffset(0)
 	before := readDiskCounters(b, region.Nodes[0].DataDirectory)
@@ -92,7 +102,8 @@ func measureWorkload(b *testing.B, region *benchtest.Region, workload string) {
 	callCount := float64(summary.Total.Region.CallCount)
 	b.ReportMetric(float64(after.readCount-before.readCount)/callCount, "disk-reads/call")
 	b.ReportMetric(float64(after.readBytes-before.readBytes)/callCount/1024, "disk-KiB/call")
-	b.ReportMetric(summary.AchievedRate, "calls/s")
+	b.ReportMetric(float64(summary.Total.Region.P99), "p99-ms")
+	b.ReportMetric(float64(summary.ServerUsage.PeakMemoryBytes>>20), "peak-MiB")
 	b.ReportMetric(summary.CPUMicrosecondsPerCall, "cpu-µs/call")
 	b.ReportMetric(0, "ns/op")
 }
