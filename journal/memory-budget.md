@@ -32,4 +32,5 @@ run with a different setting on each node, on a heavily loaded machine:
 
 The first version set the runtime's memory limit to the budget minus the resident memory outside Go. We suspected its collections of causing the
 collapse above, wrongly. We removed it anyway: near its limit the runtime spends half of the CPU collecting, which turns a full queue into an outage.
-The existing `GOGC` tuner now shrinks its headroom instead, down to `GOGC=50`.
+With only the `GOGC` tuner shrinking its headroom, a node with 25 replicas then peaked at 534 MiB of a budget of 512 under large PUTs: the tuner runs every 2 s, and
+left nothing for the program's code. The limit is therefore back, at three quarters of the heap's share but always twice the live heap or more.

@@ -19,9 +19,11 @@ const (
 	headroomDivisor      = 16
 	minGCPercent         = 50
 	maxGCPercent         = 800
+	// runtimeOverheadBytes covers what counts toward the memory limit besides the heap.
+	runtimeOverheadBytes = 16 << 20
 )
 
-// TuneGarbageCollector adjusts GOGC until ctx ends, unless the environment sets it.
+// TuneGarbageCollector adjusts GOGC until ctx ends, unless the environment sets it or GOMEMLIMIT.
 //
 // A server's live heap is usually tens of megabytes, so GOGC=100 collects many
 // times per second. A fixed high value is unsafe, because the heap grows under
@@ -31,20 +33,26 @@ func TuneGarbageCollector(ctx context.Context) {
 	MemoryBudget{HeapBytes: GetMemoryBytes()}.TuneGarbageCollector(ctx)
 }
 
-// TuneGarbageCollector is like the function, but also shrinks the headroom as the live heap
-// nears b.HeapBytes. The runtime's own memory limit would take half of the CPU there.
+// TuneGarbageCollector is like the function, but also keeps the heap within b.HeapBytes
+// while its live part allows that.
 func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	headroomBytes := min(GetMemoryBytes()/headroomDivisor, int64(runtime.GOMAXPROCS(0))*headroomBytesPerCore)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for currentPercent := 0; ctx.Err() == nil; concurrent.Sleep(ctx, tuningInterval) {
+	// A quarter is left for the program's code and the C allocator's overhead.
+	targetBytes := b.HeapBytes / 4 * 3
+	for currentPercent, currentLimit := 0, int64(0); ctx.Err() == nil; concurrent.Sleep(ctx, tuningInterval) {
 		metrics.Read(liveHeap)
 		liveBytes := int64(liveHeap[0].Value.Uint64())
-		if percent := chooseGCPercent(liveBytes, min(headroomBytes, b.HeapBytes-liveBytes)); percent != currentPercent {
+		if percent := chooseGCPercent(liveBytes, min(headroomBytes, targetBytes-liveBytes)); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
+		}
+		if limit := chooseMemoryLimit(liveBytes, targetBytes); limit != currentLimit {
+			debug.SetMemoryLimit(limit)
+			currentLimit = limit
 		}
 	}
 }
@@ -56,4 +64,14 @@ func chooseGCPercent(liveBytes, headroomBytes int64) int {
 		percent /= 2
 	}
 	return percent
+}
+
+// chooseMemoryLimit bounds a heap that grows between two adjustments of GOGC. It stays well
+// above liveBytes, because the runtime spends half of the CPU collecting near its limit.
+func chooseMemoryLimit(liveBytes, targetBytes int64) int64 {
+	limit := targetBytes
+	for limit < 2*liveBytes+runtimeOverheadBytes {
+		limit += limit / 4
+	}
+	return limit
 }

@@ -28,3 +28,9 @@ func TestDivideMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestMemoryLimitStaysAboveTheLiveHeap(t *testing.T) {
+	for liveBytes, expected := range map[int64]int64{0: 256 << 20, 120 << 20: 256 << 20, 180 << 20: 400 << 20} {
+		require.Equal(t, expected, chooseMemoryLimit(liveBytes, 256<<20), "liveBytes=%d", liveBytes)
+	}
+}
