@@ -55,28 +55,19 @@ func (e *environment) withControl(ctx context.Context, use func(*controlConnecti
 func (c *controlConnection) Invoke(
 	ctx context.Context, method string, request, response any, options ...grpc.CallOption,
 ) error {
-	if err := c.callLeader(
-		ctx,
-		controlSearchTimeout,
-		time.Second,
-		func(ctx context.Context, connection *grpc.ClientConn) error {
-			_, err := cellindexv1.NewAdminServiceClient(
-				connection,
-			).ListOperations(
-				ctx,
-				&cellindexv1.ListOperationsRequest{},
-			)
-			return err
-		},
-	); status.Code(err) != codes.OK &&
-		status.Code(err) != codes.PermissionDenied {
+	err := c.callLeader(ctx, controlSearchTimeout, time.Second, probeControlLeader)
+	if err != nil && status.Code(err) != codes.PermissionDenied {
 		return errors.Join(fmt.Errorf("%w: %w", errControlUnavailable, simplifyRPCError(err)), c.client.RefreshMap(ctx))
 	}
-	return simplifyRPCError(
-		c.callLeader(ctx, c.callTimeout, c.callTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
-			return connection.Invoke(ctx, method, request, response, options...)
-		}),
-	)
+	err = c.callLeader(ctx, c.callTimeout, c.callTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		return connection.Invoke(ctx, method, request, response, options...)
+	})
+	return simplifyRPCError(err)
+}
+
+func probeControlLeader(ctx context.Context, connection *grpc.ClientConn) error {
+	_, err := cellindexv1.NewAdminServiceClient(connection).ListOperations(ctx, &cellindexv1.ListOperationsRequest{})
+	return err
 }
 
 // NewStream completes grpc.ClientConnInterface.
@@ -93,10 +84,7 @@ func (c *controlConnection) callLeader(
 	defer cancel()
 	target := peer.TargetIn(c.client.Map(), routing.ControlCell)
 	target.AttemptTimeout = attemptTimeout
-	_, err := peer.CallLeader(
-		ctx,
-		c.caller,
-		target,
+	_, err := peer.CallLeader(ctx, c.caller, target,
 		func(ctx context.Context, connection *grpc.ClientConn) (struct{}, error) {
 			return struct{}{}, call(ctx, connection)
 		},

@@ -98,13 +98,8 @@ func initializeRegion(
 	if err != nil {
 		return nil, err
 	}
-	response, err := cellindexv1.NewBootstrapServiceClient(
-		connection,
-	).InitializeRegion(
-		ctx,
-		request,
-		grpc.WaitForReady(true),
-	)
+	service := cellindexv1.NewBootstrapServiceClient(connection)
+	response, err := service.InitializeRegion(ctx, request, grpc.WaitForReady(true))
 	for ; err == nil; concurrent.Sleep(ctx, servingPollInterval) {
 		var region *cellindexv1.RegionStatus
 		region, err = cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})

@@ -24,7 +24,10 @@ const (
 )
 
 func newNodeStartCommand(env *environment) *cobra.Command {
-	config := node.Config{SnapshotBytesPerSecond: shipping.DefaultBytesPerSecond, ScrubBytesPerSecond: replicahost.DefaultScrubBytesPerSecond}
+	config := node.Config{
+		SnapshotBytesPerSecond: shipping.DefaultBytesPerSecond,
+		ScrubBytesPerSecond:    replicahost.DefaultScrubBytesPerSecond,
+	}
 	var faultRuleFile string
 	var memoryBudgetBytes int64
 	command := &cobra.Command{
@@ -57,9 +60,12 @@ its leaderships before it exits.`,
 	flags.StringVar(&config.Rack, "rack", "", "`RACK` or other failure domain of the node")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the node's replicas; created if missing")
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7001", "`HOST:PORT` for peers and clients")
-	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` that others dial (default: the listen address)")
-	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`HOST:PORT` for health checks, metrics and the console (default: none)")
-	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "Addresses of any nodes of the region to join, as `HOST:PORT,...`")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "",
+		"`HOST:PORT` that others dial (default: the listen address)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "",
+		"`HOST:PORT` for health checks, metrics and the console (default: none)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil,
+		"Addresses of any nodes of the region to join, as `HOST:PORT,...`")
 	flags.BoolVar(&config.ReadLease, "read-lease", false,
 		"Confirm reads by a lease, which saves a round trip and trusts the clock of either the leader or the client")
 	flags.BoolVar(&config.ControlOnly, "control-only", false, "Host no replicas of data cells")
@@ -67,11 +73,15 @@ its leaderships before it exits.`,
 		"Memory for caches, memtables and the heap (default: half of the machine's or cgroup's)")
 	flags.Var((*byteSize)(&config.CacheSizeBytes), "cache-size",
 		"Part of the memory budget for caches and memtables (default: 5/8)")
-	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "Free space below which writes that add data are refused (default: 2% of the disk)")
-	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "Snapshot bytes sent per second, and received per second")
+	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve",
+		"Free space below which writes that add data are refused (default: 2% of the disk)")
+	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate",
+		"Snapshot bytes sent per second, and received per second")
 	flags.Var((*byteSize)(&config.ScrubBytesPerSecond), "scrub-rate", "Bytes read per second to compare replicas")
-	flags.DurationVar(&config.ScrubInterval, "scrub-interval", replicahost.DefaultScrubInterval, "Time between two comparisons of a cell's replicas")
-	flags.StringVar(&faultRuleFile, "inject-faults", "", "For \"cellindex verify\": obey the partitions in `FILE`, and simulate power loss on a signal")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", replicahost.DefaultScrubInterval,
+		"Time between two comparisons of a cell's replicas")
+	flags.StringVar(&faultRuleFile, "inject-faults", "",
+		"For \"cellindex verify\": obey the partitions in `FILE`, and simulate power loss on a signal")
 	flags.Lookup("inject-faults").Hidden = true
 	requireFlags(command, "name", "rack", "data-dir")
 	return command

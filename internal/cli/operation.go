@@ -34,7 +34,9 @@ func (o *waitOptions) addFlags(flags *pflag.FlagSet) {
 
 // waitUntil polls until isDone, and prints each new progress text. It outlasts
 // a loss of the control cell, as the operation does.
-func (o *waitOptions) waitUntil(ctx context.Context, env *environment, poll func(context.Context) (progress string, isDone bool, err error)) error {
+func (o *waitOptions) waitUntil(
+	ctx context.Context, env *environment, poll func(context.Context) (progress string, isDone bool, err error),
+) error {
 	if o.skipWait {
 		return nil
 	}
@@ -80,7 +82,9 @@ func (o *operationOptions) addWithdrawalFlags(flags *pflag.FlagSet) {
 }
 
 // runOperation starts request, waits for it and prints its final state.
-func (o *operationOptions) runOperation(ctx context.Context, env *environment, request *cellindexv1.StartOperationRequest) error {
+func (o *operationOptions) runOperation(
+	ctx context.Context, env *environment, request *cellindexv1.StartOperationRequest,
+) error {
 	request.Id = cmp.Or(o.id, status.FormatEnum(request.Kind)+"-"+strings.ToLower(rand.Text()[:10]))
 	request.DryRun, request.ConfirmedCount = o.dryRun, o.confirmedCount
 	return env.withControl(ctx, func(control *controlConnection) error {
@@ -93,7 +97,8 @@ func (o *operationOptions) runOperation(ctx context.Context, env *environment, r
 				if operation, err = fetchOperation(ctx, control, request.Id); err != nil {
 					return "", false, err
 				}
-				return status.DescribeOperation(operation).Detail, operation.State == cellindexv1.Operation_SUCCEEDED, nil
+				isDone = operation.State == cellindexv1.Operation_SUCCEEDED
+				return status.DescribeOperation(operation).Detail, isDone, nil
 			})
 			if err != nil {
 				return err
@@ -201,7 +206,8 @@ func newOperationListCommand(env *environment) *cobra.Command {
 					return err
 				}
 				return printResult(env, response, func(output io.Writer) error {
-					fmt.Fprintf(output, "%s %d cells await repair.\n\n", describeAutomation(response.Automation), response.PendingRepairCount)
+					fmt.Fprintf(output, "%s %d cells await repair.\n\n",
+						describeAutomation(response.Automation), response.PendingRepairCount)
 					return tabulateActivities(response).print(output)
 				})
 			})

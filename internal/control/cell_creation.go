@@ -73,11 +73,7 @@ func (r *region) createReplicasFrom(
 	request.Cell.ProtocolVersion = request.Cell.FindCommonProtocol(func(node string) uint32 {
 		return r.reports[node].GetProtocolVersion()
 	})
-	created := peer.CallAll(
-		ctx,
-		r.Pool,
-		nodes,
-		joinTimeout,
+	created := peer.CallAll(ctx, r.Pool, nodes, joinTimeout,
 		func(ctx context.Context, _ routing.Node, conn *grpc.ClientConn) (*peerpb.BootstrapReplicaResponse, error) {
 			return peerpb.NewNodeServiceClient(conn).BootstrapReplica(ctx, request)
 		},

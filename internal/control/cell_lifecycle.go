@@ -124,11 +124,7 @@ func (r *resizer) deleteRemovedCells(ctx context.Context) error {
 		}
 	}
 	nodes := slices.DeleteFunc(r.routingMap.Nodes(), func(node routing.Node) bool { return requests[node.Name] == nil })
-	peer.CallAll(
-		ctx,
-		r.Pool,
-		nodes,
-		orderTimeout,
+	peer.CallAll(ctx, r.Pool, nodes, orderTimeout,
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.DeleteCellResponse, error) {
 			return peerpb.NewNodeServiceClient(connection).DeleteCell(ctx, requests[node.Name])
 		},

@@ -182,13 +182,11 @@ func (r *testRegion) bootstrapLeader() {
 func (r *testRegion) replaceLeader() {
 	r.stopLeader()
 	pool := transport.NewPool(transport.Dialer{Network: r.network.NewEndpoint("leader")})
-	controller, log := New(
-		Config{
-			Maps:   mapstore.Open(mapstore.Config{}),
-			Pool:   pool,
-			Logger: slog.New(slog.NewTextHandler(r.t.Output(), nil)),
-		},
-	), r.log
+	controller, log := New(Config{
+		Maps:   mapstore.Open(mapstore.Config{}),
+		Pool:   pool,
+		Logger: slog.New(slog.NewTextHandler(r.t.Output(), nil)),
+	}), r.log
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { r.t.Log("leader stopped:", controller.lead(ctx, log)) })

@@ -38,10 +38,8 @@ func (r reservations) explainUnavailable(replica *cellindexv1.CellReplicaStatus)
 // listUnavailableVoters describes the unavailable voters of cell that are not on the sorted ignoredNodes.
 func (r reservations) listUnavailableVoters(cell *status.Cell, ignoredNodes ...string) (descriptions []string) {
 	for _, replica := range cell.Status.Replicas {
-		if cause := r.explainUnavailable(
-			replica,
-		); replica.Voter && cause != "" &&
-			!containsSorted(ignoredNodes, replica.Node) {
+		cause := r.explainUnavailable(replica)
+		if replica.Voter && cause != "" && !containsSorted(ignoredNodes, replica.Node) {
 			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", replica.Node, cause))
 		}
 	}

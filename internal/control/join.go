@@ -71,10 +71,7 @@ func (c *Controller) register(
 	defer cancel()
 	target := peer.TargetIn(routingMap, routing.ControlCell)
 	target.AttemptTimeout = joinTimeout
-	_, err = peer.CallLeader(
-		ctx,
-		peer.NewCaller(c.config.Pool),
-		target,
+	_, err = peer.CallLeader(ctx, peer.NewCaller(c.config.Pool), target,
 		func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.RegisterNodeResponse, error) {
 			return peerpb.NewControlServiceClient(connection).RegisterNode(ctx, request)
 		},

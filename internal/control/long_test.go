@@ -22,12 +22,8 @@ func TestCopyLimitsAllowDrainOfThirtyPercentInFiveMinutes(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runInRegion(t, denseTopology, func(t *testing.T, r *testRegion) {
 				nodes, startTime := r.ListNodeNames(), time.Now()
-				rand.New(
-					rand.NewPCG(seed, 0),
-				).Shuffle(
-					len(nodes),
-					func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] },
-				)
+				random := rand.New(rand.NewPCG(seed, 0))
+				random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 				r.waitForSuccess(r.requireAccepted(drain, nodes[:15]...))
 				t.Logf("%v of simulated time, %d copies, overlap %d",
 					time.Since(startTime), r.Statistics().CopyCount, r.getMaxOverlap())

@@ -19,15 +19,13 @@ func recoverMoves(routingMap *routing.Map) (moves []*cellindexv1.Move) {
 		if route.MoveDestination == 0 {
 			continue
 		}
-		move := newRecoveredMove(
-			ownership.Move{
-				ID:          newMoveID(),
-				Span:        route.Span,
-				Source:      route.Cell,
-				Destination: route.MoveDestination,
-				Epoch:       route.Epoch + 1,
-			},
-		)
+		move := newRecoveredMove(ownership.Move{
+			ID:          newMoveID(),
+			Span:        route.Span,
+			Source:      route.Cell,
+			Destination: route.MoveDestination,
+			Epoch:       route.Epoch + 1,
+		})
 		move.CancelReason = "the control cell was lost before the move started"
 		moves = append(moves, move)
 	}

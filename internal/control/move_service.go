@@ -40,10 +40,8 @@ func (s MoveService) MoveBucket(
 	return runCommand(ctx, s.Controller, func(ctx context.Context, l *leader) (*cellindexv1.Move, error) {
 		span := routing.SingleKeySpan(l.routingMap.Hasher().Key(request.Account, request.Bucket))
 		requested, _ := routing.ParseCellID(request.Destination)
-		if running := findRunningMove(
-			l.state.Moves, span,
-		); running != nil &&
-			(request.Destination == "" || requested.String() == running.Destination) {
+		running := findRunningMove(l.state.Moves, span)
+		if running != nil && (request.Destination == "" || requested.String() == running.Destination) {
 			return running, nil
 		}
 		if count := l.mover.countRunningMoves(); count >= max(minRunningMoveLimit, l.routingMap.NodeCount()) {

@@ -188,10 +188,7 @@ func callDataCell[Response any](
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	return peer.CallLeader(
-		ctx,
-		r.caller,
-		r.findTarget(r.findCell(id)),
+	return peer.CallLeader(ctx, r.caller, r.findTarget(r.findCell(id)),
 		func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
 			return call(ctx, peerpb.NewTransferServiceClient(connection))
 		},

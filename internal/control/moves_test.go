@@ -140,12 +140,10 @@ func TestMapAdoptsALaterOwnerUnlessItsMoveIsAnnounced(t *testing.T) {
 	announcement := routing.Route{Span: announced, Cell: 1, Epoch: 1, MoveDestination: 2}
 	routingMap, err := l.routingMap.Apply(routing.Change{SetRoutes: []routing.Route{announcement}})
 	require.NoError(t, err)
-	l.reportOwnership(
-		&ownership.State{
-			Cell:    2,
-			Records: []ownership.Record{{Span: announced, Cell: 2, Epoch: 2}, {Span: unannounced, Cell: 2, Epoch: 3}},
-		},
-	)
+	l.reportOwnership(&ownership.State{
+		Cell:    2,
+		Records: []ownership.Record{{Span: announced, Cell: 2, Epoch: 2}, {Span: unannounced, Cell: 2, Epoch: 3}},
+	})
 
 	actual, err := adoptNewerRoutes(routingMap, l.cells)
 	require.NoError(t, err)

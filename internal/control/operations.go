@@ -34,15 +34,23 @@ func findOperation(operations []*cellindexv1.Operation, id string) *cellindexv1.
 }
 
 // StartOperation implements cellindexv1.AdminServiceServer.
-func (c *Controller) StartOperation(ctx context.Context, request *cellindexv1.StartOperationRequest) (*cellindexv1.Operation, error) {
+func (c *Controller) StartOperation(
+	ctx context.Context, request *cellindexv1.StartOperationRequest,
+) (*cellindexv1.Operation, error) {
 	if request.Id == "" || len(request.Id) > maxOperationIDLength {
-		return nil, grpcstatus.Errorf(codes.InvalidArgument, "id has %d bytes, expected 1 to %d", len(request.Id), maxOperationIDLength)
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "id has %d bytes, expected 1 to %d",
+			len(request.Id), maxOperationIDLength)
 	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Operation, error) {
 		if operation := findOperation(l.state.Operations, request.Id); operation != nil {
 			return operation, checkRepetition(l.routingMap, operation, request)
 		}
-		operation := &cellindexv1.Operation{Id: request.Id, Kind: request.Kind, State: cellindexv1.Operation_RUNNING, StartTime: timestamppb.Now()}
+		operation := &cellindexv1.Operation{
+			Id:        request.Id,
+			Kind:      request.Kind,
+			State:     cellindexv1.Operation_RUNNING,
+			StartTime: timestamppb.Now(),
+		}
 		if request.DryRun {
 			operation.State = cellindexv1.Operation_PLANNED
 		}
@@ -92,7 +100,9 @@ func addOperation(state *peerpb.ControlState, operation *cellindexv1.Operation) 
 }
 
 // ListOperations implements cellindexv1.AdminServiceServer.
-func (c *Controller) ListOperations(context.Context, *cellindexv1.ListOperationsRequest) (*cellindexv1.ListOperationsResponse, error) {
+func (c *Controller) ListOperations(
+	context.Context, *cellindexv1.ListOperationsRequest,
+) (*cellindexv1.ListOperationsResponse, error) {
 	published, err := c.loadSnapshot()
 	return published.operations, err
 }
@@ -107,7 +117,10 @@ func (c *Controller) loadSnapshot() (snapshot, error) {
 
 // describeOperations adds the observed progress to the stored operations.
 func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
-	response := &cellindexv1.ListOperationsResponse{Automation: describeAutomation(l.state), PendingRepairCount: uint32(l.replacer.pendingRepairCount)}
+	response := &cellindexv1.ListOperationsResponse{
+		Automation:         describeAutomation(l.state),
+		PendingRepairCount: uint32(l.replacer.pendingRepairCount),
+	}
 	response.Moves, response.Repairs = l.state.Moves, l.replacer.repairs.copyRepairs()
 	for _, stored := range l.state.Operations {
 		operation := stored.CloneVT()
@@ -122,7 +135,9 @@ func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
 			operation.Obstacles = []string{"automation is paused"}
 		}
 		for _, subject := range slices.Concat(operation.Nodes, operation.Cells) {
-			operation.Obstacles = slices.Concat(operation.Obstacles, l.replacer.blockReasons[subject], l.resizer.blockReasons[subject])
+			operation.Obstacles = slices.Concat(
+				operation.Obstacles, l.replacer.blockReasons[subject], l.resizer.blockReasons[subject],
+			)
 		}
 		operation.Obstacles = operation.Obstacles[:min(len(operation.Obstacles), maxBlockReasonCount)]
 	}

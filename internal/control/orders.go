@@ -39,10 +39,7 @@ func (r *region) sendOrders(ctx context.Context, orders []order) error {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 			defer cancel()
-			_, err := peer.CallLeader(
-				ctx,
-				r.caller,
-				r.findTarget(next.cell),
+			_, err := peer.CallLeader(ctx, r.caller, r.findTarget(next.cell),
 				func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.CellDescriptor, error) {
 					return peerpb.NewNodeServiceClient(connection).ChangeCell(ctx, request)
 				},

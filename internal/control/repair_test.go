@@ -24,7 +24,11 @@ func (r *testRegion) measureRepair(nodes ...string) (peaks copyPeaks) {
 			destination := cell.FindMember(cell.Replacement.NewReplicaId).Node
 			sendCounts[cell.Leader]++
 			receiveCounts[destination]++
-			peaks = copyPeaks{max(peaks.inRegion, i+1), max(peaks.fromNode, sendCounts[cell.Leader]), max(peaks.toNode, receiveCounts[destination])}
+			peaks = copyPeaks{
+				max(peaks.inRegion, i+1),
+				max(peaks.fromNode, sendCounts[cell.Leader]),
+				max(peaks.toNode, receiveCounts[destination]),
+			}
 		}
 		return r.countReplicas(nodes...) == 0
 	})
@@ -41,13 +45,17 @@ func TestRepairOfRackStaysWithinLimits(t *testing.T) {
 }
 
 func TestMassFailureSlowsRepair(t *testing.T) {
-	runInRegion(t, topology{nodeCount: 18, rackCount: 6, cellCount: 12, replicaCount: 5}, func(t *testing.T, r *testRegion) {
-		r.StopNodes(r.ListNodeNames("rack-4", "rack-5")...)
-		r.waitUntil("repair starts", func() bool { return r.Statistics().CopyCount > 0 })
-		time.Sleep(testCopyDuration / 2)
-		require.Equal(t, massFailureCopyLimit, r.Statistics().CopyCount)
-		r.waitUntil("repair continues", func() bool { return r.Statistics().CopyCount > 3*massFailureCopyLimit })
-	})
+	runInRegion(
+		t,
+		topology{nodeCount: 18, rackCount: 6, cellCount: 12, replicaCount: 5},
+		func(t *testing.T, r *testRegion) {
+			r.StopNodes(r.ListNodeNames("rack-4", "rack-5")...)
+			r.waitUntil("repair starts", func() bool { return r.Statistics().CopyCount > 0 })
+			time.Sleep(testCopyDuration / 2)
+			require.Equal(t, massFailureCopyLimit, r.Statistics().CopyCount)
+			r.waitUntil("repair continues", func() bool { return r.Statistics().CopyCount > 3*massFailureCopyLimit })
+		},
+	)
 }
 
 func TestStoppedEmptyNodesAreNoMassFailure(t *testing.T) {
@@ -60,23 +68,27 @@ func TestStoppedEmptyNodesAreNoMassFailure(t *testing.T) {
 }
 
 func TestRepairStartsWithCellsAtMostRisk(t *testing.T) {
-	runInRegion(t, topology{nodeCount: 10, rackCount: 10, cellCount: 16, replicaCount: 5}, func(t *testing.T, r *testRegion) {
-		failed := []string{"node-09", "node-10"}
-		r.StopNodes(failed...)
-		r.waitUntil("repair starts", func() bool { return r.Statistics().CopyCount > 0 })
-		time.Sleep(time.Millisecond)
-		startedCounts, waitingCounts := map[int]int{}, map[int]int{}
-		for _, cell := range r.ListCells()[1:] {
-			if healthyCount := len(subtract(listVoterNodes(cell), failed)); hasLearner(cell) {
-				startedCounts[healthyCount]++
-			} else {
-				waitingCounts[healthyCount]++
+	runInRegion(
+		t,
+		topology{nodeCount: 10, rackCount: 10, cellCount: 16, replicaCount: 5},
+		func(t *testing.T, r *testRegion) {
+			failed := []string{"node-09", "node-10"}
+			r.StopNodes(failed...)
+			r.waitUntil("repair starts", func() bool { return r.Statistics().CopyCount > 0 })
+			time.Sleep(time.Millisecond)
+			startedCounts, waitingCounts := map[int]int{}, map[int]int{}
+			for _, cell := range r.ListCells()[1:] {
+				if healthyCount := len(subtract(listVoterNodes(cell), failed)); hasLearner(cell) {
+					startedCounts[healthyCount]++
+				} else {
+					waitingCounts[healthyCount]++
+				}
 			}
-		}
-		require.Positive(t, startedCounts[3])
-		require.Zero(t, waitingCounts[3])
-		require.Positive(t, waitingCounts[4])
-	})
+			require.Positive(t, startedCounts[3])
+			require.Zero(t, waitingCounts[3])
+			require.Positive(t, waitingCounts[4])
+		},
+	)
 }
 
 func TestNodeThatOnlyTheControlCellCannotReachIsNotRepaired(t *testing.T) {

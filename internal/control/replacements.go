@@ -52,7 +52,12 @@ type replacementRound struct {
 // replaceReplicas starts the replacements that repairs and drains need. When
 // none can proceed, it moves replicas off overloaded nodes, and evens out the rest.
 func (r *replacer) replaceReplicas(ctx context.Context) error {
-	round := &replacementRound{region: r.region, reserved: r.listReservations(), planner: r.newPlanner(), budget: r.newCopyBudget()}
+	round := &replacementRound{
+		region:   r.region,
+		reserved: r.listReservations(),
+		planner:  r.newPlanner(),
+		budget:   r.newCopyBudget(),
+	}
 	pending := r.listPendingReplacements(round.reserved)
 	r.repairs.recordPending(pending, r.findCell)
 	r.blockReasons, r.pendingRepairCount = blockReasons{}, 0
@@ -211,7 +216,8 @@ func (r *replacementRound) startMove(move placement.ReplicaMove) {
 
 func (r *replacementRound) addOrder(next pendingReplacement, destination string) {
 	target, _ := r.routingMap.Node(destination)
-	r.Logger.Info("replacing a replica", "cell", next.cell.ID, "source", next.old.GetNode(), "destination", destination, "repair", next.isRepair())
+	r.Logger.Info("replacing a replica",
+		"cell", next.cell.ID, "source", next.old.GetNode(), "destination", destination, "repair", next.isRepair())
 	r.budget.charge(next.cell, destination)
 	r.orders = append(r.orders, newReplaceOrder(next.cell, next.old.GetId(), target))
 }

@@ -109,11 +109,7 @@ func pushMap(ctx context.Context, config Config, routingMap *routing.Map, report
 			outdated = append(outdated, node)
 		}
 	}
-	peer.CallAll(
-		ctx,
-		config.Pool,
-		outdated,
-		orderTimeout,
+	peer.CallAll(ctx, config.Pool, outdated, orderTimeout,
 		func(ctx context.Context, node routing.Node, conn *grpc.ClientConn) (*peerpb.PushRoutingMapResponse, error) {
 			return peerpb.NewNodeServiceClient(conn).PushRoutingMap(ctx, config.Maps.UpdateFor(getVersion(node)))
 		},

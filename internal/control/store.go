@@ -100,9 +100,8 @@ func (s *store) load(ctx context.Context) error {
 	return s.log.Execute(ctx, func(transaction kv.Transaction) (err error) {
 		s.state = &peerpb.ControlState{}
 		base := &cellindexv1.RoutingMap{}
-		if err := errors.Join(
-			readRecord(transaction, stateKey, s.state), readRecord(transaction, baseMapKey, base),
-		); err != nil {
+		err = errors.Join(readRecord(transaction, stateKey, s.state), readRecord(transaction, baseMapKey, base))
+		if err != nil {
 			return err
 		}
 		if s.routingMap, err = routing.ParseMap(base); err != nil {

@@ -57,12 +57,10 @@ func newRegion(t *testing.T) *region {
 	r := &region{t: t, directory: t.TempDir(), authority: authority, machines: map[string]*machine{}}
 	r.Fleet = controltest.NewFleet(controltest.Config{
 		Listen: func(name string) (*transport.Server, error) {
-			return transport.Listen(
-				transport.ServerConfig{
-					Address: r.machines[name].Address,
-					TLS:     r.machines[name].credentials.ServerConfig("h2"),
-				},
-			)
+			return transport.Listen(transport.ServerConfig{
+				Address: r.machines[name].Address,
+				TLS:     r.machines[name].credentials.ServerConfig("h2"),
+			})
 		},
 		CopyDuration: copyDuration, ReplicaBytes: 10 << 30, DiskBytes: 1 << 40,
 	})
@@ -128,26 +126,15 @@ func (r *region) addDataNodes(count int) (names []string) {
 
 func (r *region) startControlNode(node *machine) {
 	command := exec.Command(
-		devtest.GetBinary(r.t),
-		"node",
-		"start",
-		"--control-only",
-		"--name",
-		node.Name,
-		"--rack",
-		node.Rack,
-		"--listen",
-		node.Address,
-		"--http-listen",
-		"127.0.0.1:0",
-		"--data-dir",
-		filepath.Join(r.directory, node.Name),
-		"--certs-dir",
-		r.getCertsDirectory(node.Name),
-		"--cache-size",
-		"64MiB",
-		"--log-level",
-		"warn",
+		devtest.GetBinary(r.t), "node", "start", "--control-only",
+		"--name", node.Name,
+		"--rack", node.Rack,
+		"--listen", node.Address,
+		"--http-listen", "127.0.0.1:0",
+		"--data-dir", filepath.Join(r.directory, node.Name),
+		"--certs-dir", r.getCertsDirectory(node.Name),
+		"--cache-size", "64MiB",
+		"--log-level", "warn",
 	)
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1"), r.t.Output()
 	require.NoError(r.t, command.Start())
@@ -190,12 +177,8 @@ func (r *region) fetchReport(node *machine) *peerpb.NodeReport {
 	require.NoError(r.t, err)
 	var report *peerpb.NodeReport
 	r.waitUntil(node.Name+" answers", func() bool {
-		report, err = peerpb.NewNodeServiceClient(
-			connection,
-		).GetNodeReport(
-			r.t.Context(),
-			&peerpb.GetNodeReportRequest{},
-		)
+		service := peerpb.NewNodeServiceClient(connection)
+		report, err = service.GetNodeReport(r.t.Context(), &peerpb.GetNodeReportRequest{})
 		return err == nil
 	})
 	return report
@@ -241,19 +224,13 @@ func (r *region) sendHeartbeats(ctx context.Context, regionID string, node *mach
 			RoutingMapVersion: knownVersion.Proto(),
 		}
 		roundContext, cancel := context.WithTimeout(ctx, time.Second)
-		response, _ := peerpb.NewGossipServiceClient(
-			connection,
-		).Exchange(
-			roundContext,
-			&peerpb.GossipRequest{Sender: sender, Recipient: recipient.Name, Claim: claim},
-		)
+		service := peerpb.NewGossipServiceClient(connection)
+		request := &peerpb.GossipRequest{Sender: sender, Recipient: recipient.Name, Claim: claim}
+		response, _ := service.Exchange(roundContext, request)
 		if routing.ParseVersion(response.GetRecipient().GetRoutingMapVersion()).Compare(knownVersion) > 0 {
-			_, _ = cellindexv1.NewRoutingServiceClient(
-				connection,
-			).GetRoutingMap(
-				roundContext,
-				&cellindexv1.GetRoutingMapRequest{KnownVersion: knownVersion.Proto()},
-			)
+			service := cellindexv1.NewRoutingServiceClient(connection)
+			request := &cellindexv1.GetRoutingMapRequest{KnownVersion: knownVersion.Proto()}
+			_, _ = service.GetRoutingMap(roundContext, request)
 		}
 		concurrent.Sleep(roundContext, time.Second)
 		cancel()

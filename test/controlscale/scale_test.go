@@ -178,10 +178,7 @@ func (r *region) registerConcurrently(nodes []string) {
 			Node:  &cellindexv1.RoutingNode{Name: name, Rack: r.machines[name].Rack, Address: r.machines[name].Address},
 		}
 		calls.Go(func() error {
-			_, err := peer.CallLeader(
-				ctx,
-				peer.NewCaller(r.pool),
-				target,
+			_, err := peer.CallLeader(ctx, peer.NewCaller(r.pool), target,
 				func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.RegisterNodeResponse, error) {
 					return peerpb.NewControlServiceClient(connection).RegisterNode(ctx, request)
 				},

@@ -84,13 +84,9 @@ func (s *Service) contactNodes(ctx context.Context, addresses []string) ([]initi
 		if node.connection, err = s.Pool.Get(addresses[i]); err != nil {
 			return err
 		}
-		if node.report, err = peerpb.NewNodeServiceClient(
-			node.connection,
-		).GetNodeReport(
-			ctx,
-			&peerpb.GetNodeReportRequest{},
-			grpc.WaitForReady(true),
-		); err != nil {
+		service := peerpb.NewNodeServiceClient(node.connection)
+		node.report, err = service.GetNodeReport(ctx, &peerpb.GetNodeReportRequest{}, grpc.WaitForReady(true))
+		if err != nil {
 			return fmt.Errorf("no node answers at %s: %s", addresses[i], status.Convert(err).Message())
 		}
 		return nil

@@ -144,9 +144,8 @@ func newInitialEffects(
 		request.GarbageGracePeriodNanoseconds,
 	)
 	for route := range routingMap.Routes() {
-		if effectsByCell[route.Cell], err = cell.InitialEffects(
-			route.Cell, garbageGracePeriod, route.Span,
-		); err != nil {
+		effectsByCell[route.Cell], err = cell.InitialEffects(route.Cell, garbageGracePeriod, route.Span)
+		if err != nil {
 			return nil, err
 		}
 	}
