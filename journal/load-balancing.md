@@ -32,7 +32,7 @@ times weaker than its leader. The price: a hot bucket is isolated only after its
 ## Simulation
 
 `go test -v ./internal/control -run 'Leaders|Hot|Intermittent'` runs the real leader against simulated machines, whose true
-costs differ from its estimates and whose reports have 10% noise. Single runs, in simulated time:
+costs differ from its estimates and whose reports have 10% noise. Single runs at fb62efd, in simulated time:
 
 | Case | Highest CPU demand | Actions | Actions in the last 3 minutes |
 |---|---|---|---|
