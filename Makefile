@@ -25,7 +25,7 @@ TEST_BINARY := $(CURDIR)/bin/test/cellindex
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
 .PHONY: bench-etcd build build-test-binary check-alerts dist dist-files generate install-s3-server lint tidy
-.PHONY: test test-long test-mutation test-s3gateway test-simulation test-synctest test-unit
+.PHONY: test test-long test-mutation test-processes test-s3gateway test-simulation test-synctest test-unit
 
 build:
 	go build -o bin/cellindex ./cmd/cellindex
@@ -34,8 +34,12 @@ build:
 build-test-binary:
 	go build -o $(TEST_BINARY) ./cmd/cellindex
 
-# The tests on real processes come last, so that "make --jobs" adds no load to them.
-test: test-synctest test-simulation test-unit build-test-binary
+# The tests on real processes come last, so that the others add no load to them.
+test:
+	$(MAKE) --jobs=$(shell expr 1 + $(CORE_COUNT) / 8) test-synctest test-simulation test-unit
+	$(MAKE) test-processes
+
+test-processes: build-test-binary
 	DEVTEST_BINARY=$(TEST_BINARY) go test $(TEST_FLAGS) -race -timeout 30m $(PROCESS_PACKAGES)
 
 test-unit:
