@@ -3,117 +3,108 @@ package replica
 import (
 	"context"
 	"fmt"
-	"time"
 
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
 // NoControlEpoch is the control epoch of an order that the cell gives itself,
 // such as a rebuild. It is never stale.
 const NoControlEpoch uint64 = 0
 
-// Bounds of the interval at which administrative calls poll the leader's state.
-// Polling keeps their bookkeeping off the request path.
-const (
-	minPollInterval = time.Millisecond
-	maxPollInterval = 50 * time.Millisecond
-)
-
 // FenceControlEpoch makes the cell refuse orders with a lower control epoch.
 // Every accepted order has that effect too.
 func (r *Replica) FenceControlEpoch(ctx context.Context, controlEpoch uint64) error {
-	_, err := r.changeDescriptor(ctx, controlEpoch, func(*leadership, *peerpb.CellDescriptor) error { return nil })
+	return r.executeOrder(ctx, controlEpoch, func(*leadership, *peerpb.CellDescriptor) error { return nil })
+}
+
+// ReplaceMember starts to replace the member oldReplicaID by a new replica at
+// the node, rack and address of target, and returns once the descriptor lists
+// that replica as a learner. The caller's node creates it empty. Whichever
+// replica leads then completes the replacement: see reconcileDescriptor.
+//
+// With the old member's own node as target, the call rebuilds a replica in
+// place. If the old member is a learner, the new one takes over its purpose.
+// With oldReplicaID 0 the cell gains a voter, as it must after Recover.
+// Repeating a call has no effect.
+func (r *Replica) ReplaceMember(
+	ctx context.Context,
+	controlEpoch, oldReplicaID uint64,
+	target *peerpb.Member,
+) (*peerpb.CellDescriptor, error) {
+	if target.GetNode() == "" || target.GetAddress() == "" {
+		return nil, fmt.Errorf("%w: target has node %q and address %q, expected both",
+			ErrRefused, target.GetNode(), target.GetAddress())
+	}
+	return r.descriptors.commitEdit(ctx, controlEpoch, newReplacementEdit(oldReplicaID, target))
+}
+
+// CancelReplacement removes the learner of the replacement in progress, if any.
+// Once that replica votes, it fails with ErrChangeInProgress.
+func (r *Replica) CancelReplacement(ctx context.Context, controlEpoch uint64) error {
+	return r.executeOrder(ctx, controlEpoch, func(_ *leadership, descriptor *peerpb.CellDescriptor) error {
+		if descriptor.Replacement == nil {
+			return nil
+		}
+		return membership.CancelReplacement(descriptor)
+	})
+}
+
+// GrantPermit records that the permit's nodes may be stopped. It fails with
+// ErrRefused unless a majority of voters is on nodes without any permit and
+// syncs a log entry now. A permit replaces one with the same operation ID.
+func (r *Replica) GrantPermit(ctx context.Context, controlEpoch uint64, permit *peerpb.Permit) error {
+	return r.executeOrder(ctx, controlEpoch, newPermitEdit(ctx, permit))
+}
+
+// ReleasePermit removes the permit of operationID, if there is one.
+func (r *Replica) ReleasePermit(ctx context.Context, controlEpoch uint64, operationID string) error {
+	return r.executeOrder(ctx, controlEpoch, func(_ *leadership, descriptor *peerpb.CellDescriptor) error {
+		membership.RemovePermit(descriptor, operationID)
+		return nil
+	})
+}
+
+// RaiseProtocol commits the highest protocol version that the nodes of all members
+// understand. It returns at once, on any replica, if the cell has that version.
+func (r *Replica) RaiseProtocol(ctx context.Context, getNodeVersion func(node string) uint32) error {
+	if current := r.Descriptor(); current.SupportsProtocol(current.FindCommonProtocol(getNodeVersion)) {
+		return nil
+	}
+	return r.executeOrder(ctx, NoControlEpoch, func(_ *leadership, descriptor *peerpb.CellDescriptor) error {
+		descriptor.ProtocolVersion = max(descriptor.ProtocolVersion, descriptor.FindCommonProtocol(getNodeVersion))
+		return nil
+	})
+}
+
+func (r *Replica) executeOrder(ctx context.Context, controlEpoch uint64, edit descriptorEdit) error {
+	_, err := r.descriptors.commitEdit(ctx, controlEpoch, edit)
 	return err
 }
 
-// descriptorEdit modifies a copy of the current descriptor, or refuses to.
-type descriptorEdit func(lead *leadership, descriptor *peerpb.CellDescriptor) error
+// TransferLeadership makes the voter replicaID the leader, or the most suitable
+// voter if replicaID is 0. It returns nil once this replica no longer leads.
+// Commands wait during the attempt, which ends after about an election timeout.
+func (r *Replica) TransferLeadership(ctx context.Context, replicaID uint64) error {
+	lead, err := r.role.waitForServing(ctx)
+	if err != nil || replicaID == r.local.id {
+		return err
+	}
+	return r.handover.transferLeadership(ctx, lead, replicaID)
+}
 
-// changeDescriptor replicates the result of edit and returns it. No other change
-// commits between the start of edit and this one.
-func (r *Replica) changeDescriptor(ctx context.Context, controlEpoch uint64, edit descriptorEdit) (*peerpb.CellDescriptor, error) {
-	lead, err := r.waitForServing(ctx)
+// AdoptTerm makes the replica a follower in term, unless it has reached that term.
+func (r *Replica) AdoptTerm(term uint64) {
+	r.executor.update(func() { r.raft.adoptTerm(term) })
+}
+
+// CompareDigests has every member scan its store as of one log index and verify its
+// files, and returns their digests. Call it on the leader. A member that finds
+// corruption fails.
+func (r *Replica) CompareDigests(ctx context.Context) (*peerpb.DigestReport, error) {
+	lead, err := r.role.waitForServing(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := lead.descriptorSlot.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	release := func() { lead.descriptorSlot.Release(1) }
-
-	current := r.Descriptor()
-	next := current.CloneVT()
-	next.ControlEpoch = max(current.ControlEpoch, controlEpoch)
-	if controlEpoch != NoControlEpoch && controlEpoch < current.ControlEpoch {
-		err = fmt.Errorf("%w: order has epoch %d, expected at least %d", ErrStaleControlEpoch, controlEpoch, current.ControlEpoch)
-	} else {
-		err = edit(lead, next)
-	}
-	if err != nil {
-		release()
-		return nil, err
-	}
-	if next.EqualVT(current) {
-		release()
-		return current, r.ConfirmLeadership(ctx)
-	}
-	next.Version++
-	// The slot stays taken until the entry completes, even if ctx ends earlier.
-	entry := &peerpb.SystemEntry{Action: &peerpb.SystemEntry_Cell{Cell: next}}
-	if _, err := r.commitSystemEntry(ctx, lead, entry, release); err != nil {
-		return nil, err
-	}
-	return next, nil
-}
-
-// commitSystemEntry returns the index of entry once it is applied. It calls
-// onComplete, if not nil, when the entry is applied or the leadership has ended.
-func (r *Replica) commitSystemEntry(ctx context.Context, lead *leadership, entry *peerpb.SystemEntry, onComplete func()) (uint64, error) {
-	command := &functionCommand{result: make(chan error, 1), onComplete: onComplete}
-	proposal := &proposal{system: entry, commands: []Command{command}}
-	if !r.updateLeadership(lead, func() { lead.evaluated = append(lead.evaluated, proposal) }) {
-		command.Complete(r.newNotLeaderError())
-	}
-	if err := command.wait(ctx); err != nil {
-		return 0, err
-	}
-	return proposal.index, nil
-}
-
-// updateLeadership is like update, but skips event and returns false if lead has ended.
-func (r *Replica) updateLeadership(lead *leadership, event func()) (current bool) {
-	r.update(func() {
-		if current = r.leading == lead; current {
-			event()
-		}
-	})
-	return current
-}
-
-// waitForServing returns the current leadership once it has applied all earlier terms.
-func (r *Replica) waitForServing(ctx context.Context) (*leadership, error) {
-	r.mu.Lock()
-	lead := r.leading
-	r.mu.Unlock()
-	if lead == nil {
-		return nil, r.newNotLeaderError()
-	}
-	return lead, r.waitUntil(ctx, lead, func() bool { return lead.serving })
-}
-
-// waitUntil polls condition under the mutex. It fails if lead or ctx ends first.
-func (r *Replica) waitUntil(ctx context.Context, lead *leadership, condition func() bool) error {
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
-		satisfied := false
-		if !r.updateLeadership(lead, func() { satisfied = condition() }) {
-			return r.newNotLeaderError()
-		}
-		if satisfied {
-			return nil
-		}
-		if !concurrent.Sleep(ctx, interval) {
-			return ctx.Err()
-		}
-	}
+	return r.scrubber.compareDigests(ctx, lead)
 }

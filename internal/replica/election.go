@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
@@ -32,6 +31,13 @@ const (
 // as soon as the connection closes, and voters campaign in descriptor order.
 // A wrong guess is harmless: a pre-vote fails while a majority has a leader.
 type election struct {
+	local *localState
+	raft  *raftNode
+	log   *logView
+	lease *lease
+	// isWritingLog and isStalled describe the replica's disk.
+	isWritingLog, isStalled func() bool
+
 	// timer fires at deadline. It has no effect while a leader is known.
 	timer    *time.Timer
 	deadline time.Time
@@ -46,132 +52,153 @@ type election struct {
 	takeoverTick uint64
 }
 
-// ReportDisconnected tells the replica that the connection to address has
-// closed. If the leader was there, an election starts without a timeout.
-func (r *Replica) ReportDisconnected(address string) {
-	r.update(func() {
-		for _, member := range r.Descriptor().Members {
-			id := member.ReplicaId
-			switch {
-			case id == r.id || r.getAddressLocked(id) != address:
-			case r.leading != nil:
-				r.leading.peers.byID[id].connected = false
-				r.raft.ReportUnreachable(id)
-			case id == r.softState.Lead:
-				r.forgetLeaderLocked()
-			}
-		}
-	})
+func (e *election) recordLeaderMessage() { e.silentTicks = 0 }
+
+// recordTick drops a leader that has been silent for electionTicks.
+func (e *election) recordTick() {
+	e.silentTicks++
+	if e.silentTicks >= electionTicks {
+		e.raft.dropLeader()
+	}
 }
 
-func (r *Replica) forgetLeaderLocked() {
-	_ = r.raft.ForgetLeader() // It cannot fail on a follower.
-}
-
-func (r *Replica) observeLeaderLocked(previousLeader uint64) {
-	if r.softState.Lead == raft.None {
-		r.election.lostLeader = previousLeader
-		r.scheduleCampaignLocked(minCampaignDelay)
+func (e *election) observeLeaderChange(previousLeader uint64) {
+	if !e.raft.hasLeader() {
+		e.lostLeader = previousLeader
+		e.scheduleCampaign(minCampaignDelay)
 		return
 	}
-	r.counters.LeaderChanges++
-	r.election.timer.Stop()
-	r.election.silentTicks, r.election.campaignCount, r.election.voteCount = 0, 0, 0
+	e.local.counters.LeaderChanges++
+	e.timer.Stop()
+	e.silentTicks, e.campaignCount, e.voteCount = 0, 0, 0
 }
 
-// scheduleFirstCampaignLocked lets the previous leader win after a restart of the
+// scheduleFirstCampaign lets the previous leader win after a restart of the
 // whole cell. Leaders were spread by load, and otherwise one node would win most
 // of its cells' elections, just when its caches are cold.
-func (r *Replica) scheduleFirstCampaignLocked() {
-	if vote := r.hardState.GetVote(); vote == r.id || vote == raft.None {
-		r.scheduleCampaignLocked(minCampaignDelay)
+func (e *election) scheduleFirstCampaign() {
+	if vote := e.raft.hardState.GetVote(); vote == e.local.id || vote == raft.None {
+		e.scheduleCampaign(minCampaignDelay)
 	} else {
-		r.scheduleCampaignLocked(previousLeaderTimeout)
+		e.scheduleCampaign(previousLeaderTimeout)
 	}
 }
 
-// scheduleCampaignLocked sets the next campaign to this replica's turn after delay.
-func (r *Replica) scheduleCampaignLocked(delay time.Duration) {
-	for _, member := range r.Descriptor().Members {
-		if !member.IsVoter() || member.ReplicaId == r.election.lostLeader {
+// scheduleCampaign sets the next campaign to this replica's turn after delay.
+func (e *election) scheduleCampaign(delay time.Duration) {
+	for _, member := range e.local.descriptor.Load().Members {
+		if !member.IsVoter() || member.ReplicaId == e.lostLeader {
 			continue
 		}
-		if member.ReplicaId == r.id {
+		if member.ReplicaId == e.local.id {
 			break
 		}
 		delay += campaignStagger
 	}
-	r.election.deadline = time.Now().Add(delay)
-	r.election.timer.Reset(delay)
+	e.deadline = time.Now().Add(delay)
+	e.timer.Reset(delay)
 }
 
-func (r *Replica) campaignLocked() {
-	if r.softState.Lead != raft.None {
+func (e *election) startCampaign() {
+	if e.raft.hasLeader() {
 		return
 	}
-	if remaining := r.lease.getRemainingPromise(); remaining > 0 {
-		r.scheduleCampaignLocked(remaining)
+	if remaining := e.lease.getRemainingPromise(); remaining > 0 {
+		e.scheduleCampaign(remaining)
 		return
 	}
-	r.scheduleCampaignLocked(campaignRetryDelay << min(r.election.campaignCount, maxCampaignBackoff))
+	e.scheduleCampaign(campaignRetryDelay << min(e.campaignCount, maxCampaignBackoff))
 	// A log write in progress may be a vote, whose election a campaign would disturb.
-	if r.Descriptor().FindMember(r.id).IsVoter() && !r.writer.busy && !r.isStalledLocked() {
-		r.election.campaignCount++
-		_ = r.raft.Campaign() // It only ever returns nil.
+	if e.local.descriptor.Load().FindMember(e.local.id).IsVoter() && !e.isWritingLog() && !e.isStalled() {
+		e.campaignCount++
+		_ = e.raft.Campaign() // It only ever returns nil.
 	}
 }
 
-// takeOverLocked follows the order of a leader that transfers its leadership.
+func (e *election) receiveTakeover(order *peerpb.RaftMessage) {
+	e.takeover, e.takeoverTick = order, e.local.tickCount
+	e.attemptTakeover()
+}
+
+// attemptTakeover follows the order of a leader that transfers its leadership.
 // Raft ignores that order while a committed system entry is unapplied, so it is
 // repeated after each apply, until the term changes or the leader gives up.
-func (r *Replica) takeOverLocked() {
-	e := &r.election
-	if e.takeover == nil || e.takeover.Term < r.hardState.GetTerm() || r.tickCount-e.takeoverTick >= electionTicks {
+func (e *election) attemptTakeover() {
+	if e.takeover == nil || e.takeover.Term < e.raft.term() || e.local.ticksSince(e.takeoverTick) >= electionTicks {
 		e.takeover = nil
 		return
 	}
-	r.stepPeerMessageLocked(e.takeover)
+	e.raft.stepPeerMessage(e.takeover)
 }
 
-// awaitElectionResultLocked gives the candidate that received this replica's
+// awaitResult gives the candidate that received this replica's
 // vote, possibly the replica itself, time to win.
-func (r *Replica) awaitElectionResultLocked() {
-	if r.softState.Lead == raft.None {
-		r.scheduleCampaignLocked(electionTimeout << min(r.election.voteCount, maxVoteBackoff))
-		r.election.voteCount++
+func (e *election) awaitResult() {
+	if !e.raft.hasLeader() {
+		e.scheduleCampaign(electionTimeout << min(e.voteCount, maxVoteBackoff))
+		e.voteCount++
 	}
 }
 
-// yieldToPreCandidateLocked gives a replica that was granted a pre-vote time
+func (e *election) receiveVoteRequest(message *peerpb.RaftMessage) {
+	// A replica becomes a voter only after it has installed a snapshot. An empty
+	// one that is asked to vote has lost its disk, and with it its earlier votes.
+	if e.log.appliedIndex == 0 {
+		return
+	}
+	// A leader gives up its lease before it orders a successor to campaign.
+	if e.lease.getRemainingPromise() > 0 && string(message.Context) != transferContext {
+		return
+	}
+	if message.Type == peerpb.RaftMessage_VOTE {
+		e.observeVoteRequest(message)
+	}
+	e.raft.stepPeerMessage(message)
+}
+
+// observeVoteRequest shortens the wait after a split vote.
+func (e *election) observeVoteRequest(request *peerpb.RaftMessage) {
+	if e.raft.isCandidate() && request.Term == e.raft.term() {
+		e.scheduleCampaign(campaignStagger << min(e.voteCount, maxVoteBackoff))
+	}
+}
+
+func (e *election) receiveVoteResponse(response *peerpb.RaftMessage) {
+	// A pre-candidate that has since promised a lease must not vote for itself.
+	if response.Type == peerpb.RaftMessage_VOTE_RESPONSE || e.lease.getRemainingPromise() <= 0 {
+		e.raft.stepPeerMessage(response)
+		e.learnCommitFromVoter(response)
+	}
+}
+
+// preparePreVoteResponse yields after a grant, and adds the applied entry to a refusal.
+func (e *election) preparePreVoteResponse(response *peerpb.RaftMessage) {
+	if !response.Reject {
+		e.yieldToPreCandidate()
+	} else if term, err := e.log.Term(e.log.appliedIndex); err == nil {
+		response.Commit, response.LogTerm = e.log.appliedIndex, term
+	}
+}
+
+// yieldToPreCandidate gives a replica that was granted a pre-vote time
 // to ask for the vote.
-func (r *Replica) yieldToPreCandidateLocked() {
-	if time.Until(r.election.deadline) < campaignRetryDelay {
-		r.scheduleCampaignLocked(campaignRetryDelay)
+func (e *election) yieldToPreCandidate() {
+	if time.Until(e.deadline) < campaignRetryDelay {
+		e.scheduleCampaign(campaignRetryDelay)
 	}
 }
 
-// learnCommitFromVoterLocked commits the entry that a replica which refuses a
+// learnCommitFromVoter commits the entry that a replica which refuses a
 // pre-vote has applied, if the local log has it.
 //
 // A leader can die after telling only a demoted voter that the joint
 // configuration has ended. The others would then wait for a vote that it refuses
 // if its log is longer, and it would never campaign itself.
-func (r *Replica) learnCommitFromVoterLocked(response *peerpb.RaftMessage) {
-	term, err := r.log.Term(response.Commit)
+func (e *election) learnCommitFromVoter(response *peerpb.RaftMessage) {
+	term, err := e.log.Term(response.Commit)
 	// The view may not match raft's log while a write is in progress.
-	isInLog := err == nil && term == response.LogTerm && !r.writer.busy
-	if !isInLog || response.Commit <= r.hardState.GetCommit() || r.softState.Lead != raft.None || r.softState.RaftState == raft.StateCandidate {
-		return
-	}
-	// The library accepts a commit index only from a leader.
-	r.stepRaftLocked(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &response.From, Term: r.hardState.Term, Commit: &response.Commit})
-	r.forgetLeaderLocked()
-	r.drainReadyLocked()
-}
-
-// observeVoteRequestLocked shortens the wait after a split vote.
-func (r *Replica) observeVoteRequestLocked(request *peerpb.RaftMessage) {
-	if r.softState.RaftState == raft.StateCandidate && request.Term == r.hardState.GetTerm() {
-		r.scheduleCampaignLocked(campaignStagger << min(r.election.voteCount, maxVoteBackoff))
+	isInLog := err == nil && term == response.LogTerm && !e.isWritingLog()
+	if isInLog && response.Commit > e.raft.commitIndex() && !e.raft.hasLeader() && !e.raft.isCandidate() {
+		e.raft.commitWithoutLeader(response.From, response.Commit)
 	}
 }

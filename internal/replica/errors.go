@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
 // Errors of a single call.
@@ -15,11 +18,13 @@ var (
 	ErrOverloaded = errors.New("proposal queue is full")
 	// ErrRefused reports that a request would endanger the cell's majority or
 	// break a placement rule. Nothing was changed.
-	ErrRefused = errors.New("refused")
+	ErrRefused = membership.ErrRefused
 	// ErrChangeInProgress reports that another membership change must finish first.
-	ErrChangeInProgress = errors.New("membership change in progress")
+	ErrChangeInProgress = membership.ErrChangeInProgress
 	// ErrStaleControlEpoch reports an order from a superseded control cell.
 	ErrStaleControlEpoch = errors.New("stale control epoch")
+	// ErrTruncated reports that the log no longer holds a requested entry.
+	ErrTruncated = raft.ErrCompacted
 )
 
 // Causes that Replica.Err reports, besides storage errors.

@@ -22,7 +22,8 @@ type Inspection struct {
 func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspection Inspection, err error) {
 	// The view can include later entries. Effects are blind writes, so repeating them is harmless.
 	appliedIndex, appliedTerm := store.Applied()
-	if inspection.State, err = readKeyspaces(store, keyspaces); err != nil {
+	inspection.State, err = readKeyspaces(store, keyspaces)
+	if err != nil {
 		return inspection, err
 	}
 	if !containsEntry(log, appliedIndex, appliedTerm) {
@@ -30,7 +31,8 @@ func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspecti
 		return inspection, nil
 	}
 	inspection.LastIndex = log.LastIndex()
-	if inspection.LastTerm, err = log.Term(inspection.LastIndex); err != nil {
+	inspection.LastTerm, err = log.Term(inspection.LastIndex)
+	if err != nil {
 		return inspection, err
 	}
 	err = scanLog(log, appliedIndex+1, inspection.LastIndex, func(entries []*raftpb.Entry) error {
@@ -53,9 +55,6 @@ func ReadWithLog(log *raftlog.Log, store *storage.Store, keyspaces []byte, read 
 	}
 	return read(transaction)
 }
-
-// Files returns the log and the store of the replica's Config.
-func (r *Replica) Files() (*raftlog.Log, *storage.Store) { return r.config.Log, r.config.Store }
 
 func readKeyspaces(store *storage.Store, keyspaces []byte) (kv.Batch, error) {
 	view := store.NewView()

@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
@@ -22,18 +19,20 @@ const (
 
 // logView is the durable part of the log as the Raft library sees it. It
 // implements raft.Storage without I/O, because the library calls it under
-// Replica.mu, often on a goroutine that serves other cells too.
+// executor.mu, often on a goroutine that serves other cells too.
 //
 // A request for entries that are not cached returns none, which the library
 // treats like a size limit. The leader then reads them in the background.
 type logView struct {
-	log *raftlog.Log
+	// durable is safe for concurrent use.
+	durable *raftlog.Log
+
 	// The view holds the entries in [firstIndex, lastIndex]. firstIndex advances
 	// before the log is truncated, and lastIndex after the log is synced.
 	firstIndex, lastIndex uint64
 	lastTerm              uint64
 	// appliedIndex is the last entry that the store includes. It can exceed
-	// lastIndex: see queueUnsyncedCommitsLocked.
+	// lastIndex: see applyQueue.addUnsyncedCommits.
 	appliedIndex uint64
 	// cached is a suffix of those entries that includes all that raft considers
 	// unapplied.
@@ -68,7 +67,7 @@ func (v *logView) Term(index uint64) (uint64, error) {
 	if entries := sliceEntries(v.cached, index, index+1); len(entries) > 0 {
 		return entries[0].GetTerm(), nil
 	}
-	return v.log.Term(index)
+	return v.durable.Term(index)
 }
 
 func (v *logView) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -82,7 +81,8 @@ func (v *logView) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	v.missed = v.missed || len(entries) == 0
 	size := uint64(0)
 	for i, entry := range entries {
-		if size += uint64(len(entry.Data)); size > maxSize && i > 0 {
+		size += uint64(len(entry.Data))
+		if size > maxSize && i > 0 {
 			entries = entries[:i]
 			break
 		}
@@ -94,6 +94,16 @@ func (v *logView) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 // at a later index, which the library allows.
 func (v *logView) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(v.appliedIndex)}}, nil
+}
+
+// loadEntries initializes the view for a store that ends at the given entry.
+func (v *logView) loadEntries(appliedIndex, appliedTerm uint64) error {
+	v.reset(appliedIndex, appliedTerm)
+	v.firstIndex, v.appliedIndex = v.durable.FirstIndex(), appliedIndex
+	return scanLog(v.durable, appliedIndex+1, v.durable.LastIndex(), func(entries []*raftpb.Entry) error {
+		v.appendEntries(entries)
+		return nil
+	})
 }
 
 // appendEntries adds synced entries, which replace any at the same or a later index.
@@ -114,50 +124,23 @@ func (v *logView) reset(index, term uint64) {
 	v.cached, v.cachedSize = nil, 0
 }
 
+// hideEntries makes the entries up to lastHiddenIndex appear compacted.
+func (v *logView) hideEntries(lastHiddenIndex uint64) {
+	v.firstIndex = max(v.firstIndex, lastHiddenIndex+1)
+}
+
 // evictEntries shrinks the cache. Raft must know that the entries up to
 // appliedIndex are applied, because it reads later ones before it campaigns.
 func (v *logView) evictEntries(appliedIndex uint64) {
-	for (len(v.cached) > maxCachedEntryCount || v.cachedSize > maxCachedEntrySize) && v.cached[0].GetIndex() <= appliedIndex {
+	for v.exceedsCacheLimits() && v.cached[0].GetIndex() <= appliedIndex {
 		v.cachedSize -= len(v.cached[0].Data)
 		v.cached[0] = nil
 		v.cached = v.cached[1:]
 	}
 }
 
-// startCatchUpLocked reads the next entries that a lagging member needs, and has
-// raft send them. Their acknowledgement starts the next read.
-func (r *Replica) startCatchUpLocked(replicaID uint64, peer *peer) {
-	lead := r.leading
-	if lead == nil || peer.catchingUp {
-		return
-	}
-	var low uint64
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == replicaID && progress.State != tracker.StateSnapshot {
-			low = progress.Next
-		}
-	})
-	if low < r.log.firstIndex || low > r.log.lastIndex-uint64(len(r.log.cached)) {
-		return
-	}
-	// Only committed entries are read, because others could be replaced meanwhile.
-	high := min(r.hardState.GetCommit(), r.log.lastIndex) + 1
-	peer.catchingUp = true
-	r.startWorker(func() error {
-		entries, err := r.config.Log.Entries(low, high, maxAppendSize)
-		if err != nil && !errors.Is(err, raft.ErrCompacted) {
-			return fmt.Errorf("read log entries [%d, %d) for replica %d: %w", low, high, replicaID, err)
-		}
-		r.updateLeadership(lead, func() {
-			peer.catchingUp = false
-			r.tables.hideReleasedEntriesLocked(entries)
-			// A heartbeat response is the one event that makes raft resume a paused member.
-			r.log.loaded = entries
-			r.stepRaftLocked(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &replicaID, Term: new(lead.term)})
-			r.log.loaded = nil
-		})
-		return nil
-	})
+func (v *logView) exceedsCacheLimits() bool {
+	return len(v.cached) > maxCachedEntryCount || v.cachedSize > maxCachedEntrySize
 }
 
 // sliceEntries returns those of the consecutive entries that are in [low, high),

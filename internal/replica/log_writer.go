@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (
@@ -15,10 +13,21 @@ const (
 	truncationSize  = 1 << 20
 	// writeOverhead is what a write counts towards the backlog besides its entries.
 	writeOverhead = 512
+	// logStallTicks is how long a log write may take before the disk counts as stalled.
+	logStallTicks = 6
 )
 
-// logWriter is the queue of the goroutine that writes to the log.
+// logWriter makes raft's writes durable on a goroutine of its own.
 type logWriter struct {
+	executor  *executor
+	local     *localState
+	log       *logView
+	snapshots *snapshotReceiver
+	truncator *logTruncator
+	// deliverResponses and observeSync run under executor.mu.
+	deliverResponses func([]*raftpb.Message)
+	observeSync      func(time.Duration)
+
 	wake       chan struct{}
 	queue      []logWrite
 	queuedSize int
@@ -43,16 +52,21 @@ type logWrite struct {
 	responses []*raftpb.Message
 }
 
-func (r *Replica) queueWriteLocked(message *raftpb.Message, mustSync bool) {
-	w := &r.writer
-	write := logWrite{hardState: r.hardState, entries: message.Entries, mustSync: mustSync, responses: message.Responses}
+func (w *logWriter) isBusyLocked() bool { return w.busy }
+
+func (w *logWriter) isStalledLocked() bool {
+	return w.busy && w.local.ticksSince(w.startTick) >= logStallTicks
+}
+
+func (w *logWriter) queueWriteLocked(message *raftpb.Message, hardState *raftpb.HardState, mustSync bool) {
+	write := logWrite{hardState: hardState, entries: message.Entries, mustSync: mustSync, responses: message.Responses}
 	switch {
 	case message.Snapshot != nil:
-		write.snapshot = r.acceptSnapshotLocked()
+		write.snapshot = w.snapshots.acceptSnapshotLocked()
 		w.lastQueuedIndex = write.snapshot.header.Index
 	case !mustSync && !w.busy:
 		// A commit index need not be durable. The next write includes it.
-		r.deliverLocked(write.responses)
+		w.deliverResponses(write.responses)
 		return
 	}
 	if count := len(write.entries); count > 0 {
@@ -60,49 +74,48 @@ func (r *Replica) queueWriteLocked(message *raftpb.Message, mustSync bool) {
 	}
 	w.queue = append(w.queue, write)
 	w.queuedSize += writeOverhead + getPayloadSize(write.entries)
-	r.wakeLogWriterLocked()
+	w.wakeWorkerLocked()
 }
 
-func (r *Replica) wakeLogWriterLocked() {
-	if !r.writer.busy {
-		r.writer.busy, r.writer.startTick = true, r.tickCount
-		signal(r.writer.wake)
+func (w *logWriter) wakeWorkerLocked() {
+	if !w.busy {
+		w.busy, w.startTick = true, w.local.tickCount
+		sendSignal(w.wake)
 	}
 }
 
-func (r *Replica) scheduleTruncationLocked() {
-	if r.tickCount%truncationTicks == 0 || r.writer.writtenSize >= truncationSize {
-		r.writer.truncationDue, r.writer.writtenSize = true, 0
-		r.wakeLogWriterLocked()
+func (w *logWriter) scheduleTruncationLocked() {
+	if w.local.tickCount%truncationTicks == 0 || w.writtenSize >= truncationSize {
+		w.truncationDue, w.writtenSize = true, 0
+		w.wakeWorkerLocked()
 	}
 }
 
-// runLogWriter makes all queued writes durable with one sync, and repeats.
-func (r *Replica) runLogWriter() error {
-	w := &r.writer
+// runWorker makes all queued writes durable with one sync, and repeats.
+func (w *logWriter) runWorker() error {
 	var writes []logWrite
 	var syncDuration time.Duration
-	for r.waitForSignal(w.wake) {
+	for w.executor.waitForSignal(w.wake) {
 		for {
 			busy, truncationDue := false, false
-			r.update(func() {
-				r.finishWritesLocked(writes, syncDuration)
+			w.executor.update(func() {
+				w.finishWritesLocked(writes, syncDuration)
 				clear(writes)
 				writes, w.queue, w.queuedSize = w.queue, writes[:0], 0
 				truncationDue, w.truncationDue = w.truncationDue, false
 				busy = len(writes) > 0 || truncationDue
-				w.busy, w.startTick = busy, r.tickCount
+				w.busy, w.startTick = busy, w.local.tickCount
 			})
 			if !busy {
 				break
 			}
 			start := time.Now()
-			if err := r.persistWrites(writes); err != nil {
+			if err := w.persistWrites(writes); err != nil {
 				return fmt.Errorf("write log: %w", err)
 			}
 			syncDuration = time.Since(start)
 			if truncationDue {
-				if err := r.truncateLog(); err != nil {
+				if err := w.truncator.truncateLog(); err != nil {
 					return fmt.Errorf("truncate log: %w", err)
 				}
 			}
@@ -111,38 +124,33 @@ func (r *Replica) runLogWriter() error {
 	return nil
 }
 
-func (r *Replica) persistWrites(writes []logWrite) error {
+func (w *logWriter) persistWrites(writes []logWrite) error {
 	for _, write := range writes {
 		if write.snapshot != nil {
-			if err := r.persistSnapshot(write); err != nil {
+			if err := w.snapshots.persistSnapshot(write.snapshot, write.hardState); err != nil {
 				return err
 			}
 		}
 		if write.mustSync {
-			r.config.Log.Append(write.hardState, write.entries)
+			w.log.durable.Append(write.hardState, write.entries)
 		}
 	}
-	return r.config.Log.Sync()
+	return w.log.durable.Sync()
 }
 
-func (r *Replica) finishWritesLocked(writes []logWrite, duration time.Duration) {
+func (w *logWriter) finishWritesLocked(writes []logWrite, duration time.Duration) {
 	synced := false
 	for _, write := range writes {
 		if snapshot := write.snapshot; snapshot != nil {
-			r.log.reset(snapshot.header.Index, snapshot.header.LogTerm)
+			w.log.reset(snapshot.header.Index, snapshot.header.LogTerm)
 			close(snapshot.installed)
 		}
-		r.log.appendEntries(write.entries)
-		r.writer.writtenSize += getPayloadSize(write.entries)
-		r.deliverLocked(write.responses)
+		w.log.appendEntries(write.entries)
+		w.writtenSize += getPayloadSize(write.entries)
+		w.deliverResponses(write.responses)
 		synced = synced || write.mustSync
 	}
 	if synced {
-		r.speed.logSync.Add(duration)
-		r.counters.LogSyncs++
-		r.counters.LogSyncNanoseconds += uint64(duration)
-		if observe := r.config.Node.ObserveLogSync; observe != nil {
-			observe(routing.CellID(r.Descriptor().CellId), duration)
-		}
+		w.observeSync(duration)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/quorum"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
 // maxLagTicks is the age of the oldest commit that a healthy member may lack.
@@ -15,13 +16,61 @@ const maxLagTicks = 20
 
 // peerSet is a leader's record of the other members.
 type peerSet struct {
+	local *localState
+
 	// byID has an element for every member of the descriptor except the leader.
 	byID   map[uint64]*peer
 	voters quorum.JointConfig
 	// otherVoters holds the voters of byID, in any order.
 	otherVoters []*peer
+	// recentCommits holds the commit index at each of the last ticks.
+	recentCommits [maxLagTicks]uint64
 	// getValue is the argument of the findMajorityValue call in progress.
 	getValue func(*peer) uint64
+}
+
+func newPeerSet(local *localState, commitIndex uint64) peerSet {
+	peers := peerSet{local: local}
+	for i := range peers.recentCommits {
+		peers.recentCommits[i] = commitIndex
+	}
+	return peers
+}
+
+// trackMembers makes the peer set match the descriptor.
+func (s *peerSet) trackMembers() {
+	descriptor := s.local.descriptor.Load()
+	previous := s.byID
+	s.byID, s.voters, s.otherVoters = make(map[uint64]*peer), membership.NewQuorum(descriptor), nil
+	for _, member := range descriptor.Members {
+		switch id := member.ReplicaId; {
+		case previous[id] != nil:
+			s.byID[id] = previous[id]
+		case id != s.local.id:
+			s.byID[id] = &peer{id: id, lastResponseTick: s.local.tickCount}
+		}
+		if tracked := s.byID[member.ReplicaId]; tracked != nil && member.IsVoter() {
+			s.otherVoters = append(s.otherVoters, tracked)
+		}
+	}
+	for id, peer := range previous {
+		if s.byID[id] == nil && peer.cancelSnapshot != nil {
+			peer.cancelSnapshot()
+		}
+	}
+}
+
+func (s *peerSet) recordTick(commitIndex uint64) {
+	s.recentCommits[s.local.tickCount%maxLagTicks] = commitIndex
+}
+
+func (s *peerSet) isActive(peer *peer) bool {
+	return peer.connected && s.local.ticksSince(peer.lastResponseTick) <= electionTicks
+}
+
+func (s *peerSet) isHealthy(peer *peer) bool {
+	oldestRecentCommit := s.recentCommits[(s.local.tickCount+1)%maxLagTicks]
+	return s.isActive(peer) && !peer.stalled && peer.matchIndex >= oldestRecentCommit
 }
 
 // findMajorityValue returns the highest value that a majority has reached. The leader has reached any.
@@ -75,88 +124,18 @@ type peer struct {
 	digest      []byte
 }
 
-// estimateCallDelay returns the member's call delay, which slow_leader.go defines.
+// estimateCallDelay returns the member's call delay, which speed_monitor.go defines.
 func (p *peer) estimateCallDelay(now time.Time) time.Duration {
 	return p.localDelay + cmp.Or(p.probedRoundTrip, p.estimateRoundTrip(now))
 }
 
-// trackMembersLocked makes the peer set match the descriptor.
-func (r *Replica) trackMembersLocked() {
-	descriptor := r.Descriptor()
-	previous := r.leading.peers.byID
-	peers := peerSet{byID: make(map[uint64]*peer), voters: newQuorum(descriptor)}
-	for _, member := range descriptor.Members {
-		switch id := member.ReplicaId; {
-		case previous[id] != nil:
-			peers.byID[id] = previous[id]
-		case id != r.id:
-			peers.byID[id] = &peer{id: id, lastResponseTick: r.tickCount}
-		}
-		if tracked := peers.byID[member.ReplicaId]; tracked != nil && member.IsVoter() {
-			peers.otherVoters = append(peers.otherVoters, tracked)
-		}
+// recordProgress takes the response to an append or a heartbeat.
+func (p *peer) recordProgress(response *peerpb.RaftMessage) {
+	if response.Type == peerpb.RaftMessage_HEARTBEAT_RESPONSE {
+		p.stalled, p.declinesLeadership = response.Stalled, response.DeclinesLeadership
+		p.localDelay = time.Duration(response.LocalDelayNanoseconds)
+		p.probedRoundTrip = time.Duration(response.RoundTripNanoseconds)
+	} else if !response.Reject {
+		p.matchIndex = max(p.matchIndex, response.Index)
 	}
-	for id, peer := range previous {
-		if peers.byID[id] == nil && peer.cancelSnapshot != nil {
-			peer.cancelSnapshot()
-		}
-	}
-	r.leading.peers = peers
-	r.updateLeaseLocked()
-}
-
-// observeResponseLocked records a response. It returns the sender's record, or
-// nil unless this replica leads in the response's term and the sender is a member.
-func (r *Replica) observeResponseLocked(response *peerpb.RaftMessage) *peer {
-	if r.leading == nil || r.leading.term != response.Term {
-		return nil
-	}
-	peer := r.leading.peers.byID[response.From]
-	if peer == nil {
-		return nil
-	}
-	peer.connected = true
-	peer.lastResponseTick = r.tickCount
-	sendTime := peer.recordAnswer(response.ReadRound, time.Now())
-	if response.GrantsLease && !sendTime.IsZero() {
-		peer.promiseOffset = sendTime.Sub(r.leading.startTime)
-		r.updateLeaseLocked()
-	}
-	return peer
-}
-
-func (r *Replica) isActiveLocked(peer *peer) bool {
-	return peer.connected && r.tickCount-peer.lastResponseTick <= electionTicks
-}
-
-func (r *Replica) isHealthyLocked(peer *peer) bool {
-	oldestRecentCommit := r.leading.recentCommits[(r.tickCount+1)%maxLagTicks]
-	return r.isActiveLocked(peer) && !peer.stalled && peer.matchIndex >= oldestRecentCommit
-}
-
-// getReplicatedIndexLocked returns the last entry that no member needs from the log.
-func (r *Replica) getReplicatedIndexLocked() uint64 {
-	if r.leading == nil {
-		return r.following.replicatedIndex
-	}
-	index := r.log.appliedIndex
-	if r.leading.firstRetainedIndex > 0 {
-		index = min(index, r.leading.firstRetainedIndex-1)
-	}
-	for _, peer := range r.leading.peers.byID {
-		index = min(index, max(peer.matchIndex, peer.snapshotIndex))
-	}
-	return index
-}
-
-// getCatchUpIndexLocked is like getReplicatedIndexLocked, but considers only the
-// members that were sent a snapshot and still answer.
-func (r *Replica) getCatchUpIndexLocked() uint64 {
-	index := r.log.appliedIndex
-	for _, peer := range r.leading.peers.byID {
-		if peer.snapshotIndex > 0 && r.isActiveLocked(peer) {
-			index = min(index, max(peer.matchIndex, peer.snapshotIndex))
-		}
-	}
-	return index
 }

@@ -29,7 +29,7 @@ type pendingRead struct {
 	complete  func(error)
 }
 
-func (q *readQueue) add(tick uint64, complete func(error)) {
+func (q *readQueue) addRead(tick uint64, complete func(error)) {
 	q.waiting = append(q.waiting, pendingRead{round: q.sentRound + 1, startTick: tick, complete: complete})
 }
 
@@ -65,7 +65,9 @@ func (q *readQueue) recordAnswer(round, index uint64) bool {
 
 // takeReady removes the answered reads whose index is applied.
 func (q *readQueue) takeReady(appliedIndex uint64) []pendingRead {
-	return q.takeWhile(func(read pendingRead) bool { return read.round <= q.answeredRound && read.index <= appliedIndex })
+	return q.takeWhile(func(read pendingRead) bool {
+		return read.round <= q.answeredRound && read.index <= appliedIndex
+	})
 }
 
 func (q *readQueue) takeWhile(matches func(pendingRead) bool) []pendingRead {

@@ -1,230 +1,157 @@
 package replica
 
 import (
-	"context"
-	"fmt"
-	"log/slog"
-	"runtime/debug"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
 // Replica is a running replica. Its methods are safe for concurrent use.
+//
+// It holds the parts and routes events between them. A part depends only on parts
+// that precede it here, and on the functions that connectParts gives it.
 type Replica struct {
-	config Config
-	id     uint64
-	logger *slog.Logger
+	config   Config
+	stopOnce sync.Once
 
-	// ctx ends when the replica stops or fails. It is canceled only under mu.
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	workers sync.WaitGroup
-	// proposers is read-locked while Propose uses the store. Stop locks it for good.
-	proposers sync.RWMutex
-	stopOnce  sync.Once
+	// The base.
+	local    localState
+	outbox   outbox
+	executor executor
+	raft     raftNode
+	log      logView
+	lease    lease
 
-	// termState and descriptor are immutable values, replaced under mu.
-	termState  atomic.Pointer[TermState]
-	descriptor atomic.Pointer[peerpb.CellDescriptor]
+	// Roles and their changes.
+	role     role
+	follower follower
+	election election
+	speed    speedMonitor
+	handover handover
 
-	// mu guards the fields below. Its holder performs no I/O and runs no callback.
-	mu   sync.Mutex
-	raft *raft.RawNode
-	// hardState and softState mirror raft as of the last Ready.
-	hardState     *raftpb.HardState
-	softState     raft.SoftState
-	log           logView
-	writer        logWriter
-	machine       machine
-	election      election
-	following     following
+	// The log and copies of the store.
+	scrubber       scrubber
+	tables         tableReplicator
+	catchUp        catchUpReader
+	snapshotSender snapshotSender
+	snapshots      snapshotReceiver
+	truncator      logTruncator
+	writer         logWriter
+	history        historyChecker
+
+	// Membership.
+	descriptors descriptorChanger
+	reconciler  reconciler
+
+	// The state machine.
+	committed     applyQueue
 	followerReads followerReads
-	lease         lease
-	speed         speedMonitor
-	// leading is nil unless the replica is the leader.
-	leading *leadership
-	// addresses holds the address from which each peer last sent a message. It
-	// overrides the descriptor, which may be out of date or lack the peer.
-	addresses map[uint64]string
-	snapshots snapshotReceiver
-	tables    tableReplicator
-	digest    *digestJob
-	tickCount uint64
-	counters  peerpb.ReplicaCounters
-	outbox    outbox
-	// callbacks run when mu is released.
-	callbacks []func()
+	machineLock   machineLock
+	machineTerm   machineTerm
+	proposer      proposer
+	applier       applier
+	machine       machineWorker
 }
 
 // Done is closed when the replica has stopped or failed. It does not imply
 // that the log and store are unused: Stop does.
-func (r *Replica) Done() <-chan struct{} { return r.ctx.Done() }
+func (r *Replica) Done() <-chan struct{} { return r.executor.ctx.Done() }
 
 // Err returns why Done is closed, or nil while the replica runs.
-func (r *Replica) Err() error { return context.Cause(r.ctx) }
-
-// Descriptor returns the last applied descriptor. The caller must not modify it.
-func (r *Replica) Descriptor() *peerpb.CellDescriptor { return r.descriptor.Load() }
+func (r *Replica) Err() error { return r.executor.getStopCause() }
 
 // Stop fails all pending calls and waits until the replica no longer uses its
 // log, store and state machine. It must also be called after a failure.
 func (r *Replica) Stop() {
 	r.stopOnce.Do(func() {
-		r.Fail(ErrStopped)
-		r.proposers.Lock()
-		r.workers.Wait()
-		defer r.ContainPanic()
-		r.endMachineTerm()
+		r.executor.fail(ErrStopped)
+		r.proposer.excludeCallers()
+		r.executor.workers.Wait()
+		defer r.executor.containPanic()
+		r.machineTerm.endTerm()
 	})
 }
 
-// update runs event under the mutex and processes its consequences. After
-// releasing the mutex it sends messages and runs callbacks. It returns false,
-// and skips event, if the replica has stopped.
-//
-// Processing an event on the goroutine that has it saves a goroutine wake-up
-// for every message and proposal, which costs more than the processing.
-func (r *Replica) update(event func()) (running bool) {
-	defer r.ContainPanic()
-	r.mu.Lock()
-	defer r.unlockAndDispatch()
-	if r.ctx.Err() != nil {
-		return false
-	}
-	running = true
-	event()
-	r.advanceLocked()
-	return running
-}
-
-func (r *Replica) unlockAndDispatch() {
-	var buffer [8]string
-	addresses := append(buffer[:0], r.outbox.addresses...)
-	r.outbox.addresses = r.outbox.addresses[:0]
-	callbacks := r.callbacks
-	r.callbacks = nil
-	r.mu.Unlock()
-
-	r.flushMessages(addresses)
-	for _, callback := range callbacks {
-		r.runCallback(callback)
-	}
-}
-
-func (r *Replica) runCallback(callback func()) {
-	defer r.ContainPanic()
-	callback()
-}
-
-// advanceLocked does all the work that the current state allows.
-func (r *Replica) advanceLocked() {
-	r.drainReadyLocked()
-	if r.leading != nil && r.proposeEvaluatedLocked() {
-		r.drainReadyLocked()
-	}
-	if r.leading != nil {
-		r.queueUnsyncedCommitsLocked()
-		r.advanceReadsLocked()
-	}
-	r.advanceFollowerReadsLocked()
-	if !r.machine.busy && r.hasMachineTaskLocked() {
-		signal(r.machine.wake)
-	}
-}
-
-func (r *Replica) drainReadyLocked() {
-	for r.ctx.Err() == nil && r.raft.HasReady() {
-		ready := r.raft.Ready()
-		r.observeStateLocked(ready.HardState, ready.SoftState)
-		for _, message := range ready.Messages {
-			switch message.GetType() {
-			case raftpb.MsgStorageAppend:
-				r.queueWriteLocked(message, ready.MustSync)
-			case raftpb.MsgStorageApply:
-				r.queueApplyLocked(message)
-			case raftpb.MsgSnap:
-				r.startSnapshotLocked(message.GetTo())
-			default:
-				r.sendRaftLocked(message)
-			}
-		}
-	}
-}
-
-// deliverLocked passes on the responses of completed log or apply work.
-func (r *Replica) deliverLocked(responses []*raftpb.Message) {
-	for _, response := range responses {
-		if response.GetTo() == r.id {
-			r.stepRaftLocked(response)
-		} else {
-			r.sendRaftLocked(response)
-		}
-	}
-}
-
-func (r *Replica) stepRaftLocked(message *raftpb.Message) {
-	// Step fails only for a response from a replica that is no longer a member.
-	_ = r.raft.Step(message)
-}
-
-// startWorker runs work on a goroutine that Stop waits for. An error or panic
-// stops the replica. After Start has returned, call it only inside update.
-func (r *Replica) startWorker(work func() error) {
-	r.workers.Go(func() {
-		defer r.ContainPanic()
-		if err := work(); err != nil {
-			r.Fail(err)
-		}
-	})
-}
+// Fail stops the replica with cause, unless it has stopped already. It does not wait.
+func (r *Replica) Fail(cause error) { r.executor.fail(cause) }
 
 // ContainPanic turns a panic into a failure of this replica. Defer it
 // in any goroutine that works on the replica's behalf.
 func (r *Replica) ContainPanic() {
 	if value := recover(); value != nil {
-		r.logger.Error("replica panicked", "panic", value, "stack", string(debug.Stack()))
-		r.Fail(fmt.Errorf("%w: %v", ErrPanic, value))
+		r.executor.reportPanic(value)
 	}
 }
 
-// Fail stops the replica with cause, unless it has stopped already. It does not wait.
-func (r *Replica) Fail(cause error) {
-	r.mu.Lock()
-	defer r.unlockAndDispatch()
-	r.failLocked(cause)
+// Descriptor returns the last applied descriptor. The caller must not modify it.
+func (r *Replica) Descriptor() *peerpb.CellDescriptor { return r.local.descriptor.Load() }
+
+// TermState returns the current state without locking.
+func (r *Replica) TermState() *TermState { return r.local.termState.Load() }
+
+// Files returns the log and the store of the replica's Config.
+func (r *Replica) Files() (*raftlog.Log, *storage.Store) { return r.config.Log, r.config.Store }
+
+// Status describes the replica, also after it has stopped. It performs no I/O.
+// The caller must not modify the descriptor in the result.
+func (r *Replica) Status() (status *peerpb.ReplicaStatus) {
+	r.executor.readState(func() { status = r.getStatusLocked() })
+	return status
 }
 
-// failLocked stops the replica. It does not call raft, which may have panicked.
-func (r *Replica) failLocked(cause error) {
-	if r.ctx.Err() != nil {
-		return
+func (r *Replica) getStatusLocked() *peerpb.ReplicaStatus {
+	status := &peerpb.ReplicaStatus{
+		Cell:               r.Descriptor(),
+		ReplicaId:          r.local.id,
+		Term:               r.raft.term(),
+		LeaderReplicaId:    r.raft.leaderID(),
+		LastIndex:          r.log.lastIndex,
+		LastTerm:           r.log.lastTerm,
+		CommitIndex:        r.raft.commitIndex(),
+		AppliedIndex:       r.log.appliedIndex,
+		Stalled:            r.isStalledLocked(),
+		DeclinesLeadership: r.speed.isDecliningLeadership(),
+		Counters:           r.local.counters.CloneVT(),
 	}
-	r.cancel(cause)
-	r.softState = raft.SoftState{}
-	r.endLeadershipLocked()
-	r.publishTermStateLocked()
-	r.failFollowerReadsLocked()
-}
-
-// signal wakes the receiver of a channel with capacity 1.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
+	switch lead := r.role.leading; {
+	case lead != nil:
+		status.Role = peerpb.ReplicaStatus_LEADER
+		status.Serving = lead.serving
+		for _, member := range status.Cell.Members {
+			status.Members = append(status.Members, r.getProgressLocked(lead, member.ReplicaId))
+		}
+	case r.raft.softState.RaftState != raft.StateFollower:
+		status.Role = peerpb.ReplicaStatus_CANDIDATE
 	}
+	return status
 }
 
-// waitForSignal reports false if the replica stops before wake is signaled.
-func (r *Replica) waitForSignal(wake <-chan struct{}) bool {
-	select {
-	case <-wake:
-		return true
-	case <-r.ctx.Done():
-		return false
+func (r *Replica) getProgressLocked(lead *leadership, replicaID uint64) *peerpb.MemberProgress {
+	peer := lead.peers.byID[replicaID]
+	now := time.Now()
+	leaderDelay := r.speed.getLeaderDelay(lead, now)
+	if peer == nil {
+		return &peerpb.MemberProgress{
+			ReplicaId:            r.local.id,
+			MatchIndex:           r.log.lastIndex,
+			Active:               true,
+			Healthy:              !r.isStalledLocked(),
+			CallDelayNanoseconds: int64(leaderDelay),
+		}
+	}
+	return &peerpb.MemberProgress{
+		ReplicaId:            replicaID,
+		MatchIndex:           peer.matchIndex,
+		Active:               lead.peers.isActive(peer),
+		Healthy:              lead.peers.isHealthy(peer),
+		ReceivingSnapshot:    peer.cancelSnapshot != nil,
+		SilentNanoseconds:    (time.Duration(r.local.ticksSince(peer.lastResponseTick)) * tickInterval).Nanoseconds(),
+		CallDelayNanoseconds: int64(peer.estimateCallDelay(now)),
+		Slow:                 isMuchHigher(peer.estimateCallDelay(now), leaderDelay),
 	}
 }

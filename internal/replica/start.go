@@ -2,16 +2,14 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
 // Flow control limits for the appends that one member has not acknowledged.
@@ -23,82 +21,56 @@ const (
 // Start replays the committed entries that the store lacks, and starts the
 // replica. An empty log and store make it a learner that waits for a snapshot.
 func Start(config Config) (*Replica, error) {
-	r := &Replica{
-		config:        config,
-		id:            config.ReplicaID,
-		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		log:           logView{log: config.Log},
-		writer:        logWriter{wake: make(chan struct{}, 1)},
-		machine:       machine{wake: make(chan struct{}, 1)},
-		election:      election{timer: time.NewTimer(electionTimeout)},
-		addresses:     make(map[uint64]string),
-		followerReads: newFollowerReads(),
-		speed:         speedMonitor{process: config.Node.ProcessDelay},
+	r := &Replica{config: config}
+	r.connectParts()
+	r.followerReads.resetRounds()
+	r.lease.restorePromise(config.Node.StartTime)
+	config.Store.Tables().RetainAll(config.Log.LastIndex())
+	loadErr := r.loadState()
+	if err := cmp.Or(loadErr, r.Err()); err != nil {
+		r.executor.cancel(err)
+		return nil, fmt.Errorf("start replica %d: %w", config.ReplicaID, err)
 	}
-	// An earlier run may have promised a lease, also with another configuration.
-	if config.Node.GrantLeases {
-		r.lease.renewPromise(time.Now())
-	} else {
-		r.lease.renewPromise(config.Node.StartTime)
-	}
-	r.ctx, r.cancel = context.WithCancelCause(context.Background())
-	r.descriptor.Store(config.Descriptor)
-	r.tables = tableReplicator{replica: r, files: config.Store.Tables()}
-	r.tables.files.RetainAll(config.Log.LastIndex())
-	if err := cmp.Or(r.load(), r.Err()); err != nil {
-		r.cancel(err)
-		return nil, fmt.Errorf("start replica %d: %w", r.id, err)
-	}
-	r.update(func() {
-		if r.log.appliedIndex > 0 && r.Descriptor().FindMember(r.id) == nil {
-			r.failLocked(ErrRemoved)
+	r.executor.update(func() {
+		if r.log.appliedIndex > 0 && r.Descriptor().FindMember(config.ReplicaID) == nil {
+			r.executor.failLocked(ErrRemoved)
 			return
 		}
-		r.publishTermStateLocked()
-		r.scheduleFirstCampaignLocked()
-		r.startWorker(r.runLogWriter)
-		r.startWorker(r.runMachine)
-		r.startWorker(r.runTicker)
+		r.role.publishTermStateLocked()
+		r.election.scheduleFirstCampaign()
+		r.executor.startWorker(r.writer.runWorker)
+		r.executor.startWorker(r.machine.runWorker)
+		r.executor.startWorker(r.runTimers)
 	})
 	return r, nil
 }
 
-// load builds the in-memory state. After a panic it returns nil and r.Err does not.
-func (r *Replica) load() (err error) {
-	defer r.ContainPanic()
-	log, store := r.config.Log, r.config.Store
-	if r.hardState, err = alignLogWithStore(log, store); err != nil {
+// loadState builds the in-memory state. After a panic it returns nil and r.Err does not.
+func (r *Replica) loadState() error {
+	defer r.executor.containPanic()
+	log, store := r.Files()
+	hardState, err := alignLogWithStore(log, store)
+	if err != nil {
 		return err
 	}
-	if err := replayLog(log, store, r.hardState.GetCommit()); err != nil {
+	r.raft.hardState, r.writer.lastQueuedIndex = hardState, log.LastIndex()
+	r.log.initialHardState, r.log.initialConfState = hardState, &raftpb.ConfState{AutoLeave: new(false)}
+	if err := replayLog(log, store, hardState.GetCommit()); err != nil {
 		return err
 	}
-	if err := r.loadLogView(); err != nil {
+	if err := r.log.loadEntries(store.Applied()); err != nil {
 		return err
 	}
 	if r.log.appliedIndex > 0 {
-		if err := r.readStore(r.loadStoreState); err != nil {
+		if err := readStore(store, r.loadStoreState); err != nil {
 			return err
 		}
 	}
 	if r.Descriptor() == nil {
 		return errors.New("the store is empty and Config.Descriptor is nil")
 	}
-	r.raft, err = raft.NewRawNode(r.newRaftConfig())
+	r.raft.RawNode, err = raft.NewRawNode(newRaftConfig(&r.local, &r.log))
 	return err
-}
-
-func (r *Replica) loadLogView() error {
-	view, log := &r.log, r.config.Log
-	appliedIndex, appliedTerm := r.config.Store.Applied()
-	view.reset(appliedIndex, appliedTerm)
-	view.appliedIndex = appliedIndex
-	view.initialHardState, view.initialConfState = r.hardState, &raftpb.ConfState{AutoLeave: new(false)}
-	view.firstIndex, r.writer.lastQueuedIndex = log.FirstIndex(), log.LastIndex()
-	return scanLog(log, appliedIndex+1, log.LastIndex(), func(entries []*raftpb.Entry) error {
-		view.appendEntries(entries)
-		return nil
-	})
 }
 
 func (r *Replica) loadStoreState(reader kv.Reader) error {
@@ -106,16 +78,16 @@ func (r *Replica) loadStoreState(reader kv.Reader) error {
 	if err != nil {
 		return err
 	}
-	r.descriptor.Store(descriptor)
-	r.log.initialConfState = newConfState(descriptor)
+	r.local.descriptor.Store(descriptor)
+	r.log.initialConfState = membership.NewConfState(descriptor)
 	return r.config.StateMachine.Restore(reader)
 }
 
-func (r *Replica) newRaftConfig() *raft.Config {
+func newRaftConfig(local *localState, log *logView) *raft.Config {
 	return &raft.Config{
-		ID:                        r.id,
-		Storage:                   &r.log,
-		Applied:                   r.log.appliedIndex,
+		ID:                        local.id,
+		Storage:                   log,
+		Applied:                   log.appliedIndex,
 		ElectionTick:              quorumCheckHeartbeats,
 		HeartbeatTick:             1,
 		MaxSizePerMsg:             maxAppendSize,
@@ -131,6 +103,6 @@ func (r *Replica) newRaftConfig() *raft.Config {
 		// leadership.descriptorSlot allows one membership change at a time. The
 		// library's check would also drop system entries that change nothing.
 		DisableConfChangeValidation: true,
-		Logger:                      newRaftLogger(r.logger),
+		Logger:                      newRaftLogger(local.logger),
 	}
 }

@@ -21,34 +21,34 @@ ReadJoinsRoundInFlight:
 
 OneAnswerConfirmsRead:
   package: internal/replica
-  original: r.leading.peers.findMajorityValue(func(p *peer) uint64 { return p.answeredRound })
+  original: r.peers.findMajorityValue(func(p *peer) uint64 { return p.answeredRound })
   replacement: >-
-    slices.MaxFunc(r.leading.peers.otherVoters,
+    slices.MaxFunc(r.peers.otherVoters,
     func(a, b *peer) int { return cmp.Compare(a.answeredRound, b.answeredRound) }).answeredRound
   tests: TestReadNeedsMajorityOfFive
 
 LaterTermAnswersTermCheck:
   package: internal/replica
-  original: check.Term < r.hardState.GetTerm()
+  original: check.Term < f.raft.term()
   replacement: 'false'
   tests: TestVoterOfALaterTermAnswersNoTermCheck
 
 ResponseOfOtherTermCounts:
   package: internal/replica
-  original: r.leading == nil || r.leading.term != response.Term
+  original: '!r.leadsInTermLocked(response.Term)'
   replacement: r.leading == nil
   tests: TestReadNeedsAnAnswerOfItsOwnRoundAndTerm
 
 ResponseCarriesRoundOfOtherTerm:
   package: internal/replica
-  original: message.Term == r.following.readTerm && message.Term == r.hardState.GetTerm()
+  original: response.Term == f.readTerm && response.Term == f.raft.term()
   replacement: 'true'
   tests: TestResponseThatOutlivesItsTermConfirmsNoRound
 
 LeaderServesBeforeEntryOfItsTerm:
   package: internal/replica
-  original: lead == r.machine.term || last.GetTerm() != lead.term
-  replacement: lead == r.machine.term
+  original: lead == a.term.lead || last.GetTerm() != lead.term
+  replacement: lead == a.term.lead
   tests: TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm
 
 CommitIndexExceedsAppliedIndex:
@@ -72,13 +72,13 @@ FollowerIgnoresFailedReadIndex:
 
 ReadIndexIsAppliedIndex:
   package: internal/replica
-  original: request.ReadRound, r.machine.lastQueuedIndex
-  replacement: request.ReadRound, r.log.appliedIndex
+  original: request, r.committed.lastQueuedIndex
+  replacement: request, r.log.appliedIndex
   tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
 
 ReadIndexIsSentBeforeItIsApplied:
   package: internal/replica
-  original: '&& peer.readIndexRequests[0].index <= r.log.appliedIndex'
+  original: '&& peer.readIndexRequests[0].index <= appliedIndex'
   replacement: ''
   tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
 
@@ -132,37 +132,37 @@ LeaseCoversOtherTerm:
 
 LeaseOutlivesTransfer:
   package: internal/replica
-  original: lead == nil || lead.hasOrderedTakeover
-  replacement: lead == nil
+  original: l.ended || l.hasOrderedTakeover
+  replacement: l.ended
   tests: TestTransferEndsTheLeaseBeforeTheSuccessorLeads
 
 VoteBreaksPromise:
   package: internal/replica
-  original: r.lease.getRemainingPromise() > 0 && string(message.Context) != transferContext
+  original: e.lease.getRemainingPromise() > 0 && string(message.Context) != transferContext
   replacement: 'false'
   tests: TestNoTermBeginsDuringALease
 
 PreCandidateBreaksPromise:
   package: internal/replica
-  original: r.lease.getRemainingPromise() <= 0
+  original: e.lease.getRemainingPromise() <= 0
   replacement: 'true'
   tests: TestEachGrantOfALeaseExcludesAVote
 
 RestartForgetsPromise:
   package: internal/replica
-  original: if config.Node.GrantLeases {
-  replacement: if false {
+  original: l.renewPromise()
+  replacement: ''
   tests: TestNoTermBeginsDuringALease
 
 TermCheckGrantsLeaseWithoutPromise:
   package: internal/replica
-  original: if r.config.Node.GrantLeases { r.lease
-  replacement: if false { r.lease
+  original: f.lease.renewPromise() f.outbox
+  replacement: f.outbox
   tests: TestEachGrantOfALeaseExcludesAVote
 
 HeartbeatGrantsLeaseWithoutPromise:
   package: internal/replica
-  original: r.config.Node.GrantLeases && message.Term >= r.hardState.GetTerm()
+  original: message.Term >= f.raft.term()
   replacement: 'false'
   tests: TestEachGrantOfALeaseExcludesAVote
 

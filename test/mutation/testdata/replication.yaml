@@ -28,7 +28,9 @@ SegmentNameIsNotSynced:
 ResponsePrecedesSync:
   package: internal/replica
   original: w.queue = append(w.queue, write)
-  replacement: 'for _, m := range write.responses { if m.GetTo() != r.id { r.sendRaftLocked(m) } }; w.queue = append(w.queue, write)'
+  replacement: >-
+    for i, m := range write.responses { if m.GetTo() != w.local.id { w.deliverResponses(write.responses[i:i+1]) } };
+    w.queue = append(w.queue, write)
   tests: TestVoteIsDurableBeforeItIsSent
 
 ResponseOvertakesEarlierSync:
@@ -39,25 +41,25 @@ ResponseOvertakesEarlierSync:
 
 VoteIsNotStored:
   package: internal/replica
-  original: if write.mustSync { r.config
-  replacement: if len(write.entries) > 0 { r.config
+  original: if write.mustSync { w.log
+  replacement: if len(write.entries) > 0 { w.log
   tests: TestVoteIsDurableBeforeItIsSent
 
 LeaderAppliesUncommittedEntry:
   package: internal/replica
-  original: '&& proposal.index <= r.hardState.GetCommit()'
+  original: '&& proposal.index <= commitIndex'
   replacement: ''
   tests: TestIsolatedLeaderDistinguishesProposedFromQueuedCommands
 
 LogIsTruncatedBeforeFlush:
   package: internal/replica
-  original: min(flushedIndex, r.log.appliedIndex, r.log.lastIndex)
-  replacement: min(r.log.appliedIndex, r.log.lastIndex)
+  original: min(flushedIndex, t.log.appliedIndex, t.log.lastIndex)
+  replacement: min(t.log.appliedIndex, t.log.lastIndex)
   tests: TestLogKeepsTheEntriesThatTheStoreHasNotFlushed
 
 EmptyReplicaVotes:
   package: internal/replica
-  original: if r.log.appliedIndex == 0 { return }
+  original: if e.log.appliedIndex == 0 { return }
   replacement: ''
   tests: TestWipedReplicaDoesNotVote
 
@@ -75,7 +77,7 @@ MessageOfOtherIncarnationIsAccepted:
 
 MessageForOtherReplicaIsAccepted:
   package: internal/replica
-  original: '&& replicaID == r.id }'
+  original: '&& replicaID == s.id }'
   replacement: '}'
   tests: TestMessageForAnotherRecipientIsIgnored
 
@@ -86,27 +88,29 @@ CommitIsLearnedForOtherEntry:
   tests: TestRefusedPreVoteCommitsOnlyTheSameEntry
 
 PermitIgnoresEarlierPermits:
-  package: internal/replica
-  original: 'case hasPermit(descriptor, node):'
+  package: internal/replica/membership
+  original: 'case HasPermit(descriptor, node):'
   replacement: 'case false:'
+  test_package: internal/replica
   tests: TestPermitsReserveAcrossRestarts
 
 PermitIgnoresFailedVoters:
-  package: internal/replica
+  package: internal/replica/membership
   original: 'case !slices.Contains(healthy, id):'
   replacement: 'case false:'
+  test_package: internal/replica
   tests: TestPermitNoticesFreshFailure
 
 PromotionSkipsMajorityCheck:
   package: internal/replica
-  original: return r.checkJointConfiguration(lead, descriptor)
-  replacement: return nil
+  original: return membership.CheckJointConfiguration(descriptor, healthy)
+  replacement: _ = healthy; return nil
   tests: TestReplacementWaitsWhileNewVotersWouldLackMajority
 
 ProposedEntryIsReportedAsNotApplied:
   package: internal/replica
-  original: completeCommands(proposal.commands, unknown)
-  replacement: _ = unknown; completeCommands(proposal.commands, notLeader)
+  original: completeCommands(proposal.commands, proposedErr)
+  replacement: completeCommands(proposal.commands, unproposedErr)
   tests: TestCounterIsLinearizableUnderRandomFaults
 
 ClientForgetsUnknownOutcome:

@@ -45,8 +45,8 @@ CandidateIsBehindReachableVoter:
 
 ForgottenAcknowledgementIsIgnored:
   package: internal/replica
-  original: if message.Commit > r.log.lastIndex {
-  replacement: if message.Commit = min(message.Commit, r.log.lastIndex); false {
+  original: if message.Commit > h.log.lastIndex {
+  replacement: if message.Commit = min(message.Commit, h.log.lastIndex); false {
   tests: TestFollowerStopsWhenAHeartbeatContradictsItsLog
 
 CommittedEntryOfOtherTermIsIgnored:

@@ -21,7 +21,22 @@ const (
 	digestChunkSize = 64 << 10
 )
 
-// digestJob is a replica's latest digest. Replica.mu guards value.
+// scrubber computes the digest of the store, verifies the replica's files, and collects the members' digests.
+type scrubber struct {
+	executor *executor
+	local    *localState
+	outbox   *outbox
+	log      *logView
+	store    *storage.Store
+	// limiter and finishScrub are from Config, and may be nil.
+	limiter     *rate.Limiter
+	finishScrub func()
+
+	// digest is nil before the first scrub and after a snapshot.
+	digest *digestJob
+}
+
+// digestJob is a replica's latest digest. executor.mu guards value.
 type digestJob struct {
 	index  uint64
 	cancel context.CancelFunc
@@ -29,26 +44,19 @@ type digestJob struct {
 	value []byte
 }
 
-// CompareDigests has every member scan its store as of one log index and verify its
-// files, and returns their digests. Call it on the leader. A member that finds
-// corruption fails.
-func (r *Replica) CompareDigests(ctx context.Context) (*peerpb.DigestReport, error) {
-	lead, err := r.waitForServing(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (s *scrubber) compareDigests(ctx context.Context, lead *leadership) (*peerpb.DigestReport, error) {
 	if err := lead.digestSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer lead.digestSlot.Release(1)
 
 	entry := &peerpb.SystemEntry{Action: &peerpb.SystemEntry_ComputeDigest{ComputeDigest: true}}
-	index, err := r.commitSystemEntry(ctx, lead, entry, nil)
+	index, err := lead.commitSystemEntry(ctx, entry, nil)
 	if err != nil {
 		return nil, err
 	}
 	report := &peerpb.DigestReport{Index: index}
-	if err := r.waitUntil(ctx, lead, func() bool { return r.collectDigestsLocked(report) }); err != nil {
+	if err := lead.waitUntil(ctx, func() bool { return s.collectDigestsLocked(lead, report) }); err != nil {
 		return nil, err
 	}
 	return report, nil
@@ -56,24 +64,27 @@ func (r *Replica) CompareDigests(ctx context.Context) (*peerpb.DigestReport, err
 
 // collectDigestsLocked fills in report and asks for the digests that it lacks.
 // It reports whether no further digest is expected.
-func (r *Replica) collectDigestsLocked(report *peerpb.DigestReport) bool {
-	if r.digest.value == nil {
+func (s *scrubber) collectDigestsLocked(lead *leadership, report *peerpb.DigestReport) bool {
+	if s.digest.value == nil {
 		return false
 	}
 	complete := true
 	report.Digests = nil
-	for _, member := range r.Descriptor().Members {
+	for _, member := range s.local.descriptor.Load().Members {
 		result := &peerpb.ReplicaDigest{ReplicaId: member.ReplicaId, Node: member.Node}
 		report.Digests = append(report.Digests, result)
-		switch peer := r.leading.peers.byID[member.ReplicaId]; {
+		switch peer := lead.peers.byID[member.ReplicaId]; {
 		case peer == nil:
-			result.Digest = r.digest.value
+			result.Digest = s.digest.value
 		case peer.digestIndex == report.Index:
 			result.Digest = peer.digest
-		case r.tickCount-peer.lastResponseTick < digestSilenceTicks:
+		case s.local.ticksSince(peer.lastResponseTick) < digestSilenceTicks:
 			complete = false
-			r.sendLocked(&peerpb.RaftMessage{
-				Type: peerpb.RaftMessage_DIGEST_REQUEST, To: member.ReplicaId, Term: r.leading.term, Index: report.Index,
+			s.outbox.sendMessage(&peerpb.RaftMessage{
+				Type:  peerpb.RaftMessage_DIGEST_REQUEST,
+				To:    member.ReplicaId,
+				Term:  lead.term,
+				Index: report.Index,
 			})
 		}
 	}
@@ -82,34 +93,36 @@ func (r *Replica) collectDigestsLocked(report *peerpb.DigestReport) bool {
 
 // answerDigestRequestLocked answers once it has the digest, or without one if a
 // restart or a snapshot has skipped the entry.
-func (r *Replica) answerDigestRequestLocked(request *peerpb.RaftMessage) {
-	started := r.digest != nil && r.digest.index == request.Index
-	if r.log.appliedIndex < request.Index || (started && r.digest.value == nil) {
+func (s *scrubber) answerDigestRequestLocked(request *peerpb.RaftMessage) {
+	started := s.digest != nil && s.digest.index == request.Index
+	if s.log.appliedIndex < request.Index || (started && s.digest.value == nil) {
 		return
 	}
-	response := &peerpb.RaftMessage{Type: peerpb.RaftMessage_DIGEST_RESPONSE, To: request.From, Term: request.Term, Index: request.Index}
-	if started {
-		response.Context = r.digest.value
+	response := &peerpb.RaftMessage{
+		Type: peerpb.RaftMessage_DIGEST_RESPONSE, To: request.From, Term: request.Term, Index: request.Index,
 	}
-	r.sendLocked(response)
+	if started {
+		response.Context = s.digest.value
+	}
+	s.outbox.sendMessage(response)
 }
 
 // startDigest scrubs the replica in the background. The entry at index must be the last applied.
-func (r *Replica) startDigest(index uint64) {
-	r.config.Store.SetIngestionBarrier() // A restart may compute this digest again.
-	snapshot := r.config.Store.NewSnapshot()
-	running := r.update(func() {
-		r.cancelDigestLocked()
-		ctx, cancel := context.WithCancel(r.ctx)
+func (s *scrubber) startDigest(index uint64) {
+	s.store.SetIngestionBarrier() // A restart may compute this digest again.
+	snapshot := s.store.NewSnapshot()
+	running := s.executor.update(func() {
+		s.cancelDigestLocked()
+		ctx, cancel := context.WithCancel(s.executor.ctx)
 		job := &digestJob{index: index, cancel: cancel}
-		r.digest = job
-		r.startWorker(func() error {
+		s.digest = job
+		s.executor.startWorker(func() error {
 			defer cancel()
-			value, err := r.runScrub(ctx, snapshot)
+			value, err := s.runScrub(ctx, snapshot)
 			if err != nil && ctx.Err() == nil {
 				return fmt.Errorf("%w at index %d: %w", ErrScrubFailed, index, err)
 			}
-			r.update(func() { job.value = value })
+			s.executor.update(func() { job.value = value })
 			return nil
 		})
 	})
@@ -119,30 +132,29 @@ func (r *Replica) startDigest(index uint64) {
 }
 
 // runScrub closes snapshot, and returns its digest if all files are intact.
-func (r *Replica) runScrub(ctx context.Context, snapshot *storage.Snapshot) ([]byte, error) {
+func (s *scrubber) runScrub(ctx context.Context, snapshot *storage.Snapshot) ([]byte, error) {
 	defer snapshot.Close()
-	limiter := r.config.ScrubLimiter
-	digest, err := computeDigest(ctx, snapshot, limiter)
+	digest, err := computeDigest(ctx, snapshot, s.limiter)
 	if err != nil {
 		return nil, err
 	}
 	snapshot.Close() // It keeps obsolete tables on the disk.
-	if err := r.config.Store.VerifyFiles(ctx, limiter); err != nil {
+	if err := s.store.VerifyFiles(ctx, s.limiter); err != nil {
 		return nil, err
 	}
-	if err := r.config.Log.VerifyFiles(ctx, limiter); err != nil {
+	if err := s.log.durable.VerifyFiles(ctx, s.limiter); err != nil {
 		return nil, err
 	}
-	if r.config.FinishScrub != nil {
-		r.config.FinishScrub()
+	if s.finishScrub != nil {
+		s.finishScrub()
 	}
 	return digest, nil
 }
 
-func (r *Replica) cancelDigestLocked() {
-	if r.digest != nil {
-		r.digest.cancel()
-		r.digest = nil
+func (s *scrubber) cancelDigestLocked() {
+	if s.digest != nil {
+		s.digest.cancel()
+		s.digest = nil
 	}
 }
 

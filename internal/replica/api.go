@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// This file holds the calls of a cell's request path and of the network. admin.go holds those of the control plane.
+
+// Propose queues commands for evaluation, in order, without waiting for them to
+// commit. It prefetches and may evaluate on the calling goroutine, so it can
+// block on this replica's disk.
+func (r *Replica) Propose(commands ...Command) { r.proposer.submitCommands(commands) }
+
+// Execute evaluates function in a log entry of its own, and waits until that is
+// applied. If function fails, its writes are discarded, and Execute returns the
+// error once an empty entry has proven that function saw current state.
+func (r *Replica) Execute(ctx context.Context, function func(kv.Transaction) error) error {
+	return r.proposer.executeFunction(ctx, function)
+}
+
+// StageTables copies tables from the leader's storage.TableFiles to every member that
+// answers. An entry that ingests them can then commit without a delay, which would
+// also delay all later entries. Any other member fetches them when it gets that entry.
+func (r *Replica) StageTables(ctx context.Context, tables ...kv.Table) error {
+	lead, err := r.role.waitForServing(ctx)
+	if err != nil {
+		return err
+	}
+	return r.tables.stageTables(ctx, lead, tables)
+}
+
+// ConfirmRead calls complete(nil) once it is certain that the replica was the
+// cell's only serving leader, in term, at some time after this call. A read is
+// linearizable if it sees TermState().Serving, then opens its view of the store,
+// and is confirmed with that state's term.
+//
+// Otherwise complete gets a *NotLeaderError. It runs on any goroutine and must not block.
+func (r *Replica) ConfirmRead(term uint64, complete func(error)) { r.role.confirmRead(term, complete) }
+
+// ConfirmLeadership returns nil once the store reflects every write that was
+// acknowledged before the call.
+func (r *Replica) ConfirmLeadership(ctx context.Context) error { return r.role.confirmLeadership(ctx) }
+
+// AwaitReadIndex calls complete(nil) once this follower's store includes every
+// write that any replica exposed before the call. It needs one exchange with the
+// leader, because the two are a majority; in a cell with more than three voters
+// it fails.
+//
+// On failure complete gets a *NotLeaderError. It runs on any goroutine and must not block.
+func (r *Replica) AwaitReadIndex(complete func(error)) {
+	queued := false
+	r.executor.update(func() {
+		queued = r.role.leading == nil && r.raft.hasLeader() && r.local.formsMajorityWithLeader(r.local.id)
+		if queued {
+			r.followerReads.addRead(r.local.tickCount, complete)
+		}
+	})
+	if !queued {
+		complete(r.local.newNotLeaderError())
+	}
+}
+
+// HasLeaseAfter reports whether the replica leads in term, and a majority promised at some
+// instant after earliestStart to elect no other leader for LeaseDuration. The caller
+// decides by its own clocks whether that duration has passed.
+func (r *Replica) HasLeaseAfter(term uint64, earliestStart time.Time) bool {
+	return r.lease.startsAfter(earliestStart) && r.TermState().Term == term
+}
+
+// ReadDelay returns how long a leader currently takes to confirm a read. It does not block.
+func (r *Replica) ReadDelay() time.Duration { return time.Duration(r.speed.readDelay.Load()) }
+
+// RetainLog makes every replica keep the entries from firstIndex, within the same limits
+// as for a lagging member. It lasts until the term ends. 0 retains nothing.
+func (r *Replica) RetainLog(firstIndex uint64) {
+	r.executor.update(func() {
+		if r.role.leading != nil {
+			r.role.leading.firstRetainedIndex = firstIndex
+		}
+	})
+}
+
+// ReadEffects returns the effects of a page of applied entries from firstIndex, or none at
+// the end of the synced log. Those of a system entry are empty.
+func (r *Replica) ReadEffects(firstIndex uint64) ([]kv.Batch, error) {
+	var lastIndex uint64
+	r.executor.update(func() { lastIndex = min(r.log.appliedIndex, r.log.lastIndex) })
+	if firstIndex > lastIndex {
+		return nil, nil
+	}
+	entries, err := r.log.durable.Entries(firstIndex, lastIndex+1, scanPageSize)
+	effects := make([]kv.Batch, len(entries))
+	for i, entry := range entries {
+		if !isSystemEntry(entry) {
+			effects[i] = entry.Data
+		}
+	}
+	return effects, err
+}
+
+// Step processes messages from the node at senderAddress. It never waits for a
+// disk. It retains the messages, and ignores those for another cell,
+// incarnation or replica.
+func (r *Replica) Step(senderAddress string, messages ...*peerpb.RaftMessage) {
+	r.executor.update(func() {
+		for _, message := range messages {
+			if r.executor.isRunning() && r.local.isRecipient(message.CellId, message.Incarnation, message.To) {
+				r.outbox.setAddress(message.From, senderAddress)
+				r.receiveMessageLocked(message)
+			}
+		}
+	})
+}
+
+// InstallSnapshot calls ingest, unless the replica already has the entry at
+// header.Index or knows a later term. Ingest must atomically and durably replace
+// the store's content and applied position; any error, also
+// storage.ErrReplaced, stops the replica.
+// Once ingest is scheduled, the call waits for it even if ctx ends.
+func (r *Replica) InstallSnapshot(ctx context.Context, header *peerpb.SnapshotHeader, ingest func() error) error {
+	return r.snapshots.installSnapshot(ctx, header, ingest)
+}
+
+// ReportAddress has the same effect on the address of replicaID as a message
+// from address. The leader records changed addresses in the descriptor.
+func (r *Replica) ReportAddress(replicaID uint64, address string) {
+	r.executor.update(func() { r.outbox.setAddress(replicaID, address) })
+}
+
+// ReportDisconnected tells the replica that the connection to address has
+// closed. If the leader was there, an election starts without a timeout.
+func (r *Replica) ReportDisconnected(address string) {
+	r.executor.update(func() {
+		for _, member := range r.Descriptor().Members {
+			id := member.ReplicaId
+			switch {
+			case id == r.local.id || r.outbox.getAddress(id) != address:
+			case r.role.leading != nil:
+				r.role.leading.peers.byID[id].connected = false
+				r.raft.ReportUnreachable(id)
+			case id == r.raft.leaderID():
+				r.raft.dropLeader()
+			}
+		}
+	})
+}
+
+// ReportLeaderUnreachable tells a follower that neither a client nor its own node can
+// connect to the leader's address. It asks the leader, over their open link, to hand over.
+func (r *Replica) ReportLeaderUnreachable() {
+	r.executor.update(func() {
+		if r.role.leading == nil && r.raft.hasLeader() {
+			r.outbox.sendMessage(&peerpb.RaftMessage{
+				Type: peerpb.RaftMessage_LEADER_UNREACHABLE,
+				To:   r.raft.leaderID(),
+				Term: r.raft.term(),
+			})
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// applier applies the committed entries of a running replica, and completes their commands.
+// It runs in tasks of the machineWorker.
+type applier struct {
+	executor     *executor
+	raft         *raftNode
+	role         *role
+	log          *logView
+	election     *election
+	lock         *machineLock
+	term         *machineTerm
+	scrubber     *scrubber
+	descriptors  *descriptorChanger
+	store        *storage.Store
+	stateMachine StateMachine
+	// wake is the channel of the machineWorker.
+	wake <-chan struct{}
+}
+
+// applyCommitted is the task that applies entries and completes their commands.
+func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Message) error {
+	if len(entries) == 0 {
+		a.executor.update(func() { a.reportAppliedLocked(responses) })
+		return nil
+	}
+	if err := applyEntries(a.store, entries, a); err != nil {
+		return err
+	}
+
+	last := entries[len(entries)-1]
+	var lead *leadership
+	var applied []*proposal
+	a.executor.update(func() {
+		a.log.appliedIndex = last.GetIndex()
+		a.reportAppliedLocked(responses)
+		lead = a.role.leading
+		if lead == nil {
+			return
+		}
+		applied = lead.proposals.takeApplied(last.GetIndex())
+		lead.reads.answerReadIndexRequests(a.log.appliedIndex)
+		if slices.ContainsFunc(entries, isSystemEntry) {
+			a.raft.broadcastHeartbeat()
+		}
+	})
+	for _, proposal := range applied {
+		if len(proposal.effects) > 0 {
+			a.term.overlay.ReleaseOldest()
+		}
+		completeCommands(proposal.commands, nil)
+	}
+	if lead == nil || lead == a.term.lead || last.GetTerm() != lead.term {
+		return nil
+	}
+	return a.beginServing(lead)
+}
+
+func (a *applier) beginServing(lead *leadership) error {
+	if err := a.term.beginTerm(lead); err != nil {
+		return err
+	}
+	lead.update(func() {
+		lead.serving = true
+		a.role.publishTermStateLocked()
+	})
+	return nil
+}
+
+func (a *applier) reportAppliedLocked(responses []*raftpb.Message) {
+	for _, response := range responses {
+		a.raft.stepMessage(response)
+		a.log.evictEntries(response.Entries[len(response.Entries)-1].GetIndex())
+	}
+	a.election.attemptTakeover()
+}
+
+// runStoreWrite lets callers of Propose evaluate during write, which takes about
+// as long as evaluation. They read the same state before, during and after it,
+// because the overlay keeps the written effects until the task continues.
+func (a *applier) runStoreWrite(write func() error) error {
+	if a.term.lead == nil {
+		return write()
+	}
+	a.executor.update(a.lock.beginStoreWrite)
+	if err := write(); err != nil {
+		return err
+	}
+	for {
+		isResumed := false
+		a.executor.update(func() { isResumed = a.lock.tryResumeTask() })
+		if isResumed {
+			return nil
+		}
+		if !a.executor.waitForSignal(a.wake) {
+			return a.executor.getStopCause()
+		}
+	}
+}
+
+func (a *applier) observeEffects(index uint64, effects kv.Batch) error {
+	return a.stateMachine.Applied(index, effects)
+}
+
+func (a *applier) observeSystemEntry(index uint64, entry *peerpb.SystemEntry) {
+	switch {
+	case entry.GetComputeDigest():
+		a.scrubber.startDigest(index)
+	case entry.GetCell() != nil:
+		a.executor.update(func() { a.descriptors.applyDescriptorLocked(index, entry.GetCell()) })
+	}
+}

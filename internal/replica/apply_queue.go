@@ -1,0 +1,68 @@
+package replica
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// followerApplySize is the size of committed entries at which a follower applies
+// them without waiting for the next tick. Nobody waits for a follower's store,
+// so it saves a goroutine wake-up and a store commit for most entries.
+const followerApplySize = 64 << 10
+
+// maxUnsyncedSize is the log backlog at which a leader waits for its own disk.
+const maxUnsyncedSize = 4 << 20
+
+// applyQueue holds committed entries until the state machine worker takes them.
+type applyQueue struct {
+	entries []*raftpb.Entry
+	size    int
+	// responses tell raft that these entries, or earlier ones, are applied.
+	responses []*raftpb.Message
+	// due is set when a follower should stop accumulating entries.
+	due bool
+	// lastQueuedIndex is the last entry that was added, and possibly taken since.
+	lastQueuedIndex uint64
+}
+
+// addCommitted queues a MsgStorageApply, except for the entries that addUnsyncedCommits has anticipated.
+func (q *applyQueue) addCommitted(message *raftpb.Message) {
+	for _, entry := range message.Entries {
+		if entry.GetIndex() > q.lastQueuedIndex {
+			q.addEntry(entry)
+		}
+	}
+	q.responses = append(q.responses, message.Responses...)
+}
+
+// addUnsyncedCommits queues the leader's proposals that a majority of
+// followers has synced before it. The Raft library would hold them back, and
+// every delay of the leader's disk would delay the writes.
+//
+// If the store is flushed and the node then crashes, the log ends before the
+// store. It lacks only applied entries, so Start can reset it.
+func (q *applyQueue) addUnsyncedCommits(lead *leadership, commitIndex uint64) {
+	for _, proposal := range lead.proposals.proposed {
+		isNextCommitted := proposal.index == q.lastQueuedIndex+1 && proposal.index <= commitIndex
+		// An ingestion is durable by itself, so a crash must not lose the rest of its entry.
+		if isNextCommitted && proposal.system == nil && len(proposal.effects.Tables()) == 0 {
+			q.addEntry(&raftpb.Entry{Index: &proposal.index, Term: &lead.term, Data: proposal.effects})
+		}
+	}
+}
+
+func (q *applyQueue) addEntry(entry *raftpb.Entry) {
+	q.entries = append(q.entries, entry)
+	q.size += len(entry.Data)
+	q.due = q.due || q.size >= followerApplySize || isSystemEntry(entry)
+	q.lastQueuedIndex = entry.GetIndex()
+}
+
+// requestApply makes a follower apply the queued entries before the next tick.
+func (q *applyQueue) requestApply() { q.due = q.due || len(q.entries) > 0 }
+
+// recordTick makes a follower apply what it has accumulated.
+func (q *applyQueue) recordTick() { q.due = len(q.responses) > 0 }
+
+func (q *applyQueue) takeEntries() ([]*raftpb.Entry, []*raftpb.Message) {
+	entries, responses := q.entries, q.responses
+	*q = applyQueue{lastQueuedIndex: q.lastQueuedIndex}
+	return entries, responses
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// Bounds of the interval at which administrative calls poll the leader's state.
+// Polling keeps their bookkeeping off the request path.
+const (
+	minPollInterval = time.Millisecond
+	maxPollInterval = 50 * time.Millisecond
+)
+
+// leadership is the state of a leader for one term. Work that outlasts an event keeps a
+// pointer to it and continues through update, so that it cannot affect a later term.
+type leadership struct {
+	executor *executor
+	local    *localState
+	lease    *lease
+
+	term      uint64
+	startTick uint64
+	startTime time.Time
+	// ctx ends with the leadership.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// ended is set when role.leading no longer points here.
+	ended bool
+	// serving is set once the state machine has begun the term.
+	serving bool
+	// transferring is true while raft refuses proposals because of a leadership transfer.
+	transferring bool
+	// hasOrderedTakeover is true from the start of the term's first transfer.
+	hasOrderedTakeover bool
+	// mayBeSlow makes heartbeats ask the followers to measure their round trips.
+	mayBeSlow bool
+
+	proposals proposalQueue
+	reads     leaderReads
+	peers     peerSet
+	// firstRetainedIndex is the argument of RetainLog.
+	firstRetainedIndex uint64
+
+	// descriptorSlot serializes changes of the descriptor, from reading it to
+	// applying its successor. digestSlot serializes digest comparisons.
+	descriptorSlot, digestSlot *semaphore.Weighted
+	// reconciling is true while a goroutine runs reconcileDescriptor.
+	reconciling bool
+}
+
+// update is like executor.update, but skips event and returns false if the leadership has ended.
+func (l *leadership) update(event func()) (isCurrent bool) {
+	l.executor.update(func() {
+		isCurrent = !l.ended
+		if isCurrent {
+			event()
+		}
+	})
+	return isCurrent
+}
+
+// waitUntil polls condition under the mutex. It fails if the leadership or ctx ends first.
+func (l *leadership) waitUntil(ctx context.Context, condition func() bool) error {
+	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		satisfied := false
+		isCurrent := l.update(func() { satisfied = condition() })
+		if !isCurrent {
+			return l.local.newNotLeaderError()
+		}
+		if satisfied {
+			return nil
+		}
+		if !concurrent.Sleep(ctx, interval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// commitSystemEntry returns the index of entry once it is applied. It calls
+// onComplete, if not nil, when the entry is applied or the leadership has ended.
+func (l *leadership) commitSystemEntry(
+	ctx context.Context,
+	entry *peerpb.SystemEntry,
+	onComplete func(),
+) (uint64, error) {
+	command := &functionCommand{result: make(chan error, 1), onComplete: onComplete}
+	proposal := &proposal{system: entry, commands: []Command{command}}
+	isCurrent := l.update(func() { l.proposals.addEvaluated(proposal) })
+	if !isCurrent {
+		command.Complete(l.local.newNotLeaderError())
+	}
+	if err := command.waitForResult(ctx); err != nil {
+		return 0, err
+	}
+	return proposal.index, nil
+}
+
+// probeMembers commits an empty entry and returns the IDs of the members that
+// sync it promptly. Unlike a recent heartbeat, that proves that a member is
+// caught up, and that its process and disk worked after the call began.
+func (l *leadership) probeMembers(ctx context.Context) ([]uint64, error) {
+	index, err := l.commitSystemEntry(ctx, &peerpb.SystemEntry{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	var deadlineTick uint64
+	l.executor.readState(func() { deadlineTick = l.local.tickCount + maxLagTicks })
+
+	var healthy []uint64
+	err = l.waitUntil(ctx, func() bool {
+		healthy = append(healthy[:0], l.local.id)
+		complete := true
+		for id, peer := range l.peers.byID {
+			if peer.matchIndex >= index {
+				healthy = append(healthy, id)
+			} else if l.local.ticksSince(peer.lastResponseTick) <= electionTicks && peer.cancelSnapshot == nil {
+				complete = false
+			}
+		}
+		return complete || l.local.tickCount >= deadlineTick
+	})
+	return healthy, err
+}
+
+func (l *leadership) canEvaluateLocked() bool {
+	return l.serving && !l.transferring && l.proposals.hasBatch()
+}
+
+// trackMembersLocked must follow each change of the descriptor.
+func (l *leadership) trackMembersLocked() {
+	l.peers.trackMembers()
+	l.updateLeaseLocked()
+}
+
+// recordResponseLocked takes a response of this term. It returns the sender's record, or nil if it is not a member.
+func (l *leadership) recordResponseLocked(response *peerpb.RaftMessage) *peer {
+	peer := l.peers.byID[response.From]
+	if peer == nil {
+		return nil
+	}
+	peer.connected = true
+	peer.lastResponseTick = l.local.tickCount
+	sendTime := peer.recordAnswer(response.ReadRound, time.Now())
+	if response.GrantsLease && !sendTime.IsZero() {
+		peer.promiseOffset = sendTime.Sub(l.startTime)
+		l.updateLeaseLocked()
+	}
+	return peer
+}
+
+// updateLeaseLocked must follow each change of the voters and of their promises.
+func (l *leadership) updateLeaseLocked() {
+	// The order to take over can reach a successor at any later time of the term.
+	if l.ended || l.hasOrderedTakeover {
+		l.lease.startTime.Store(nil)
+		return
+	}
+	var startTime *time.Time
+	if offset := l.peers.findMajorityValue(func(p *peer) uint64 { return uint64(p.promiseOffset) }); offset > 0 {
+		startTime = new(l.startTime.Add(time.Duration(offset)))
+	}
+	l.lease.startTime.Store(startTime)
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// localState is what all parts know about their replica.
+type localState struct {
+	id     uint64
+	logger *slog.Logger
+	// termState and descriptor are immutable values, which are replaced under executor.mu and read without it.
+	termState  atomic.Pointer[TermState]
+	descriptor atomic.Pointer[peerpb.CellDescriptor]
+
+	// executor.mu guards tickCount and counters.
+	tickCount uint64
+	counters  peerpb.ReplicaCounters
+}
+
+// TermState is an immutable summary of who leads. A replica publishes a term
+// before it sends any message of that term, so a replica that reports term T
+// has not voted in a later one.
+type TermState struct {
+	Incarnation uint64
+	Term        uint64
+	ReplicaID   uint64
+	// Leader is nil if unknown.
+	Leader *peerpb.Member
+	// Serving is true if the replica leads and StateMachine.BeginTerm has returned.
+	Serving bool
+	// Voters lists the voters' replica IDs. It is nil in a joint configuration.
+	Voters []uint64
+}
+
+func (s *localState) ticksSince(tick uint64) uint64 { return s.tickCount - tick }
+
+func (s *localState) isRecipient(cellID uint32, incarnation, replicaID uint64) bool {
+	descriptor := s.descriptor.Load()
+	return cellID == descriptor.CellId && incarnation == descriptor.Incarnation && replicaID == s.id
+}
+
+func (s *localState) formsMajorityWithLeader(followerID uint64) bool {
+	voters := s.termState.Load().Voters
+	return len(voters) <= 3 && slices.Contains(voters, followerID)
+}
+
+func (s *localState) newNotLeaderError() error {
+	leader := s.termState.Load().Leader
+	if leader.GetReplicaId() == s.id {
+		leader = nil
+	}
+	return &NotLeaderError{Leader: leader}
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+const (
+	// A replica retains flushed entries for a lagging member up to the size of its
+	// store divided by retentionDivisor, because applying them is then cheaper than
+	// a snapshot. The limit is at least minRetainedSize.
+	retentionDivisor = 4
+	minRetainedSize  = 64 << 20
+	// maxRetainedSize caps that limit. It also replaces it for a member that is
+	// catching up from a snapshot, which would otherwise need another.
+	maxRetainedSize = 1 << 30
+)
+
+// logTruncator decides which entries the log retains.
+type logTruncator struct {
+	executor *executor
+	role     *role
+	follower *follower
+	log      *logView
+	store    *storage.Store
+}
+
+// truncateLog drops the entries that the store has flushed and no member needs.
+func (t *logTruncator) truncateLog() error {
+	log, flushedIndex := t.log.durable, t.store.FlushedIndex()
+	retainedSize := int64(minRetainedSize)
+	if log.SizeBetween(0, flushedIndex) > retainedSize {
+		storeSize, _ := t.store.EstimateSize(kv.AllKeys()) // An error only shortens the retention.
+		retainedSize = min(max(int64(storeSize/retentionDivisor), minRetainedSize), maxRetainedSize)
+	}
+	var index uint64
+	t.executor.update(func() {
+		index = min(flushedIndex, t.log.appliedIndex, t.log.lastIndex)
+		if replicatedIndex := t.getReplicatedIndexLocked(); log.SizeBetween(replicatedIndex, index) <= retainedSize {
+			index = min(index, replicatedIndex)
+		} else if t.role.leading != nil && log.SizeBetween(t.getCatchUpIndexLocked(), index) <= maxRetainedSize {
+			index = min(index, t.getCatchUpIndexLocked())
+		}
+		t.log.hideEntries(index)
+	})
+	t.store.Tables().Release(index)
+	return log.Truncate(index)
+}
+
+// getReplicatedIndexLocked returns the last entry that no member needs from the log.
+func (t *logTruncator) getReplicatedIndexLocked() uint64 {
+	lead := t.role.leading
+	if lead == nil {
+		return t.follower.replicatedIndex
+	}
+	index := t.log.appliedIndex
+	if lead.firstRetainedIndex > 0 {
+		index = min(index, lead.firstRetainedIndex-1)
+	}
+	for _, peer := range lead.peers.byID {
+		index = min(index, max(peer.matchIndex, peer.snapshotIndex))
+	}
+	return index
+}
+
+// getCatchUpIndexLocked is like getReplicatedIndexLocked, but considers only the
+// members that were sent a snapshot and still answer.
+func (t *logTruncator) getCatchUpIndexLocked() uint64 {
+	index := t.log.appliedIndex
+	for _, peer := range t.role.leading.peers.byID {
+		if peer.snapshotIndex > 0 && t.role.leading.peers.isActive(peer) {
+			index = min(index, max(peer.matchIndex, peer.snapshotIndex))
+		}
+	}
+	return index
+}

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// machineTerm is the leader-only state of the StateMachine. The holder of the machineLock
+// accesses it. Others may read lead under executor.mu while the lock allows an evaluation.
+type machineTerm struct {
+	store        *storage.Store
+	stateMachine StateMachine
+
+	// lead is the leadership for which BeginTerm was called and EndTerm was not.
+	lead *leadership
+	// overlay holds the effects that lead has evaluated and not yet applied.
+	overlay *storage.Overlay
+}
+
+// beginTerm ends any earlier term. The store must include an entry of the term of lead.
+func (t *machineTerm) beginTerm(lead *leadership) error {
+	t.endTerm()
+	if err := readStore(t.store, t.stateMachine.BeginTerm); err != nil {
+		return fmt.Errorf("begin term %d: %w", lead.term, err)
+	}
+	t.lead, t.overlay = lead, t.store.NewOverlay()
+	return nil
+}
+
+func (t *machineTerm) endTerm() {
+	if t.lead != nil {
+		t.lead, t.overlay = nil, nil
+		t.stateMachine.EndTerm()
+	}
+}
+
+// evaluateCommands returns the effects of the first count commands.
+func (t *machineTerm) evaluateCommands(commands []Command) (effects kv.Batch, count int, err error) {
+	transaction := t.overlay.Begin()
+	defer transaction.Discard()
+	for ; count < len(commands) && transaction.Size()+t.stateMachine.DeferredSize() < maxBatchSize; count++ {
+		if err := commands[count].Evaluate(transaction); err != nil {
+			return nil, 0, fmt.Errorf("evaluate command: %w", err)
+		}
+	}
+	if function, ok := commands[0].(*functionCommand); ok {
+		if size := transaction.Size(); size > maxFunctionEffectsSize {
+			function.rejection = fmt.Errorf("effects have %d bytes, expected at most %d", size, maxFunctionEffectsSize)
+		}
+		if function.rejection != nil {
+			return nil, count, nil
+		}
+	}
+	if err := t.stateMachine.FinishBatch(transaction); err != nil {
+		return nil, 0, fmt.Errorf("finish batch of %d commands: %w", count, err)
+	}
+	return transaction.Commit(), count, nil
+}
+
+func readStore(store *storage.Store, read func(kv.Reader) error) error {
+	view := store.NewView()
+	defer view.Close()
+	return read(view)
+}

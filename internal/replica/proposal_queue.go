@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+const (
+	// minPipelinedCommandCount is the smallest batch that is worth the messages and
+	// syncs of a second entry in flight.
+	minPipelinedCommandCount = 16
+	// A batch of minDeepPipelineCommandCount gains little by growing. Proposing it
+	// lets evaluation overlap replication, instead of waiting for it.
+	minDeepPipelineCommandCount = 128
+	maxPipelinedEntryCount      = 8
+)
+
+// proposalQueue holds a leader's commands until they are applied.
+type proposalQueue struct {
+	// A command moves from queued to evaluated to proposed. Each list is in log order.
+	queued    []Command
+	evaluated []*proposal
+	proposed  []*proposal
+}
+
+// proposal is one log entry with the commands that wait for it.
+type proposal struct {
+	// Either system is set, or the entry holds effects, which may be empty.
+	system   *peerpb.SystemEntry
+	effects  kv.Batch
+	commands []Command
+	// index is set when raft accepts the proposal.
+	index uint64
+}
+
+func (q *proposalQueue) addCommands(commands ...Command) { q.queued = append(q.queued, commands...) }
+
+// hasBatch limits the entries that are evaluated and not yet applied.
+// Commands that arrive meanwhile share the next entry, so batches grow with the
+// load and no timer is needed. See journal/replication-messages.md.
+func (q *proposalQueue) hasBatch() bool {
+	if len(q.queued) == 0 {
+		return false
+	}
+	switch entryCount := len(q.evaluated) + len(q.proposed); {
+	case entryCount == 0:
+		return true
+	case entryCount == 1 && (len(q.queued) >= minPipelinedCommandCount || isFunctionCommand(q.queued[0])):
+		// A function shares its entry with no other command, so waiting gains nothing.
+		return true
+	default:
+		return entryCount < maxPipelinedEntryCount &&
+			(len(q.queued) >= minDeepPipelineCommandCount || slices.ContainsFunc(q.queued, isBulkCommand))
+	}
+}
+
+// takeBatch removes the commands of the next entry. A function of Execute is evaluated
+// alone, so that its writes can be discarded.
+func (q *proposalQueue) takeBatch() []Command {
+	count := min(len(q.queued), maxBatchCommandCount)
+	if index := slices.IndexFunc(q.queued[:count], isFunctionCommand); index >= 0 {
+		count = max(index, 1)
+	}
+	if index := slices.IndexFunc(q.queued[1:count], isBulkCommand); index >= 0 {
+		count = index + 1
+	}
+	batch := q.queued[:count:count]
+	q.queued = q.queued[count:]
+	if len(q.queued) == 0 {
+		q.queued = nil
+	}
+	return batch
+}
+
+// requeueCommands returns the rest of a batch to the front of the queue.
+func (q *proposalQueue) requeueCommands(commands []Command) {
+	q.queued = slices.Insert(q.queued, 0, commands...)
+}
+
+func (q *proposalQueue) addEvaluated(proposal *proposal) { q.evaluated = append(q.evaluated, proposal) }
+
+// markProposed records that raft has accepted all evaluated proposals.
+func (q *proposalQueue) markProposed() {
+	q.proposed = append(q.proposed, q.evaluated...)
+	clear(q.evaluated)
+	q.evaluated = q.evaluated[:0]
+}
+
+// takeApplied removes and returns the proposals up to appliedIndex.
+func (q *proposalQueue) takeApplied(appliedIndex uint64) []*proposal {
+	count := 0
+	for count < len(q.proposed) && q.proposed[count].index <= appliedIndex {
+		count++
+	}
+	applied := slices.Clone(q.proposed[:count])
+	q.proposed = slices.Delete(q.proposed, 0, count)
+	return applied
+}
+
+// failCommands completes the commands that may still commit with proposedErr, and the others with unproposedErr.
+func (q *proposalQueue) failCommands(proposedErr, unproposedErr error) {
+	for _, proposal := range q.proposed {
+		completeCommands(proposal.commands, proposedErr)
+	}
+	for _, proposal := range q.evaluated {
+		completeCommands(proposal.commands, unproposedErr)
+	}
+	completeCommands(q.queued, unproposedErr)
+}

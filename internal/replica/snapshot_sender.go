@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+const (
+	snapshotRetryDelay = time.Second
+	// checkpointReuseDuration is how long retries offer the same checkpoint. A new one costs
+	// a flush and the tables compacted since; an old one keeps those tables and the log.
+	checkpointReuseDuration = time.Minute
+)
+
+// snapshotSender copies a leader's store to the members that the log cannot bring up to date.
+type snapshotSender struct {
+	executor *executor
+	local    *localState
+	raft     *raftNode
+	outbox   *outbox
+	log      *logView
+	store    *storage.Store
+	network  Network
+}
+
+// startSnapshotLocked sends a snapshot in the background, and reports the outcome to raft.
+func (s *snapshotSender) startSnapshotLocked(lead *leadership, replicaID uint64) {
+	if lead == nil || lead.peers.byID[replicaID] == nil {
+		return
+	}
+	peer, address := lead.peers.byID[replicaID], s.outbox.getAddress(replicaID)
+	if peer.cancelSnapshot != nil {
+		return // The outcome of the transfer in progress answers this request too.
+	}
+	ctx, cancel := context.WithCancel(lead.ctx)
+	peer.snapshotIndex, peer.cancelSnapshot = s.log.appliedIndex, cancel
+	s.executor.startWorker(func() error {
+		defer cancel()
+		err := s.sendSnapshot(ctx, address, &peerpb.SnapshotHeader{From: s.local.id, To: replicaID, Term: lead.term})
+		if isStoreDamaged(err) {
+			return fmt.Errorf("send snapshot to replica %d: %w", replicaID, err)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.local.logger.Warn("sending a snapshot failed", "recipient", replicaID, "error", err)
+			concurrent.Sleep(ctx, snapshotRetryDelay)
+		}
+		lead.update(func() {
+			peer.cancelSnapshot = nil
+			if err != nil {
+				s.raft.ReportSnapshot(replicaID, raft.SnapshotFailure)
+				return
+			}
+			s.local.counters.SnapshotsSent++
+			s.raft.ReportSnapshot(replicaID, raft.SnapshotFinish)
+		})
+		return nil
+	})
+}
+
+func isStoreDamaged(err error) bool {
+	return errors.Is(err, kv.ErrCorruption) || errors.Is(err, syscall.EIO)
+}
+
+// sendSnapshot completes header and sends the store's current content.
+func (s *snapshotSender) sendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader) error {
+	checkpoint, err := s.store.NewCheckpoint()
+	if err != nil {
+		return err
+	}
+	defer checkpoint.Close()
+	if err := ctx.Err(); err != nil {
+		return err // The checkpoint could include entries of a later term than header.Term.
+	}
+	header.Index, header.LogTerm = checkpoint.Applied()
+	header.Cell, err = ReadDescriptor(checkpoint)
+	if err != nil {
+		return err
+	}
+	for startTime := time.Now(); ; {
+		err := s.network.SendSnapshot(ctx, address, header, checkpoint)
+		isReusable := time.Since(startTime) < checkpointReuseDuration
+		s.executor.update(func() {
+			address, isReusable = s.outbox.getAddress(header.To), isReusable && s.log.firstIndex <= header.Index+1
+		})
+		if err == nil || isStoreDamaged(err) || !isReusable || !concurrent.Sleep(ctx, snapshotRetryDelay) {
+			return err
+		}
+	}
+}

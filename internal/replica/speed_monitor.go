@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
+)
+
+// A member's call delay is what it would add to a call as the leader: the delay of
+// its process, one log sync, and the round trip to the nearest other voter. A leader
+// hands over to a member whose call delay is much lower. See journal/slow-leaders.md.
+const (
+	// A delay is much higher than another if it exceeds slowFactor times that plus slowMargin.
+	slowFactor = 2
+	slowMargin = 15 * time.Millisecond
+	// slowTickLimit is the excess of slow ticks over others at which a leader hands over.
+	slowTickLimit = 10
+	// declineTicks is how long a replica declines the leadership after it has left it for
+	// being slow or unreachable. It bounds the rate of handovers that do not help.
+	declineTicks = 300
+)
+
+func isMuchHigher(delay, other time.Duration) bool { return delay > slowFactor*other+slowMargin }
+
+// speedMonitor holds what a replica knows about its own call delay.
+type speedMonitor struct {
+	local   *localState
+	outbox  *outbox
+	process *scheduling.DelayMeter
+
+	logSync scheduling.RecentDelay
+
+	// A follower measures its round trips only while its leader asks for them.
+	probeRound uint64
+	probed     map[uint64]*link
+
+	slowTickCount  int
+	declineEndTick uint64
+	// readDelay is the call delay without the log sync, as of the leader's last tick.
+	readDelay atomic.Int64
+}
+
+func (m *speedMonitor) getLocalDelay() time.Duration { return m.process.Delay() + m.logSync.Median() }
+
+// getShortestRoundTrip returns the shortest round trip that a follower or its node has measured, or 0.
+func (m *speedMonitor) getShortestRoundTrip(now time.Time) (shortest time.Duration) {
+	shortest = m.process.ShortestRoundTrip(now)
+	for _, probed := range m.probed {
+		roundTrip := probed.estimateRoundTrip(now)
+		if probed.roundTrip.Median() > 0 && (shortest == 0 || roundTrip < shortest) {
+			shortest = roundTrip
+		}
+	}
+	return shortest
+}
+
+// getLeaderDelay returns the call delay of this replica, which leads.
+func (m *speedMonitor) getLeaderDelay(lead *leadership, now time.Time) time.Duration {
+	var roundTrip time.Duration
+	for i, voter := range lead.peers.otherVoters {
+		if estimate := voter.estimateRoundTrip(now); i == 0 || estimate < roundTrip {
+			roundTrip = estimate
+		}
+	}
+	return m.getLocalDelay() + roundTrip
+}
+
+// publishLeaderDelay is like getLeaderDelay, but also updates readDelay and the round trip of the process.
+func (m *speedMonitor) publishLeaderDelay(lead *leadership, now time.Time) time.Duration {
+	delay := m.getLeaderDelay(lead, now)
+	m.process.ReportRoundTrip(delay-m.getLocalDelay(), now)
+	m.readDelay.Store(int64(delay - m.logSync.Median()))
+	return delay
+}
+
+// recordTick reports whether the leader has been slow for long enough to hand over.
+func (m *speedMonitor) recordTick(isSlow bool) bool {
+	if isSlow {
+		m.slowTickCount++
+	} else {
+		m.slowTickCount = max(m.slowTickCount-1, 0)
+	}
+	return isSlow && m.slowTickCount >= slowTickLimit
+}
+
+func (m *speedMonitor) declineLeadership() {
+	m.slowTickCount = 0
+	m.declineEndTick = m.local.tickCount + declineTicks
+}
+
+func (m *speedMonitor) isDecliningLeadership() bool { return m.local.tickCount < m.declineEndTick }
+
+// annotateResponse adds a follower's figures to its heartbeat response.
+func (m *speedMonitor) annotateResponse(response *peerpb.RaftMessage) {
+	response.LocalDelayNanoseconds = int64(m.getLocalDelay())
+	response.RoundTripNanoseconds = int64(m.getShortestRoundTrip(time.Now()))
+	response.DeclinesLeadership = m.isDecliningLeadership()
+}
+
+// setProbing starts or ends the measurement of a follower's round trips.
+func (m *speedMonitor) setProbing(enabled bool) {
+	if !enabled {
+		m.probed = nil
+	} else if m.probed == nil {
+		m.probed = make(map[uint64]*link)
+	}
+}
+
+// probeVoters sends a follower's probes, once per tick.
+func (m *speedMonitor) probeVoters(leaderID uint64) {
+	if m.probed == nil {
+		return
+	}
+	m.probeRound++
+	for _, id := range m.local.termState.Load().Voters {
+		if id == m.local.id || id == leaderID {
+			continue
+		}
+		if m.probed[id] == nil {
+			m.probed[id] = &link{}
+		}
+		m.probed[id].recordPromptMessage(m.probeRound, time.Now())
+		m.outbox.sendMessage(&peerpb.RaftMessage{Type: peerpb.RaftMessage_PING, To: id, ReadRound: m.probeRound})
+	}
+}
+
+func (m *speedMonitor) answerProbe(probe *peerpb.RaftMessage) {
+	m.outbox.sendMessage(&peerpb.RaftMessage{
+		Type: peerpb.RaftMessage_PING_RESPONSE, To: probe.From, ReadRound: probe.ReadRound,
+	})
+}
+
+func (m *speedMonitor) receiveProbeResponse(response *peerpb.RaftMessage) {
+	if probed := m.probed[response.From]; probed != nil {
+		probed.recordAnswer(response.ReadRound, time.Now())
+	}
+}

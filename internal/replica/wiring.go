@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+)
+
+// connectParts gives each part its dependencies. No part refers to the Replica.
+func (r *Replica) connectParts() {
+	r.connectBase()
+	r.connectRoles()
+	r.connectLog()
+	r.connectMembership()
+	r.connectStateMachine()
+}
+
+func (r *Replica) connectBase() {
+	config := &r.config
+	r.local = localState{id: config.ReplicaID, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	r.local.descriptor.Store(config.Descriptor)
+	r.outbox = outbox{local: &r.local, network: config.Network, addresses: make(map[uint64]string)}
+	r.executor = executor{
+		logger:       r.local.logger,
+		outbox:       &r.outbox,
+		afterEvent:   r.advanceLocked,
+		afterFailure: r.failCallsLocked,
+	}
+	r.executor.ctx, r.executor.cancel = context.WithCancelCause(context.Background())
+	r.raft = raftNode{isRunning: r.executor.isRunning, handleReady: r.handleReadyLocked}
+	r.log = logView{durable: config.Log}
+	r.lease = lease{isEnabled: config.Node.GrantLeases}
+}
+
+func (r *Replica) connectRoles() {
+	r.role = role{executor: &r.executor, local: &r.local, raft: &r.raft, outbox: &r.outbox, lease: &r.lease}
+	r.follower = follower{raft: &r.raft, outbox: &r.outbox, lease: &r.lease}
+	r.election = election{
+		local:        &r.local,
+		raft:         &r.raft,
+		log:          &r.log,
+		lease:        &r.lease,
+		isWritingLog: r.writer.isBusyLocked,
+		isStalled:    r.isStalledLocked,
+		timer:        time.NewTimer(electionTimeout),
+	}
+	r.speed = speedMonitor{local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay}
+	r.handover = handover{local: &r.local, raft: &r.raft, speed: &r.speed, isStalled: r.isStalledLocked}
+}
+
+func (r *Replica) connectLog() {
+	config := &r.config
+	r.scrubber = scrubber{
+		executor:    &r.executor,
+		local:       &r.local,
+		outbox:      &r.outbox,
+		log:         &r.log,
+		store:       config.Store,
+		limiter:     config.ScrubLimiter,
+		finishScrub: config.FinishScrub,
+	}
+	r.tables = tableReplicator{
+		executor: &r.executor,
+		local:    &r.local,
+		outbox:   &r.outbox,
+		network:  config.Network,
+		files:    config.Store.Tables(),
+	}
+	r.catchUp = catchUpReader{executor: &r.executor, raft: &r.raft, log: &r.log, tables: config.Store.Tables()}
+	r.snapshotSender = snapshotSender{
+		executor: &r.executor,
+		local:    &r.local,
+		raft:     &r.raft,
+		outbox:   &r.outbox,
+		log:      &r.log,
+		store:    config.Store,
+		network:  config.Network,
+	}
+	r.snapshots = snapshotReceiver{
+		executor:     &r.executor,
+		local:        &r.local,
+		raft:         &r.raft,
+		role:         &r.role,
+		log:          &r.log,
+		scrubber:     &r.scrubber,
+		store:        config.Store,
+		stateMachine: config.StateMachine,
+	}
+	r.truncator = logTruncator{
+		executor: &r.executor,
+		role:     &r.role,
+		follower: &r.follower,
+		log:      &r.log,
+		store:    config.Store,
+	}
+	r.writer = logWriter{
+		executor:         &r.executor,
+		local:            &r.local,
+		log:              &r.log,
+		snapshots:        &r.snapshots,
+		truncator:        &r.truncator,
+		deliverResponses: r.deliverResponsesLocked,
+		observeSync:      r.observeLogSyncLocked,
+		wake:             make(chan struct{}, 1),
+	}
+	r.history = historyChecker{raft: &r.raft, role: &r.role, log: &r.log, writer: &r.writer, snapshots: &r.snapshots}
+}
+
+func (r *Replica) connectMembership() {
+	r.descriptors = descriptorChanger{
+		executor:  &r.executor,
+		local:     &r.local,
+		raft:      &r.raft,
+		role:      &r.role,
+		outbox:    &r.outbox,
+		log:       &r.log,
+		snapshots: &r.snapshots,
+	}
+	r.reconciler = reconciler{
+		executor:    &r.executor,
+		local:       &r.local,
+		outbox:      &r.outbox,
+		descriptors: &r.descriptors,
+		handover:    &r.handover,
+		isStalled:   r.isStalledLocked,
+	}
+}
+
+func (r *Replica) connectStateMachine() {
+	config, wake := &r.config, make(chan struct{}, 1)
+	r.followerReads = followerReads{local: &r.local, raft: &r.raft, outbox: &r.outbox, committed: &r.committed}
+	r.machineTerm = machineTerm{store: config.Store, stateMachine: config.StateMachine}
+	r.proposer = proposer{
+		executor: &r.executor,
+		local:    &r.local,
+		raft:     &r.raft,
+		role:     &r.role,
+		lock:     &r.machineLock,
+		term:     &r.machineTerm,
+		store:    config.Store,
+	}
+	r.applier = applier{
+		executor:     &r.executor,
+		raft:         &r.raft,
+		role:         &r.role,
+		log:          &r.log,
+		election:     &r.election,
+		lock:         &r.machineLock,
+		term:         &r.machineTerm,
+		scrubber:     &r.scrubber,
+		descriptors:  &r.descriptors,
+		store:        config.Store,
+		stateMachine: config.StateMachine,
+		wake:         wake,
+	}
+	r.machine = machineWorker{
+		executor:  &r.executor,
+		local:     &r.local,
+		role:      &r.role,
+		lock:      &r.machineLock,
+		term:      &r.machineTerm,
+		committed: &r.committed,
+		applier:   &r.applier,
+		proposer:  &r.proposer,
+		snapshots: &r.snapshots,
+		wake:      wake,
+	}
+}
