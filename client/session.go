@@ -166,7 +166,9 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 func (s *session) sendMessageLocked(stream *transport.Stream, c *call) error {
 	message := &s.message
 	message.Id, message.Cell, message.Request = c.id, uint32(s.cell), c.request
-	message.SendTime = int64(s.now)
+	if !s.client.config.DisableReadLease {
+		message.SendTime = int64(max(s.now, c.startTime)) // A call can be submitted after s.now was read.
+	}
 	message.TimeoutMilliseconds = uint32((c.expiryTime - s.now).Milliseconds()) + 1
 	defer func() { message.Request = nil }()
 	if size := message.SizeVT(); size > callpb.MaxCallSize {

@@ -33,6 +33,7 @@ func (f *fixture) newGarbageFetch() cell.Call {
 func TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		m.source.releaseLocation("A")
+		m.source.releaseLocation("A") // The fetch removes the first record.
 		m.copyAll()
 		records := m.source.requireSuccess(m.source.newGarbageFetch()).GetFetchGarbage().Records
 		require.Len(t, records, 1)
@@ -41,6 +42,7 @@ func TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove(t *testing.T) {
 
 		m.fence()
 		m.activate(m.handOff())
+		require.Equal(t, m.source.readSpan(testMove.Span), m.destination.readSpan(testMove.Span))
 		m.destination.requireFailure(m.destination.newPutAt("A"), cellindexv1.Error_LOCATION_COLLECTED)
 		acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{RecordIds: [][]byte{records[0].RecordId}}
 		m.destination.requireSuccess(m.destination.newCall(bucketKey, acknowledgement.Envelope()))

@@ -60,10 +60,10 @@ type Config struct {
 	// Load is nil for a node that has no machine of its own, as in a simulation.
 	Load *resources.LoadMonitor
 
-	// FS, Network and WallClock default to those of the operating system.
-	FS        vfs.FS
-	Network   transport.Network
-	WallClock func() time.Time
+	// FS, Network and the clocks default to those of the operating system.
+	FS                    vfs.FS
+	Network               transport.Network
+	WallClock, LeaseClock func() time.Time
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -114,6 +114,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Network == nil {
 		c.Network = transport.TCP{}
+	}
+	if c.LeaseClock == nil {
+		c.LeaseClock = time.Now
 	}
 	if c.WallClock == nil {
 		c.WallClock = time.Now

@@ -29,6 +29,7 @@ func (n *Node) registerServices() error {
 		Dialer:     n.dialer,
 		Address:    n.self.Address,
 		UseLeases:  n.config.ReadLease,
+		LeaseClock: n.config.LeaseClock,
 		Statistics: n.callStats,
 	})
 	n.runOnExit(n.calls.Close)

@@ -110,7 +110,8 @@ func (f *garbageFetch) markObsoleteRecords(scope Scope, isOverdue func() bool) e
 				return err
 			}
 		}
-		isComplete, err := true, error(nil)
+		var err error
+		isComplete := true
 		if record.key == "" {
 			isComplete, err = bucket.markKeylessRecords(unchecked[address], scope, isOverdue)
 		} else {

@@ -80,7 +80,8 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 	}
 	received.prepare(executor, routingMap.Hasher(), size, now)
 	if c.server.config.UseLeases {
-		received.cellCall.EarliestLeaseStart = c.clock.recordCall(time.Duration(received.message.SendTime), now)
+		sendTime := time.Duration(received.message.SendTime)
+		received.cellCall.EarliestLeaseStart = c.clock.recordCall(sendTime, c.server.config.LeaseClock())
 	}
 	c.admitted = append(c.admitted, &received.ticket)
 	return nil

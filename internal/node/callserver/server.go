@@ -48,6 +48,8 @@ type Config struct {
 	Address string
 	// UseLeases lets a lease replace the confirmation of a read; see replica.NodeConfig.GrantLeases.
 	UseLeases bool
+	// LeaseClock is the monotonic clock by which leases expire on this node. UseLeases requires it.
+	LeaseClock func() time.Time
 	// Statistics receives the durations of calls and the reports of clients.
 	Statistics *callstats.Node
 }
@@ -103,7 +105,9 @@ func (s *Server) getForwarder(ctx context.Context) (_ *client.Client, err error)
 	defer s.forwarderMutex.Unlock()
 	if s.forwarder == nil {
 		dialer := s.config.Dialer
-		s.forwarder, err = client.New(ctx, client.Config{Endpoints: []string{s.config.Address}, Network: dialer.Network, GetTLS: dialer.TLS})
+		s.forwarder, err = client.New(ctx, client.Config{
+			Endpoints: []string{s.config.Address}, Network: dialer.Network, GetTLS: dialer.TLS, DisableReadLease: true,
+		})
 	}
 	return s.forwarder, err
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,9 +31,12 @@ type Machine struct {
 	region        *Region
 	rack          string
 	isControlOnly bool
+	usesLeases    bool
 	disk          *faultfs.FS
 	// These two hold a time.Duration.
 	clockOffset, extraSyncDuration atomic.Int64
+	// frozenTime is nil while the clock of leases runs.
+	frozenTime atomic.Pointer[time.Time]
 	// process is nil unless the node is running.
 	process *process
 }
@@ -66,10 +70,12 @@ func (m *Machine) Start() {
 		JoinAddresses:  m.region.listAddresses(),
 		ControlOnly:    m.isControlOnly,
 		CacheSizeBytes: cacheSizeBytes,
+		ReadLease:      m.usesLeases,
 		Logger:         m.region.logger,
 		AuditOutput:    io.Discard,
 		FS:             m.delayLogSyncs(),
 		Network:        endpoint,
+		LeaseClock:     func() time.Time { return *cmp.Or(m.frozenTime.Load(), new(time.Now())) },
 		WallClock:      func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 	})
 	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
@@ -156,3 +162,6 @@ func (m *Machine) StepClock(offset time.Duration) (restore func()) {
 	m.clockOffset.Store(int64(offset))
 	return func() { m.clockOffset.Store(0) }
 }
+
+// FreezeLeaseClock stops the clock by which the node's leases expire, as a frozen virtual machine does.
+func (m *Machine) FreezeLeaseClock() { m.frozenTime.Store(new(time.Now())) }

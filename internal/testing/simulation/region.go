@@ -44,6 +44,8 @@ const (
 type Config struct {
 	Seed                               uint64
 	NodeCount, CellCount, ReplicaCount int
+	// LeaseNodeCount is the number of data nodes that run with read leases.
+	LeaseNodeCount int
 }
 
 // Region is a simulated region. Its methods and those of its machines fail the
@@ -78,7 +80,9 @@ func Run(t *testing.T, config Config, test func(*testing.T, *Region)) {
 		r.pool = transport.NewPool(transport.Dialer{Network: r.newEndpoint("operator")})
 		t.Cleanup(r.pool.Close)
 		for i := range config.NodeCount {
-			r.addMachine(&Machine{Name: fmt.Sprint("node-", i+1), rack: fmt.Sprint("rack-", i+1)})
+			r.addMachine(&Machine{
+				Name: fmt.Sprint("node-", i+1), rack: fmt.Sprint("rack-", i+1), usesLeases: i < config.LeaseNodeCount,
+			})
 		}
 		for i := range controlNodeCount {
 			r.addMachine(&Machine{

@@ -44,3 +44,25 @@ func TestClientCallsAnUnreachableLeaderThroughAFollower(t *testing.T) {
 		requireService(connected)
 	})
 }
+
+func TestWriteWhoseReplyTheRelayLosesHasAnUnknownOutcome(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		voters := region.WaitForVoters(faultedCell)
+		leader, relay := voters[0], voters[1]
+		region.Partition(ListHosts(leader, voters[2]), []string{"relayed"})
+		relayed := region.connectClient("relayed", client.Config{Endpoints: []string{relay.getAddress()}})
+		_, err := relayed.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+		require.NoError(t, err)
+
+		region.BlockLinks(ListLinks(ListHosts(leader), ListHosts(relay)))
+		time.AfterFunc(50*time.Millisecond, func() { region.Depose(relay) })
+		result := make(chan error, 1)
+		put := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "committed"}
+		relayed.Start(put.Envelope(), time.Second, func(_ *cellindexv1.Response, err error) { result <- err })
+		require.Equal(t, cellindexv1.Error_UNKNOWN, cellindexv1.AsError(<-result).GetOutcome())
+
+		get := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key}
+		_, err = region.NewClient("direct").GetObject(t.Context(), get)
+		require.NoError(t, err, "the test needs a committed write")
+	})
+}

@@ -99,8 +99,8 @@ EndedMoveLeavesData:
 
 BucketCacheOutlivesMove:
   package: internal/cell
-  original: e.buckets.Invalidate(index.Revision(e.sequence)) // Another
-  replacement: '// Another'
+  original: e.buckets.Invalidate(index.Revision(e.sequence)) e.offers
+  replacement: e.offers
   test_package: internal/cell/move
   tests: TestListBucketsIncludesBucketCreatedWhileTheSpanWasInAnotherCell
 

@@ -37,3 +37,16 @@ OldCopyOfOneReplicaRuns:
   replacement: 'false'
   test_package: internal/node
   tests: TestOldCopyOfOneReplicaDoesNotElectALaggingOne
+
+MoveEndsOnAnswerFromBeforeRecovery:
+  package: internal/cell/move
+  original: b.recoveryCount != recoveryCount
+  replacement: 'false'
+  tests: TestSourceKeepsTheCopyThatARecoveryHasSeen
+
+GateIgnoresStartingPeer:
+  package: internal/node/replicahost
+  original: survey.timeout = startingPeerTimeout
+  replacement: ''
+  test_package: internal/node
+  tests: TestCopyOfTheSameGenerationDoesNotOutvoteAReachableReplica

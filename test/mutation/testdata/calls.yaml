@@ -1,0 +1,27 @@
+FrozenLeaderTrustsItsOwnClock:
+  package: internal/node/callserver
+  original: sendTime-reading.sendTime < usableLeaseDuration
+  replacement: 'true'
+  test_package: internal/testing/simulation
+  tests: TestLeaderWhoseClockStandsStillServesNoStaleRead
+
+UnaryReadUsesLease:
+  package: internal/node/callserver
+  original: 'DisableReadLease: true'
+  replacement: 'DisableReadLease: false'
+  test_package: internal/testing/simulation
+  tests: TestUnaryReadUsesNoLease
+
+VoterWithoutLeasesCountsForLease:
+  package: internal/replica
+  original: response.GrantsLease &&
+  replacement: ''
+  test_package: internal/testing/simulation
+  tests: TestFiveReplicasWithMixedLeaseSettingsAreLinearizable
+
+RelayReportsLostReplyAsNotApplied:
+  package: internal/node/callserver
+  original: 'cellindexv1.Error_OUTCOME_UNKNOWN, "relay call: %v"'
+  replacement: 'cellindexv1.Error_NOT_LEADER, "relay call: %v"'
+  test_package: internal/testing/simulation
+  tests: TestWriteWhoseReplyTheRelayLosesHasAnUnknownOutcome

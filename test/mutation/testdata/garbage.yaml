@@ -1,0 +1,30 @@
+ReferencedLocationIsDelivered:
+  package: internal/cell/index
+  original: s.isReferenced || s.lastRelease.isAfter(record)
+  replacement: s.lastRelease.isAfter(record)
+  tests: TestReferencedLocationIsNeverDelivered
+
+DeliveryIsNotStored:
+  package: internal/cell/index
+  original: return r.delivered.encode(buffer)
+  replacement: return buffer
+  test_package: internal/cell
+  tests: TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove
+
+JournalOmitsDeliveries:
+  package: internal/cell
+  original: DeliverGarbage(entry.journal.wrap(transaction),
+  replacement: DeliverGarbage(transaction,
+  tests: TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove
+
+FetchIgnoresConcurrentOffer:
+  package: internal/cell/index
+  original: record.isObsolete || record.isOffered
+  replacement: record.isObsolete
+  tests: TestFetchWithholdsALocationThatAnUncommittedWriteOffers
+
+KeylessSearchIgnoresOffers:
+  package: internal/cell/index
+  original: location.isOffered.Store(true)
+  replacement: ''
+  tests: TestKeylessSearchSeesWritesBetweenItsCalls
