@@ -46,15 +46,21 @@ func dialClient(o options, cells placement, record func(bench.Completion)) (*cli
 		record:      record,
 		pending:     map[uint64]pendingCall{},
 	}
-	streams, err := dialStreams(o.addresses, c.handleReply)
+	// A node drops the reply to a relayed call if it has not yet handled the client's hello.
+	registered := make(chan message, len(o.addresses))
+	streams, err := dialStreams(o.addresses, func(m message) {
+		if m.kind == kindHello {
+			registered <- m
+		} else {
+			c.handleReply(m)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
 	c.streams = streams
-	for _, node := range streams {
-		node.send(message{kind: kindHello, id: c.id}, 0)
-	}
-	return c, nil
+	_, err = coordinator{streams, registered}.queryNodes(message{kind: kindHello, id: c.id}, len(streams))
+	return c, err
 }
 
 // run sends calls until end, and fails those that are still unanswered one call timeout later.

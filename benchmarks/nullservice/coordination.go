@@ -58,10 +58,6 @@ func (c coordinator) queryNodes(query message, nodeCount int) (replies []message
 
 // agreeOnStartTime returns the end of the warm-up, with a monotonic reading.
 func (c coordinator) agreeOnStartTime(o options) (time.Time, error) {
-	// A node accepts connections before it has opened its logs, which must not use up the measured time.
-	if _, err := c.queryNodes(message{kind: kindCPUTime}, len(c.streams)); err != nil {
-		return time.Time{}, fmt.Errorf("wait for the nodes: %w", err)
-	}
 	proposal := time.Now().Add(o.startDelay + o.warmup)
 	replies, err := c.queryNodes(message{kind: kindStartTime, id: uint64(proposal.UnixNano())}, 1)
 	if err != nil {

@@ -67,6 +67,7 @@ func (n *node) handleMessage(sender *stream, m message) {
 	switch m.kind {
 	case kindHello:
 		n.clients.Store(m.id, sender)
+		sender.send(m, 0)
 	case kindPut:
 		n.handleWrite(sender, m)
 	case kindAppend:

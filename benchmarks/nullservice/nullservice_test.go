@@ -73,6 +73,7 @@ func TestFloorSendsFixedMessages(t *testing.T) {
 	}
 
 	send(caller, message{kind: kindHello})
+	requireMessage(caller, message{kind: kindHello}, 0)
 	send(caller, message{kind: kindPut, mode: uint8(o.writeMode), id: 1})
 	entry := message{kind: kindAppend, mode: 2, id: 1}
 	requireMessage(followers[0], entry, 300)
