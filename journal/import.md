@@ -32,3 +32,22 @@ Exploratory, on a machine with a load average of 40: 10 million objects of `stan
 
 The stores held 85 bytes per object, so nearly nothing was compacted. A node spent 37% of its CPU on validating and encoding rows, 28% on receiving and
 decoding versions, and 8% on writing and fetching files.
+
+On a 32-core AMD EPYC virtual machine with one shared disk, three runs each:
+
+| `BenchmarkPreload`: 20 million objects, 6 nodes with one core and 20 replicas each, a contended host | |
+|---|---|
+| Objects/s per node core | 127,000, 155,000, 182,000 |
+
+| `BenchmarkImportUnderLoad`: one bucket of a million objects, 6 nodes with 4 cores | |
+|---|---|
+| `bucket export` | 5.7, 4.7, 5.1 s |
+| `bucket import`, with parsing and sorting | 9.1, 7.0, 6.7 s |
+| Other buckets' p99 before | 2.4, 2.4, 2.3 ms |
+| During the export | 6.4, 6.7, 7.0 ms |
+| During the import | 21.0, 7.3, 8.9 ms |
+
+The p99 misses its goal of 1.5 times. The cause was not isolated: the command shares the load generator's cores and writes its files to the nodes' disk.
+
+The batches of one bucket run one after another, so one bucket does not use more nodes or cores. It loaded at 215,000 to 274,000 objects/s on the loaded
+machine. Decoding the next message ahead, and encoding an export's JSON on several cores, were added afterwards; neither gain was measured by itself.

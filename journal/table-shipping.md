@@ -40,3 +40,21 @@ that returned after a long copy would need minutes to restore the cell's redunda
 
 The case of the problem, once on six local nodes with 12 million objects (970 MiB) on a loaded machine: the follower caught up without a snapshot,
 a PUT sent right after the leader was killed took 0.5 s, and the move succeeded after 18.5 s.
+
+## Results
+
+`BenchmarkMoveUnderLoad` on a 32-core AMD EPYC virtual machine: six nodes with 4 cores each, one shared disk, loopback, TLS. The bucket serves
+20,000 calls/s and the other buckets 2,000. Three alternating runs with 3 million objects, during which the host was contended. The newer
+commit also has other changes, and preloads by import.
+
+| | Chunks in the log (56b16da) | Shipped tables (d4c4417) |
+|---|---|---|
+| Move | 7.9, 6.7, 6.1 s | 4.1, 4.4, 4.1 s |
+| Other buckets' p99 before | 6.7, 7.0, 3.9 ms | 5.8, 8.5, 5.1 ms |
+| Other buckets' p99 during | 50.5, 25.1, 14.1 ms | 11.1, 12.2, 8.9 ms |
+| Ratio, with a goal of 1.5 | 7.5, 3.6, 3.6 | 1.9, 1.4, 1.8 |
+| Slowest call | 48, 20, 21 ms | 37, 30, 28 ms |
+
+One run with 50 million objects (66deedf) took 51.5 s. Its slowest call took 56 ms, and its longest write 17 ms. The other buckets' p99 went
+from 12.5 to 14.9 ms, but that baseline is twice the usual one, so the ratio proves little. What remains was not isolated: the
+candidates are the disk that all six nodes share, and the syncs of each ingestion, during which a replica applies nothing.
