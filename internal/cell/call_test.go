@@ -50,8 +50,8 @@ func TestRetryAfterLostReplyReturnsTheFirstResult(t *testing.T) {
 		first := f.WaitForLeader()
 		put := f.newPut(bucketKey, "a")
 		put.Request.GetPutObject().IfNoneMatch = "*"
-		f.SetFilter(func(_, to *replicatest.Node, _ *peerpb.RaftMessage) replicatest.Fate {
-			return replicatest.Fate{Drop: to == first}
+		f.SetFilter(func(_, to *replicatest.Node, _ *peerpb.RaftMessage) replicatest.DeliveryRule {
+			return replicatest.DeliveryRule{Drop: to == first}
 		})
 		f.requireFailure(put, cellindexv1.Error_OUTCOME_UNKNOWN)
 		f.Isolate(first)

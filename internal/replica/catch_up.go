@@ -61,7 +61,11 @@ func (c *catchUpReader) startReadLocked(lead *leadership, peer *peer) {
 func (c *catchUpReader) hideReleasedEntriesLocked(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		index := entry.GetIndex()
-		if index <= c.log.appliedIndex && !isSystemEntry(entry) && len(retainTables(c.tables, entry.Data, index)) > 0 {
+		if index > c.log.appliedIndex || isSystemEntry(entry) {
+			continue
+		}
+		missing := retainTables(c.tables, entry.Data, index)
+		if len(missing) > 0 {
 			c.log.hideEntries(index)
 		}
 	}

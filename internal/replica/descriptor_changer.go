@@ -36,7 +36,7 @@ func (d *descriptorChanger) commitEdit(
 	if err := lead.descriptorSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	release := func() { lead.descriptorSlot.Release(1) }
+	releaseSlot := func() { lead.descriptorSlot.Release(1) }
 
 	current := d.local.descriptor.Load()
 	next := current.CloneVT()
@@ -48,17 +48,17 @@ func (d *descriptorChanger) commitEdit(
 		err = edit(lead, next)
 	}
 	if err != nil {
-		release()
+		releaseSlot()
 		return nil, err
 	}
 	if next.EqualVT(current) {
-		release()
+		releaseSlot()
 		return current, d.role.confirmLeadership(ctx)
 	}
 	next.Version++
 	// The slot stays taken until the entry completes, even if ctx ends earlier.
 	entry := &peerpb.SystemEntry{Action: &peerpb.SystemEntry_Cell{Cell: next}}
-	if _, err := lead.commitSystemEntry(ctx, entry, release); err != nil {
+	if _, err := lead.commitSystemEntry(ctx, entry, releaseSlot); err != nil {
 		return nil, err
 	}
 	return next, nil

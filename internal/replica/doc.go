@@ -7,24 +7,153 @@
 // The log carries effects. The leader evaluates each Command once, in log
 // order, against the store plus its own unapplied entries, and replicates the
 // resulting key-value batch. It evaluates only after it has applied an entry of
-// its own term. Followers apply batches without reading.
+// its own term. Followers apply batches without reading. Effects can name table
+// files, which each member fetches before it appends the entry.
 //
 // # Reads
 //
 // A leader acknowledges a write only after applying it, and tells followers of
 // a commit only after applying it. Its applied state therefore includes
-// everything that anyone has observed, unless a newer leader exists. ConfirmRead
-// excludes a newer leader by asking a majority for their term. No clock is involved.
+// everything that anyone has observed, unless a newer leader exists. There are
+// three ways to exclude a newer leader:
+//
+//   - ConfirmRead, on the leader, asks a majority for their term.
+//   - AwaitReadIndex, on a follower of at most three voters, asks the leader for
+//     the entry to wait for. The two are a majority.
+//   - HasLeaseAfter relies on a majority's promise not to vote. Only this way
+//     involves a clock, and it needs NodeConfig.GrantLeases.
+//
+// # Parts
+//
+// Replica holds the parts and routes events to them, in messages.go and events.go.
+// The struct of a part lists its dependencies and then its own state. wiring.go
+// connects the parts; none refers to the Replica.
+//
+//	executor           the mutex, the goroutines and failures
+//	localState         ID, descriptor, TermState, ticks and counters
+//	outbox             peer addresses and unflushed messages
+//	raftNode           the Raft library and its mirrored state
+//	logView            the library's Storage, without I/O
+//
+//	role               the beginning and end of a leadership
+//	leadership         one term's proposalQueue, leaderReads and peerSet
+//	follower           confirmation of the leader's reads
+//	followerReads      the callers of AwaitReadIndex
+//	lease              promises not to vote
+//	election           campaigns and votes
+//	speedMonitor       the delay that this replica adds to a call
+//	handover           leadership transfers
+//
+//	logWriter          appends and syncs
+//	logTruncator       retention of entries
+//	catchUpReader      old entries for lagging members
+//	historyChecker     detection of replicas that have lost synced entries
+//	tableReplicator    the files of ingested tables
+//	snapshotSender     outgoing snapshots
+//	snapshotReceiver   incoming snapshots
+//	scrubber           digests and verification of files
+//
+//	descriptorChanger  one change of the descriptor at a time
+//	reconciler         the steps of a replacement, by the rules of package membership
+//
+//	proposer           from commands to log entries
+//	applyQueue         committed entries that wait
+//	applier            from committed entries to the store
+//	machineTerm        the leader-only state of the StateMachine
+//	machineLock        who may use the StateMachine
+//	machineWorker      the order of applies, restores and evaluations
 //
 // # Concurrency
 //
-// There is no Raft goroutine. The Raft state is guarded by one mutex, under which
-// no I/O happens, and the goroutine that has an event processes it: see
-// Replica.update. Three goroutines do the work that can block or must recur: the
-// log writer, the state machine worker and the ticker.
+// There is no Raft goroutine. One mutex, under which no I/O happens, guards all
+// parts, and the goroutine that has an event processes it: see executor.update.
+// Three goroutines do the work that can block or must recur: the logWriter, the
+// machineWorker and the ticker. Transfers of files, scrubs, catch-up reads and
+// membership changes each get a goroutine while they last.
+//
+// In a part that also runs without the mutex, the suffix Locked marks the methods
+// that need it. The methods of the other parts all need it, unless they say otherwise.
 //
 // # Failures
 //
 // An I/O error, a violated invariant or a panic stops this replica and no other.
 // Done and Err report it.
+//
+// # Departures from the Raft library's contract
+//
+// Check each of these when upgrading go.etcd.io/raft. The tests that cover it follow each.
+//
+// Storage:
+//
+//   - A leader applies its committed entries before its own sync, and so before the
+//     library releases them (applyQueue.addUnsyncedCommits). Start therefore resets a log
+//     that ends before the store, and derives the HardState from both (alignLogWithStore).
+//     TestLeaderRestartsWithStoreAheadOfItsLog.
+//   - A HardState in which only the commit index has changed is acknowledged without
+//     being written (logWriter.queueWriteLocked).
+//     TestWriteTakesFourMessagesAndOneSyncPerReplica, TestAcknowledgedWritesSurvivePowerLoss.
+//   - Storage.Entries must return at least one entry, but logView.Entries returns none
+//     if they are not cached. Once they are read, a synthetic heartbeat response makes
+//     the library ask again (catchUpReader.startReadLocked).
+//     TestLogIsRetainedForLaggingFollower.
+//   - Storage.FirstIndex skips entries whose tables are gone
+//     (catchUpReader.hideReleasedEntriesLocked).
+//     TestLeaderSendsSnapshotForAnEntryWhoseTableIsGone.
+//   - Storage.Snapshot returns a placeholder, and the library's MsgSnap is never sent. The
+//     recipient builds one for a checkpoint at a later index (snapshotReceiver.installSnapshot).
+//     TestSnapshotIsRetriedAndCatchesUpWithConcurrentWrites.
+//   - A snapshot and its HardState are persisted in three steps instead of atomically
+//     (snapshotReceiver.persistSnapshot).
+//     TestPowerLossAtEachOperationOfSnapshotInstallation, with the build tag "long".
+//
+// Replication:
+//
+//   - An append that only announces a commit is dropped (Replica.isCommitNoticeLocked).
+//     TestWriteTakesFourMessagesAndOneSyncPerReplica.
+//   - The commit index of an append or heartbeat is lowered to the leader's applied
+//     index (Replica.annotateLeaderMessageLocked).
+//     TestFollowerWaitsForTheEntryThatItsLeaderIsApplying.
+//   - A heartbeat's Index and LogTerm, which the library leaves unused, hold the last entry
+//     that no member needs and the term of the committed entry (Replica.annotateLeaderMessageLocked).
+//     TestHeartbeatDescribesTheCommittedAndTheReplicatedEntry.
+//   - A received append is cut before the first entry whose table is missing
+//     (tableReplicator.admitEntriesLocked).
+//     TestEntryCommitsOnlyOnceAMajorityHasItsTable.
+//   - After a system entry, the local message MsgBeat is stepped as if the log writer had
+//     sent it (raftNode.broadcastHeartbeat).
+//     TestFollowersApplyASystemEntryBeforeTheNextTick.
+//   - Reads do not use the library's ReadIndex, but rounds of their own (leaderReads).
+//     TestReplayedResponsesDoNotConfirmReadOfDeposedLeader, TestReadNeedsAnAnswerOfItsOwnRoundAndTerm.
+//   - A follower steps its leader's read index as a synthetic empty append
+//     (followerReads.receiveReadIndex).
+//     TestReadIndexCommitsItsEntryBeforeTheNextTick.
+//
+// Elections:
+//
+//   - Only a leader calls Tick. The others call ForgetLeader and Campaign by timeouts of
+//     their own (election).
+//     TestVotersLeadInDescriptorOrderWithOneElectionEach, TestPartialPartitionsKeepLeader.
+//   - An empty replica, or one that has promised a lease, withholds vote requests from the
+//     library (election.receiveVoteRequest).
+//     TestWipedReplicaDoesNotVote, TestEachGrantOfALeaseExcludesAVote.
+//   - A refused pre-vote carries the voter's applied entry. The candidate commits it
+//     through a synthetic heartbeat from that voter (election.learnCommitFromVoter).
+//     TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit, TestRefusedPreVoteCommitsOnlyTheSameEntry.
+//   - MsgTimeoutNow is stepped again after each apply (election.attemptTakeover).
+//     TestTransferSucceedsWhileSuccessorAppliesSystemEntry.
+//   - A synthetic MsgForgetLeader raises the term without an election (raftNode.adoptTerm).
+//     TestAdoptedTermDeposesTheLeaderAndIsDurable, TestLeaderThatHasForgottenEntriesOfItsTermIsDeposed.
+//
+// Membership:
+//
+//   - Every system entry is an empty ConfChangeV2, which to the library means leaving a joint
+//     configuration. ApplyConfChange gets the difference between two descriptors instead, in
+//     any number of calls (descriptorChanger.applyDescriptorLocked).
+//     TestReplacementResumesAfterFailureAtEachStep.
+//   - The library's validation of configuration changes is off. A semaphore allows one
+//     change at a time (descriptorChanger.commitEdit).
+//     TestOnlyOneOfTwoConcurrentPermitsIsGranted, TestOneReplacementAtATime.
+//   - A removed member gets a last append that the library has not produced
+//     (descriptorChanger.notifyRemovedMembersLocked).
+//     TestReplaceMember.
 package replica

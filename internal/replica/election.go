@@ -131,9 +131,9 @@ func (e *election) attemptTakeover() {
 	e.raft.stepPeerMessage(e.takeover)
 }
 
-// awaitResult gives the candidate that received this replica's
+// postponeCampaign gives the candidate that received this replica's
 // vote, possibly the replica itself, time to win.
-func (e *election) awaitResult() {
+func (e *election) postponeCampaign() {
 	if !e.raft.hasLeader() {
 		e.scheduleCampaign(electionTimeout << min(e.voteCount, maxVoteBackoff))
 		e.voteCount++

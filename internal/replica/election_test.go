@@ -47,7 +47,9 @@ func TestPartialPartitionsKeepLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 				expectedTerm := leader.Replica().TermState().Term
-				g.SetFilter(func(from, to *node, _ *peerpb.RaftMessage) fate { return fate{Drop: isCut(from.Name, to.Name)} })
+				g.SetFilter(func(from, to *node, _ *peerpb.RaftMessage) deliveryRule {
+					return deliveryRule{Drop: isCut(from.Name, to.Name)}
+				})
 				time.Sleep(5 * time.Second)
 				putValues(t, leader, "key", 3)
 				g.SetFilter(nil)
@@ -60,7 +62,7 @@ func TestPartialPartitionsKeepLeader(t *testing.T) {
 
 func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
-		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) fate { return fate{Drop: to == leader} })
+		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) deliveryRule { return deliveryRule{Drop: to == leader} })
 		putValues(t, g.WaitForLeader(leader), "key", 1)
 	})
 }
@@ -79,11 +81,11 @@ func TestVoterWithShorterLogDoesNotWin(t *testing.T) {
 
 func TestElectionCompletesWhenVotesTakeLongerThanTimeout(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
-		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
 			if message.Type == peerpb.RaftMessage_VOTE_RESPONSE {
-				return fate{Delay: 3 * time.Second}
+				return deliveryRule{Delay: 3 * time.Second}
 			}
-			return fate{}
+			return deliveryRule{}
 		})
 		leader.Crash()
 		putValues(t, g.WaitForLeader(), "key", 1)
@@ -95,7 +97,9 @@ func TestSplitVoteResolvesInNextTerm(t *testing.T) {
 		term := leader.Replica().TermState().Term
 		g.Isolate(leader)
 		for _, n := range g.ListOthers(leader) {
-			n.Replica().Step("", &peerpb.RaftMessage{Type: peerpb.RaftMessage_TIMEOUT_NOW, Incarnation: 1, From: 1, To: n.ReplicaID(), Term: term})
+			n.Replica().Step("", &peerpb.RaftMessage{
+				Type: peerpb.RaftMessage_TIMEOUT_NOW, Incarnation: 1, From: 1, To: n.ReplicaID(), Term: term,
+			})
 		}
 		require.Equal(t, term+2, g.WaitForLeader(leader).Replica().TermState().Term)
 	})
@@ -103,8 +107,8 @@ func TestSplitVoteResolvesInNextTerm(t *testing.T) {
 
 func TestFailedTransferResumesWrites(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
-		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
-			return fate{Drop: message.Type == peerpb.RaftMessage_TIMEOUT_NOW}
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
+			return deliveryRule{Drop: message.Type == peerpb.RaftMessage_TIMEOUT_NOW}
 		})
 		result := make(chan error)
 		go func() { result <- leader.Replica().TransferLeadership(t.Context(), 0) }()

@@ -90,7 +90,7 @@ func (r *Replica) observeStateChangeLocked(change stateChange) {
 		r.role.publishTermStateLocked()
 	}
 	if change.hasNewVote {
-		r.election.awaitResult()
+		r.election.postponeCampaign()
 	}
 }
 

@@ -24,41 +24,42 @@ import (
 type counterHistory struct {
 	t  *testing.T
 	mu sync.Mutex
-	// observed is the highest value that a completed call has returned.
-	observed          int
+	// observedValue is the highest value that a completed call has returned.
+	observedValue     int
 	acknowledged      map[int]bool
 	unknownCount      int
 	leaderReadCount   int
 	followerReadCount int
 }
 
-func (h *counterHistory) getObserved() int {
+func (h *counterHistory) getObservedValue() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.observed
+	return h.observedValue
 }
 
 func (h *counterHistory) incrementCounter(r *replica.Replica) {
-	floor := h.getObserved()
+	lowerBound := h.getObservedValue()
 	command := proposeIncrement(r, "counter")
 	err := <-command.result
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
 	case err == nil:
-		assert.Greater(h.t, command.value, floor, "increment of a stale value")
+		assert.Greater(h.t, command.value, lowerBound, "increment of a stale value")
 		assert.False(h.t, h.acknowledged[command.value], "value %d was acknowledged twice", command.value)
-		h.acknowledged[command.value], h.observed = true, max(h.observed, command.value)
+		h.acknowledged[command.value], h.observedValue = true, max(h.observedValue, command.value)
 	case errors.Is(err, replica.ErrOutcomeUnknown):
 		h.unknownCount++
 	}
 }
 
 func (h *counterHistory) readCounter(n *node, r *replica.Replica) {
-	floor, state := h.getObserved(), r.TermState()
+	lowerBound, state := h.getObservedValue(), r.TermState()
 	result := make(chan error, 1)
 	if !state.Serving {
-		if r.AwaitReadIndex(func(err error) { result <- err }); <-result != nil {
+		r.AwaitReadIndex(func(err error) { result <- err })
+		if err := <-result; err != nil {
 			return
 		}
 	}
@@ -67,14 +68,15 @@ func (h *counterHistory) readCounter(n *node, r *replica.Replica) {
 	view.Close()
 	assert.NoError(h.t, err)
 	if state.Serving {
-		if r.ConfirmRead(state.Term, func(err error) { result <- err }); <-result != nil {
+		r.ConfirmRead(state.Term, func(err error) { result <- err })
+		if err := <-result; err != nil {
 			return
 		}
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	assert.GreaterOrEqual(h.t, value, floor, "stale read; leader: %t", state.Serving)
-	h.observed = max(h.observed, value)
+	assert.GreaterOrEqual(h.t, value, lowerBound, "stale read; leader: %t", state.Serving)
+	h.observedValue = max(h.observedValue, value)
 	if state.Serving {
 		h.leaderReadCount++
 	} else {
@@ -109,12 +111,12 @@ func newLossyFilter(g *group, random *rand.Rand) replicatest.Filter {
 		}
 	}
 	random = rand.New(rand.NewPCG(random.Uint64(), 0))
-	return func(from, to *node, _ *peerpb.RaftMessage) fate {
-		result := fate{Drop: cut[[2]*node{from, to}] || random.IntN(20) == 0, Duplicate: random.IntN(2) == 0}
+	return func(from, to *node, _ *peerpb.RaftMessage) deliveryRule {
+		rule := deliveryRule{Drop: cut[[2]*node{from, to}] || random.IntN(20) == 0, Duplicate: random.IntN(2) == 0}
 		if random.IntN(10) == 0 {
-			result.Delay = time.Millisecond << random.IntN(12)
+			rule.Delay = time.Millisecond << random.IntN(12)
 		}
-		return result
+		return rule
 	}
 }
 
@@ -139,7 +141,7 @@ func injectRandomFault(t *testing.T, g *group, random *rand.Rand) {
 	case 1:
 		leader.Crash()
 	case 2:
-		restartAll(g)
+		restartAllNodes(g)
 	case 3: // The others elect a successor long before the leader notices.
 		g.Isolate(leader)
 		for _, n := range nodes {
@@ -166,7 +168,9 @@ func healGroup(g *group) {
 		}
 	}
 	time.Sleep(3 * time.Second) // Delayed messages can still cause an election.
-	g.WaitUntil("the replacement has finished", func() bool { return g.WaitForLeader().Replica().Descriptor().Replacement == nil })
+	g.WaitUntil("the replacement has finished", func() bool {
+		return g.WaitForLeader().Replica().Descriptor().Replacement == nil
+	})
 }
 
 // runRandomFaults replaces members while nodes and links fail under load.
@@ -192,13 +196,13 @@ func runRandomFaults(t *testing.T, seed uint64) {
 			}
 		}
 
-		floor := history.getObserved()
+		lowerBound := history.getObservedValue()
 		final, err := strconv.Atoi(readLocalValue(t, g.WaitForLeader(), "counter"))
 		require.NoError(t, err)
 		for _, n := range g.Nodes() {
 			n.Crash()
 		}
-		require.GreaterOrEqual(t, final, floor)
+		require.GreaterOrEqual(t, final, lowerBound)
 		require.LessOrEqual(t, final, len(history.acknowledged)+history.unknownCount, "a refused increment took effect")
 		require.Greater(t, len(history.acknowledged), 100)
 		require.Greater(t, history.leaderReadCount, 100)

@@ -84,8 +84,8 @@ func TestLeaderGivesItsReadIndexOnlyToAVoterOfItsTerm(t *testing.T) {
 func TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		putValues(t, leader, "key", 2)
-		g.SetFilter(func(_, _ *node, sent *message) fate {
-			return fate{Drop: sent.GetType() == peerpb.RaftMessage_APPEND_RESPONSE}
+		g.SetFilter(func(_, _ *node, sent *message) deliveryRule {
+			return deliveryRule{Drop: sent.GetType() == peerpb.RaftMessage_APPEND_RESPONSE}
 		})
 		leader.Crash()
 		time.Sleep(200 * time.Millisecond)

@@ -36,7 +36,7 @@ func (f *followerReads) hasExpired() bool {
 	return f.local.ticksSince(f.waiting[0].startTick) > readIndexTicks || !f.raft.hasLeader()
 }
 
-// requestProgress asks for what the reads, of which there must be one, wait for: an apply or a read index.
+// requestProgress schedules an apply and asks for a read index, as needed. waiting must not be empty.
 func (f *followerReads) requestProgress() {
 	if f.waiting[0].index != 0 {
 		f.committed.requestApply()

@@ -20,9 +20,9 @@ import (
 const callTimeout = 10 * time.Second
 
 type (
-	group = replicatest.Group
-	node  = replicatest.Node
-	fate  = replicatest.Fate
+	group        = replicatest.Group
+	node         = replicatest.Node
+	deliveryRule = replicatest.DeliveryRule
 )
 
 // runGroup runs test on a simulated clock, once the cell has a leader.

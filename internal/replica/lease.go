@@ -38,6 +38,7 @@ func (l *lease) renewPromise() {
 
 func (l *lease) getRemainingPromise() time.Duration { return time.Until(l.promiseEndTime) }
 
+// startsAfter runs without executor.mu.
 func (l *lease) startsAfter(earliestStart time.Time) bool {
 	startTime := l.startTime.Load()
 	return startTime != nil && startTime.After(earliestStart)

@@ -26,7 +26,9 @@ func TestLeaderHasNoLeaseByDefault(t *testing.T) {
 
 func TestNoTermBeginsDuringALease(t *testing.T) {
 	for name, disturbFollower := range map[string]func(follower, leader *node){
-		"closed connection": func(follower, leader *node) { follower.Replica().ReportDisconnected(leader.Member().Address) },
+		"closed connection": func(follower, leader *node) {
+			follower.Replica().ReportDisconnected(leader.Member().Address)
+		},
 		"restart": func(follower, _ *node) {
 			follower.Crash()
 			follower.Restart()
@@ -36,8 +38,8 @@ func TestNoTermBeginsDuringALease(t *testing.T) {
 			runGroup(t, withLeases, func(t *testing.T, g *group, leader *node) {
 				// The candidate has promised nothing recently, and campaigns throughout.
 				candidate, grantor := g.ListOthers(leader)[0], g.ListOthers(leader)[1]
-				g.SetFilter(func(from, to *node, _ *peerpb.RaftMessage) fate {
-					return fate{Drop: from == leader && to == candidate}
+				g.SetFilter(func(from, to *node, _ *peerpb.RaftMessage) deliveryRule {
+					return deliveryRule{Drop: from == leader && to == candidate}
 				})
 				time.Sleep(2 * time.Second)
 				require.NoError(t, <-startRead(leader.Replica()))
@@ -59,7 +61,7 @@ func TestTransferEndsTheLeaseBeforeTheSuccessorLeads(t *testing.T) {
 	runGroup(t, withLeases, func(t *testing.T, g *group, leader *node) {
 		time.Sleep(time.Second)
 		require.True(t, hasValidLease(leader))
-		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) fate { return fate{Drop: to == leader} })
+		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) deliveryRule { return deliveryRule{Drop: to == leader} })
 		startTime := time.Now()
 		go func() { _ = leader.Replica().TransferLeadership(t.Context(), 0) }()
 

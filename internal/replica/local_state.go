@@ -8,7 +8,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-// localState is what all parts know about their replica.
+// localState is what all parts know about their replica. Of its methods, only ticksSince needs executor.mu.
 type localState struct {
 	id     uint64
 	logger *slog.Logger

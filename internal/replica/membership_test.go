@@ -16,7 +16,8 @@ import (
 // startReplacement orders a replacement and creates its learner, as a node does.
 func startReplacement(t *testing.T, leader *node, oldReplicaID uint64, target *node) {
 	t.Helper()
-	descriptor, err := leader.Replica().ReplaceMember(newContext(t), replica.NoControlEpoch, oldReplicaID, target.Member())
+	ctx := newContext(t)
+	descriptor, err := leader.Replica().ReplaceMember(ctx, replica.NoControlEpoch, oldReplicaID, target.Member())
 	require.NoError(t, err)
 	target.StartEmpty(descriptor.NextReplicaId-1, descriptor)
 }
@@ -50,8 +51,9 @@ func TestReplaceMember(t *testing.T) {
 				g.WaitUntil("the old member has stopped", func() bool { return old.Replica().Err() != nil })
 				require.ErrorIs(t, old.Replica().Err(), replica.ErrRemoved)
 
-				expected := g.WaitForLeader().Replica().Descriptor()
-				actual, err := g.WaitForLeader().Replica().ReplaceMember(newContext(t), replica.NoControlEpoch, old.ReplicaID(), target.Member())
+				r := g.WaitForLeader().Replica()
+				expected := r.Descriptor()
+				actual, err := r.ReplaceMember(newContext(t), replica.NoControlEpoch, old.ReplicaID(), target.Member())
 				require.NoError(t, err)
 				require.Equal(t, expected.Version, actual.Version)
 			})
@@ -62,18 +64,20 @@ func TestReplaceMember(t *testing.T) {
 func TestReplacementResumesAfterFailureAtEachStep(t *testing.T) {
 	failures := map[string]func(g *group, leader *node){
 		"leader dies": func(_ *group, leader *node) { leader.Crash() },
-		"power loss":  func(g *group, _ *node) { restartAll(g) },
+		"power loss":  func(g *group, _ *node) { restartAllNodes(g) },
 	}
-	for name, fail := range failures {
+	for name, injectFailure := range failures {
 		for version := uint64(2); version <= 5; version++ {
 			t.Run(fmt.Sprint(name, " at version ", version), func(t *testing.T) {
 				runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 					startReplacement(t, leader, 2, g.AddNode())
 					// The followers never learn that this version is committed.
 					r := leader.Replica()
-					g.SetFilter(func(_, _ *node, _ *peerpb.RaftMessage) fate { return fate{Drop: r.Descriptor().Version >= version} })
+					g.SetFilter(func(_, _ *node, _ *peerpb.RaftMessage) deliveryRule {
+						return deliveryRule{Drop: r.Descriptor().Version >= version}
+					})
 					g.WaitUntil("the step is applied", func() bool { return r.Descriptor().Version == version })
-					fail(g, leader)
+					injectFailure(g, leader)
 					g.SetFilter(nil)
 					waitForMembers(g, 1, 3, 4)
 					putValues(t, g.WaitForLeader(), "key", 1)
@@ -90,10 +94,12 @@ func TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit(t *testing.T) {
 		const demotionVersion = 4
 		r, demoted := leader.Replica(), g.Nodes()[1]
 		startReplacement(t, leader, 2, g.AddNode())
-		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) fate {
-			return fate{Drop: r.Descriptor().Version == demotionVersion && to != demoted}
+		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) deliveryRule {
+			return deliveryRule{Drop: r.Descriptor().Version == demotionVersion && to != demoted}
 		})
-		g.WaitUntil("the member is demoted", func() bool { return demoted.Replica().Descriptor().Version == demotionVersion })
+		g.WaitUntil("the member is demoted", func() bool {
+			return demoted.Replica().Descriptor().Version == demotionVersion
+		})
 		time.Sleep(10 * time.Millisecond)
 		leader.Crash()
 		g.SetFilter(nil)
@@ -134,23 +140,23 @@ func TestWipedReplicaDoesNotVote(t *testing.T) {
 func TestOneReplacementAtATime(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		r, absent, other := leader.Replica(), g.AddNode(), g.AddNode()
-		replace := func(oldReplicaID uint64, target *node) error {
+		replaceMember := func(oldReplicaID uint64, target *node) error {
 			_, err := r.ReplaceMember(newContext(t), replica.NoControlEpoch, oldReplicaID, target.Member())
 			return err
 		}
-		require.NoError(t, replace(2, absent))
-		require.NoError(t, replace(2, absent))
-		require.ErrorIs(t, replace(3, other), replica.ErrChangeInProgress)
+		require.NoError(t, replaceMember(2, absent))
+		require.NoError(t, replaceMember(2, absent))
+		require.ErrorIs(t, replaceMember(3, other), replica.ErrChangeInProgress)
 		require.NoError(t, r.CancelReplacement(newContext(t), replica.NoControlEpoch))
 		waitForMembers(g, 1, 2, 3)
 
 		// Learner 5 is lost, and learner 6 takes over its purpose.
-		require.NoError(t, replace(2, absent))
+		require.NoError(t, replaceMember(2, absent))
 		startReplacement(t, leader, 5, absent)
 		waitForMembers(g, 1, 3, 6)
 
 		// Learner 7 never answers, and in time stops blocking other replacements.
-		require.NoError(t, replace(3, other))
+		require.NoError(t, replaceMember(3, other))
 		time.Sleep(20 * time.Second)
 		startReplacement(t, leader, 6, g.AddNode())
 		waitForMembers(g, 1, 3, 8)

@@ -26,13 +26,13 @@ type isolatedReplica struct {
 
 func isolateReplica(g *group, n *node) *isolatedReplica {
 	r := &isolatedReplica{node: n}
-	g.SetFilter(func(from, _ *node, sent *message) fate {
+	g.SetFilter(func(from, _ *node, sent *message) deliveryRule {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if from == n {
 			r.sent = append(r.sent, sent.CloneVT())
 		}
-		return fate{Drop: true}
+		return deliveryRule{Drop: true}
 	})
 	return r
 }

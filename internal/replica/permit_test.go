@@ -21,7 +21,7 @@ func TestPermitsReserveAcrossRestarts(t *testing.T) {
 		require.NoError(t, grantPermit(t, leader, "first", "node-2"))
 		require.NoError(t, grantPermit(t, leader, "first", "node-2"))
 
-		restartAll(g)
+		restartAllNodes(g)
 		leader = g.WaitForLeader()
 		require.ErrorContains(t, grantPermit(t, leader, "second", "node-3"),
 			"would have 1 of 3 voters available and needs 2; unavailable: node-2 (reserved), node-3 (reserved)")

@@ -84,9 +84,9 @@ func TestWriteTakesFourMessagesAndOneSyncPerReplica(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		time.Sleep(20 * time.Millisecond)
 		actual := map[peerpb.RaftMessage_Type]int{}
-		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
 			actual[message.Type]++
-			return fate{}
+			return deliveryRule{}
 		})
 		countSyncs := func() (count uint64) {
 			for _, n := range g.Nodes() {
@@ -99,10 +99,15 @@ func TestWriteTakesFourMessagesAndOneSyncPerReplica(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		g.SetFilter(nil)
 
-		expected := map[peerpb.RaftMessage_Type]int{peerpb.RaftMessage_APPEND: 20, peerpb.RaftMessage_APPEND_RESPONSE: 20}
+		expected := map[peerpb.RaftMessage_Type]int{
+			peerpb.RaftMessage_APPEND:          20,
+			peerpb.RaftMessage_APPEND_RESPONSE: 20,
+		}
 		require.Equal(t, expected, actual)
 		for _, n := range g.Nodes() {
-			g.WaitUntil("a heartbeat has announced the last commit", func() bool { return readLocalValue(t, n, "key9") != "" })
+			g.WaitUntil("a heartbeat has announced the last commit", func() bool {
+				return readLocalValue(t, n, "key9") != ""
+			})
 		}
 		require.EqualValues(t, 30, countSyncs()-initialSyncCount)
 	})
@@ -123,7 +128,8 @@ func TestExecuteDiscardsWritesOfFailedFunction(t *testing.T) {
 
 func TestExecuteRefusesOversizedEffects(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, _ *group, leader *node) {
-		require.ErrorContains(t, putValue(newContext(t), leader, "key", string(make([]byte, 17<<20))), "expected at most")
+		err := putValue(newContext(t), leader, "key", string(make([]byte, 17<<20)))
+		require.ErrorContains(t, err, "expected at most")
 		require.Empty(t, readLocalValue(t, leader, "key"))
 	})
 }

@@ -21,11 +21,11 @@ func startRead(r *replica.Replica) <-chan error {
 func TestReplayedResponsesDoNotConfirmReadOfDeposedLeader(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		var responses []*peerpb.RaftMessage
-		g.SetFilter(func(_, to *node, message *peerpb.RaftMessage) fate {
+		g.SetFilter(func(_, to *node, message *peerpb.RaftMessage) deliveryRule {
 			if to == leader {
 				responses = append(responses, message.CloneVT())
 			}
-			return fate{}
+			return deliveryRule{}
 		})
 		require.NoError(t, <-startRead(leader.Replica()))
 		putValues(t, leader, "key", 1)

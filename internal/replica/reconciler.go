@@ -56,7 +56,7 @@ func (r *reconciler) isCaughtUpLearnerLocked(lead *leadership, member *peerpb.Me
 	if peer := lead.peers.byID[member.ReplicaId]; peer != nil {
 		return lead.peers.isHealthy(peer)
 	}
-	return !r.isStalled()
+	return !r.isStalled() // The member is this replica.
 }
 
 // reconcileDescriptor records changed addresses and advances a membership
@@ -77,8 +77,9 @@ func (r *reconciler) isCaughtUpLearnerLocked(lead *leadership, member *peerpb.Me
 func (r *reconciler) reconcileDescriptor(lead *leadership) error {
 	for {
 		current := r.local.descriptor.Load()
-		if current.Replacement.GetOldReplicaId() == r.local.id && len(membership.NewConfState(current).Voters) > 1 ||
-			current.FindMember(r.local.id).GetRole() == peerpb.Member_OUTGOING_VOTER {
+		isReplaced := current.Replacement.GetOldReplicaId() == r.local.id
+		isOutgoing := current.FindMember(r.local.id).GetRole() == peerpb.Member_OUTGOING_VOTER
+		if isOutgoing || (isReplaced && len(membership.NewConfState(current).Voters) > 1) {
 			return r.handover.transferLeadership(lead.ctx, lead, raft.None)
 		}
 		next, err := r.descriptors.commitEdit(lead.ctx, NoControlEpoch, r.advanceMembership)

@@ -15,7 +15,7 @@ import (
 // truncationDelay lets every replica truncate its log.
 const truncationDelay = 11 * time.Second
 
-func restartAll(g *group) {
+func restartAllNodes(g *group) {
 	for _, n := range g.Nodes() {
 		n.Crash()
 	}
@@ -32,7 +32,7 @@ func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
 		require.NoError(t, leader.Store().Flush())
 		time.Sleep(truncationDelay)
 		putValues(t, leader, "logged", 5)
-		restartAll(g)
+		restartAllNodes(g)
 		for _, key := range []string{"initial", "flushed4", "logged4"} {
 			require.Equal(t, "value", readLocalValue(t, g.WaitForLeader(), key), key)
 		}
@@ -54,7 +54,7 @@ func TestLeaderRestartsWithStoreAheadOfItsLog(t *testing.T) {
 		status := leader.Replica().Status()
 		require.Equal(t, status.LastIndex+5, status.AppliedIndex)
 
-		restartAll(g)
+		restartAllNodes(g)
 		require.Equal(t, "value", readLocalValue(t, g.WaitForLeader(), "key4"))
 		g.RequireEqualDigests()
 	})
@@ -95,12 +95,12 @@ func TestLogIsRetainedForLaggingFollower(t *testing.T) {
 func TestSnapshotIsRetriedAndCatchesUpWithConcurrentWrites(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		attemptCount := 0
-		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
 			if message != nil {
-				return fate{}
+				return deliveryRule{}
 			}
 			attemptCount++
-			return fate{Drop: attemptCount == 1, Delay: truncationDelay}
+			return deliveryRule{Drop: attemptCount == 1, Delay: truncationDelay}
 		})
 		target := g.AddNode()
 		startReplacement(t, leader, 3, target)
@@ -112,7 +112,7 @@ func TestSnapshotIsRetriedAndCatchesUpWithConcurrentWrites(t *testing.T) {
 		waitForMembers(g, 1, 2, 4)
 		g.SetFilter(nil)
 		require.Equal(t, 2, attemptCount)
-		restartAll(g)
+		restartAllNodes(g)
 		g.RequireEqualDigests()
 	})
 }

@@ -68,3 +68,19 @@ func TestHeartbeatRevealsAConflictingCommittedEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestAdoptedTermDeposesTheLeaderAndIsDurable(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.Isolate(leader)
+		term := getTerm(leader)
+		leader.Replica().AdoptTerm(term)
+		require.True(t, leader.Replica().TermState().Serving)
+
+		leader.Replica().AdoptTerm(term + 5)
+		require.False(t, leader.Replica().TermState().Serving)
+		time.Sleep(time.Second)
+		leader.Crash()
+		leader.Restart()
+		require.Equal(t, term+5, getTerm(leader))
+	})
+}

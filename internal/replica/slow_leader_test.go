@@ -12,11 +12,11 @@ import (
 )
 
 func delayMessages(g *group, isSlow func(sender *node) bool) {
-	g.SetFilter(func(from, _ *node, _ *peerpb.RaftMessage) fate {
+	g.SetFilter(func(from, _ *node, _ *peerpb.RaftMessage) deliveryRule {
 		if isSlow(from) {
-			return fate{Delay: 100 * time.Millisecond}
+			return deliveryRule{Delay: 100 * time.Millisecond}
 		}
-		return fate{}
+		return deliveryRule{}
 	})
 }
 

@@ -52,7 +52,8 @@ func TestPowerLossAtEachOperationOfSnapshotInstallation(t *testing.T) {
 				})
 				g.SetFilter(nil)
 				time.Sleep(2 * time.Second)
-				if interrupted = operationCount.Load() >= number; !interrupted {
+				interrupted = operationCount.Load() >= number
+				if !interrupted {
 					require.EqualValues(t, 1, lagging.Replica().Status().Counters.SnapshotsInstalled)
 				}
 				lagging.Crash()
@@ -66,11 +67,11 @@ func TestPowerLossAtEachOperationOfSnapshotInstallation(t *testing.T) {
 
 func TestLogIsRetainedBeyondLimitDuringSnapshot(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
-		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate {
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
 			if message == nil {
-				return fate{Delay: 2 * truncationDelay}
+				return deliveryRule{Delay: 2 * truncationDelay}
 			}
-			return fate{}
+			return deliveryRule{}
 		})
 		startReplacement(t, leader, 3, g.AddNode())
 		time.Sleep(time.Second)

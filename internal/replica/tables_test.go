@@ -37,7 +37,7 @@ func hasTableFile(n *node, table kv.Table) bool {
 	return err == nil && file.Close() == nil
 }
 
-func requireIngested(t *testing.T, g *group, keys ...string) {
+func requireIngestedKeys(t *testing.T, g *group, keys ...string) {
 	g.RequireEqualDigests()
 	for _, key := range keys {
 		require.Equal(t, "ingested", readLocalValue(t, g.WaitForLeader(), key))
@@ -55,7 +55,7 @@ func TestIngestedTableSurvivesPowerLossOfAllNodes(t *testing.T) {
 		}
 		g.WaitForLeader()
 		leader.Restart()
-		requireIngested(t, g, "key")
+		requireIngestedKeys(t, g, "key")
 	})
 }
 
@@ -75,7 +75,7 @@ func TestFollowerFetchesMissedTablesFromTheNextLeaderWithoutSnapshot(t *testing.
 		follower.Restart()
 		putValues(t, g.WaitForLeader(), "later", 1)
 		leader.Restart()
-		requireIngested(t, g, keys...)
+		requireIngestedKeys(t, g, keys...)
 		require.Zero(t, follower.Replica().Status().Counters.SnapshotsInstalled)
 	})
 }
@@ -85,7 +85,9 @@ func TestEntryCommitsOnlyOnceAMajorityHasItsTable(t *testing.T) {
 		followers := g.ListOthers(leader)
 		followers[0].Crash()
 		table := stageTable(t, leader, "key")
-		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) fate { return fate{Drop: message == nil} })
+		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
+			return deliveryRule{Drop: message == nil}
+		})
 		followers[0].Restart()
 		followers[1].Crash()
 		require.Error(t, ingestTable(t, leader, table))
@@ -113,7 +115,7 @@ func TestTableFilesAreRemovedWithTheirEntriesOrReservations(t *testing.T) {
 		for _, n := range g.Nodes() {
 			require.False(t, hasTableFile(n, abandoned), n.Name)
 		}
-		requireIngested(t, g, "ingested")
+		requireIngestedKeys(t, g, "ingested")
 	})
 }
 
@@ -130,6 +132,6 @@ func TestLeaderSendsSnapshotForAnEntryWhoseTableIsGone(t *testing.T) {
 			n.Restart()
 		}
 		follower.Restart()
-		requireIngested(t, g, "key")
+		requireIngestedKeys(t, g, "key")
 	})
 }

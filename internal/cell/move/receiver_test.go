@@ -57,7 +57,7 @@ func TestMoveWaitsForADegradedDestination(t *testing.T) {
 
 func TestMoveOutlastsTablesThatTakeLongerThanTheResponseTimeout(t *testing.T) {
 	runInRegion(t, func(_ *testing.T, r *region) {
-		r.cells[2].SetFilter(func(_, _ *replicatest.Node, message *peerpb.RaftMessage) (rule replicatest.Fate) {
+		r.cells[2].SetFilter(func(_, _ *replicatest.Node, message *peerpb.RaftMessage) (rule replicatest.DeliveryRule) {
 			if message == nil {
 				rule.Delay = responseTimeout + time.Second
 			}

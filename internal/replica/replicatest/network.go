@@ -14,8 +14,8 @@ import (
 // inboxCapacity is the number of undelivered messages beyond which a node loses them.
 const inboxCapacity = 4096
 
-// Fate is what the network does with one message. The zero value delivers it in order.
-type Fate struct {
+// DeliveryRule is what the network does with one message. The zero value delivers it in order.
+type DeliveryRule struct {
 	Drop bool
 	// Delay lets later messages overtake this one.
 	Delay time.Duration
@@ -23,9 +23,9 @@ type Fate struct {
 	Duplicate bool
 }
 
-// Filter decides the fate of a message between two nodes. The message is nil for
+// Filter returns the DeliveryRule of a message between two nodes. The message is nil for
 // a snapshot. Calls are serialized.
-type Filter func(from, to *Node, message *peerpb.RaftMessage) Fate
+type Filter func(from, to *Node, message *peerpb.RaftMessage) DeliveryRule
 
 // SetFilter replaces the filter. Nil delivers everything.
 func (g *Group) SetFilter(filter Filter) {
@@ -36,23 +36,25 @@ func (g *Group) SetFilter(filter Filter) {
 
 // Isolate sets a filter that drops all traffic of node.
 func (g *Group) Isolate(node *Node) {
-	g.SetFilter(func(from, to *Node, _ *peerpb.RaftMessage) Fate { return Fate{Drop: from == node || to == node} })
+	g.SetFilter(func(from, to *Node, _ *peerpb.RaftMessage) DeliveryRule {
+		return DeliveryRule{Drop: from == node || to == node}
+	})
 }
 
-// route returns the recipient at address and the fate of message.
-func (g *Group) route(from *Node, address string, message *peerpb.RaftMessage) (*Node, Fate) {
+// routeMessage returns the recipient at address and the DeliveryRule of message.
+func (g *Group) routeMessage(from *Node, address string, message *peerpb.RaftMessage) (*Node, DeliveryRule) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, to := range g.nodes {
 		switch {
 		case to.address != address:
 		case g.filter == nil:
-			return to, Fate{}
+			return to, DeliveryRule{}
 		default:
 			return to, g.filter(from, to, message)
 		}
 	}
-	return nil, Fate{Drop: true}
+	return nil, DeliveryRule{Drop: true}
 }
 
 type delivery struct {
@@ -70,30 +72,35 @@ type endpoint struct {
 
 func (e endpoint) Queue(address string, message *peerpb.RaftMessage) {
 	group := e.node.group
-	to, fate := group.route(e.node, address, message)
-	if fate.Drop {
+	to, rule := group.routeMessage(e.node, address, message)
+	if rule.Drop {
 		return
 	}
-	enqueue := func(message *peerpb.RaftMessage) {
+	enqueueMessage := func(message *peerpb.RaftMessage) {
 		select {
 		case to.inbox <- delivery{e.address, message, time.Now().Add(group.options.Latency)}:
 		default:
 		}
 	}
-	if fate.Delay > 0 {
+	if rule.Delay > 0 {
 		delayed := message.CloneVT()
-		time.AfterFunc(fate.Delay, func() { enqueue(delayed) })
+		time.AfterFunc(rule.Delay, func() { enqueueMessage(delayed) })
 	}
-	if fate.Delay == 0 || fate.Duplicate {
-		enqueue(message.CloneVT())
+	if rule.Delay == 0 || rule.Duplicate {
+		enqueueMessage(message.CloneVT())
 	}
 }
 
 func (endpoint) Flush(string) {}
 
-func (e endpoint) SendSnapshot(ctx context.Context, address string, header *peerpb.SnapshotHeader, snapshot *storage.Checkpoint) error {
-	to, fate := e.node.group.route(e.node, address, nil)
-	if fate.Drop || !concurrent.Sleep(ctx, fate.Delay) {
+func (e endpoint) SendSnapshot(
+	ctx context.Context,
+	address string,
+	header *peerpb.SnapshotHeader,
+	snapshot *storage.Checkpoint,
+) error {
+	to, rule := e.node.group.routeMessage(e.node, address, nil)
+	if rule.Drop || !concurrent.Sleep(ctx, rule.Delay) {
 		return fmt.Errorf("%s is unreachable", address)
 	}
 	return to.receiveSnapshot(ctx, header.CloneVT(), snapshot)

@@ -13,7 +13,7 @@ import (
 )
 
 func (e endpoint) FetchTable(ctx context.Context, address string, table kv.Table, path string) error {
-	source, rule := e.node.group.route(e.node, address, nil)
+	source, rule := e.node.group.routeMessage(e.node, address, nil)
 	if rule.Drop || !concurrent.Sleep(ctx, rule.Delay) {
 		return fmt.Errorf("%s is unreachable", address)
 	}
