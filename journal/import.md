@@ -51,3 +51,9 @@ The p99 misses its goal of 1.5 times. The cause was not isolated: the command sh
 
 The batches of one bucket run one after another, so one bucket does not use more nodes or cores. It loaded at 215,000 to 274,000 objects/s on the loaded
 machine. Decoding the next message ahead, and encoding an export's JSON on several cores, were added afterwards; neither gain was measured by itself.
+
+## The first seconds after a preload
+
+On `dense`, 2,750 calls failed when the load began, 45 s after 200 million objects had been imported. The guess was a cold page cache. But `fincore` showed
+every page of a local import resident after 60 s, and most nodes of that run read their disks once or twice a second after the warm-up. The block cache is
+cold after an import, and the first touch of a page costs 15 to 20 µs on those machines. That explanation has not been tested.
