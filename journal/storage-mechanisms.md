@@ -29,3 +29,37 @@ was hit, a different one each time, and we did not find the cause.
 | Range cache, 660 lines and a tenth of the cache | **Removed**; 7ff9704 has it. The main job gains nothing. The loss is in [listing-cost.md](listing-cost.md): listings alone on a small data set cost 1.8 times the CPU, and a scan across tombstones is slow until the sweep. |
 | Huge pages | **Removed**; 7ff9704 has them. They gained only at saturation, and found Pebble's memtable through a pointer into it. |
 | Memtable filter, 64 lines | Kept. It gained in every saturated run, and the most. |
+
+## With a cold page cache
+
+Three one-core nodes, each in a memory cgroup that includes its page cache. The machine was heavily loaded by other work, so only counts are reliable.
+
+**Warm-up: kept.** 8 million objects that fit in memory, reads limited to 500 per second and 50 MiB/s per node, and 6,000 calls/s from the restart on.
+
+| Thousand failed calls of 60, three runs | First 10 s | Next 10 s |
+|---|---|---|
+| With the warm-up | 31, 27, 29 | 0, 0, 0 |
+| Without | 51, 52, 51 | 47, 47, 46 |
+
+A node used to warm up those of its stores that fitted. It now skips the warm-up unless all fit, because its calls never stop needing the disk. That change was not measured by itself.
+
+**No readahead for short scans: kept, with an unproven gain.** 48 million objects in 20 cells, 420 MiB per node, uniform keys, two runs. With the rule, a call made 0.89 and 0.89 disk reads,
+of 14.7 and 11.5 KiB. With Pebble's own readahead it made 0.84 and 0.84, of 10.8 and 11.4 KiB. Its ten lines stay because the first
+touch of a page costs 15 to 20 µs on the test machines, where it has not been switched off.
+
+**Releasing the processor before a disk read: not added.** We expected `pread` to block the only processor. A variant tried `RWF_NOWAIT` first, and entered the runtime's
+`entersyscallblock` for an uncached block. A waiting goroutine then ran after a median of 101 to 111 µs, against 116 to 131 µs, during reads of 236 to 283 µs (three runs each). The
+runtime's monitor already takes the processor away that quickly.
+
+## Ten times more data than memory
+
+The same nodes with 3.9 GiB of tables each, 1,500 calls/s of the standard mix with uniform keys, six windows of 12 s over the variants above.
+
+| Measure | Result |
+|---|---|
+| Failed calls | 0 |
+| Disk reads per call | 0.84 to 0.89 |
+| Disk per object, with the log | 86 bytes |
+| Anonymous memory, of a budget of 210 MiB | 149 to 157 MiB |
+| Cold restart until all cells serve | 0.8 to 2.1 s; per node 610 to 780 reads and 11 to 34 MiB |
+| The same with full log tails, at 500 reads per second and 50 MiB/s; one run | 2.4 s; 1,000 reads and 99 MiB |

@@ -49,7 +49,7 @@ func (s *Store) getCheckpointsDirectory() string {
 // applied before the call. The caller must close it before the store.
 func (s *Store) NewCheckpoint() (*Checkpoint, error) {
 	c := &Checkpoint{
-		Snapshot:  Snapshot{View: &View{store: s, pacer: s.engine.newBackgroundPacer()}},
+		Snapshot:  Snapshot{View: &View{store: s, pacer: s.engine.NewBackgroundPacer()}},
 		directory: s.engine.config.FS.PathJoin(s.getCheckpointsDirectory(), rand.Text()),
 	}
 	if err := c.create(); err != nil {

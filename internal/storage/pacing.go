@@ -23,11 +23,12 @@ const (
 // iterators yield the processor to other work.
 func (s *Store) NewBackgroundView() *View {
 	view := s.NewView()
-	view.pacer = s.engine.newBackgroundPacer()
+	view.pacer = s.engine.NewBackgroundPacer()
 	return view
 }
 
-func (e *Engine) newBackgroundPacer() *scheduling.Pacer {
+// NewBackgroundPacer returns a pacer for work that no call waits for. It is valid until e is closed.
+func (e *Engine) NewBackgroundPacer() *scheduling.Pacer {
 	return scheduling.NewPacer(&e.idle, func() float64 { return 0 })
 }
 

@@ -121,7 +121,7 @@ func (s *Store) verifyTable(file sstable.ReadableFile) error {
 	}
 	handles = append(append(handles, layout.RangeDel, layout.RangeKey, layout.BlobReferenceIndex), layout.ValueBlock...)
 	var buffer []byte
-	pacer := s.engine.newBackgroundPacer()
+	pacer := s.engine.NewBackgroundPacer()
 	for _, handle := range handles {
 		if handle.Length == 0 {
 			continue

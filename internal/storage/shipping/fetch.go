@@ -75,7 +75,9 @@ func (s *Service) receiveChunks(
 	if err != nil {
 		return err
 	}
+	pacer := s.newPacer()
 	for output.size < request.Size {
+		pacer.YieldIfDue()
 		idleTimer.Reset(idleTimeout)
 		chunk, err := stream.Recv()
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -52,15 +53,18 @@ type Config struct {
 	Dialer transport.Dialer
 	// BytesPerSecond limits each direction. Zero selects DefaultBytesPerSecond.
 	BytesPerSecond int64
+	// NewPacer makes each copy yield the processor between chunks.
+	NewPacer func() *scheduling.Pacer
 }
 
 // Service is both ends of the copies of one node. It is safe for concurrent use.
 type Service struct {
 	peerpb.UnimplementedShippingServiceServer
 
-	fs     vfs.FS
-	pool   *transport.Pool
-	shares concurrent.Map[string, *Share]
+	fs       vfs.FS
+	pool     *transport.Pool
+	newPacer func() *scheduling.Pacer
+	shares   concurrent.Map[string, *Share]
 
 	incomingBandwidth, outgoingBandwidth *rate.Limiter
 	fetchSlots, readSlots                *semaphore.Weighted
@@ -72,6 +76,7 @@ func NewService(config Config) *Service {
 	return &Service{
 		fs:                config.FS,
 		pool:              transport.NewPool(config.Dialer),
+		newPacer:          config.NewPacer,
 		incomingBandwidth: rate.NewLimiter(limit, chunkSize),
 		outgoingBandwidth: rate.NewLimiter(limit, chunkSize),
 		fetchSlots:        semaphore.NewWeighted(maxConcurrentFetchCount),

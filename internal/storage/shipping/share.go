@@ -84,7 +84,9 @@ func (s *Service) sendFile(
 	defer file.Close()
 	buffer := make([]byte, chunkSize)
 	var checksum uint32
+	pacer := s.newPacer()
 	for offset := int64(0); offset < request.Size; offset += chunkSize {
+		pacer.YieldIfDue()
 		end := min(offset+chunkSize, request.Size)
 		data := buffer[:end-offset]
 		err := s.readChunk(ctx, file, data, offset)

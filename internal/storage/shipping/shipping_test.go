@@ -16,6 +16,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -31,8 +32,11 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, size int) *fixture {
+	var idle scheduling.IdleWaiter
+	t.Cleanup(idle.Close)
+	newPacer := func() *scheduling.Pacer { return scheduling.NewPacer(&idle, func() float64 { return 0 }) }
 	f := &fixture{
-		Service:       NewService(Config{FS: vfs.Default}),
+		Service:       NewService(Config{FS: vfs.Default, NewPacer: newPacer}),
 		outputPath:    filepath.Join(t.TempDir(), "copy"),
 		content:       make([]byte, size),
 		damageReports: make(chan error, 1),
