@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
@@ -44,17 +46,30 @@ func (f *fault) destroyAndRecoverCell(ctx context.Context) error {
 // recoverCell repeats the command while the nodes start. A cell that was replacing
 // one of the targets may still have a majority, and then needs no recovery.
 func (f *fault) recoverCell(ctx context.Context, cell string) error {
-	discardedNodes := f.target.Name + "," + f.secondTarget.Name
-	f.Logger.Info("recovering cell", "cell", cell, "discarded_nodes", discardedNodes)
-	var commandErr error
 	for concurrent.Sleep(ctx, minFaultDuration) {
-		_, commandErr = f.Region.RunCommand(ctx, "cell", "recover", cell, "--discard", discardedNodes)
+		err := f.confirmRecoveryPlan(ctx, cell)
+		if err == nil {
+			return nil
+		}
+		f.Logger.Info("recovery failed", "error", err)
 		status, err := f.Region.FetchStatus(ctx)
-		if commandErr == nil || err == nil && devcluster.IsFullyReplicated(status) {
+		if err == nil && devcluster.IsFullyReplicated(status) {
 			return nil
 		}
 	}
-	return errors.Join(ctx.Err(), commandErr)
+	return ctx.Err()
+}
+
+// confirmRecoveryPlan discards the nodes that the plan names. They include the
+// surviving voter if a learner has the same log.
+func (f *fault) confirmRecoveryPlan(ctx context.Context, cell string) error {
+	var plan cellindexv1.CellRecoveryPlan
+	if err := f.Region.RunJSONCommand(ctx, &plan, "cell", "recover", cell, "--dry-run"); err != nil {
+		return err
+	}
+	f.Logger.Info("recovering cell", "cell", cell, "discarded_nodes", plan.DiscardedNodes)
+	_, err := f.Region.RunCommand(ctx, "cell", "recover", cell, "--discard", strings.Join(plan.DiscardedNodes, ","))
+	return err
 }
 
 func deleteReplica(node *devcluster.Process, cell string) error {
