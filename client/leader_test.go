@@ -100,3 +100,15 @@ func TestClient_RepeatsProbeThatWasLostOnAnOpenStream(t *testing.T) {
 		require.NoError(t, <-results)
 	})
 }
+
+func TestClient_ConnectAllSkipsASilentCell(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c := region.connect(Config{})
+		for _, node := range region.cells[1].nodes {
+			region.update(func() { node.silent = true })
+		}
+		c.ConnectAll(t.Context())
+		require.False(t, c.getSession(1).searchLeader())
+		require.True(t, c.getSession(2).searchLeader())
+	})
+}

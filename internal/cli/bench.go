@@ -121,7 +121,13 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 		}
 	}
 	tuneGeneratorHeap()
-	connect := func(ctx context.Context) (*client.Client, error) { return connectClient(ctx, o.buildClientConfig(env)) }
+	connect := func(ctx context.Context) (*client.Client, error) {
+		connected, err := connectClient(ctx, o.buildClientConfig(env))
+		if err == nil {
+			connected.ConnectAll(ctx)
+		}
+		return connected, err
+	}
 	clients, err := bench.NewClientPool(ctx, o.share.CountItems(cmp.Or(o.clientCount, o.share.Count)), connect)
 	if err != nil {
 		return err

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+)
+
+// maxConnectingCells spreads the handshakes of many front ends that start together.
+const maxConnectingCells = 16
+
+// ConnectAll finds the leader of every cell and connects to its replicas. A front end
+// should call it before it takes traffic, because otherwise its first call to each cell
+// does that. It skips a cell that does not answer within a second, and returns early
+// once ctx ends.
+func (c *Client) ConnectAll(ctx context.Context) {
+	var searches errgroup.Group
+	searches.SetLimit(maxConnectingCells)
+	for _, cell := range c.maps.store.Current().DataCells() {
+		searches.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+			for s := c.getSession(cell.ID); ctx.Err() == nil && !s.searchLeader(); {
+				concurrent.Sleep(ctx, tickInterval)
+			}
+			return nil
+		})
+	}
+	_ = searches.Wait() // No search returns an error.
+}
+
+// searchLeader reports whether the session has a leader, and otherwise probes for one.
+func (s *session) searchLeader() bool {
+	s.lock()
+	defer s.dispatchAndUnlock()
+	if s.search.leader == nil {
+		s.search.probeMembers(s.now, 0)
+	}
+	return s.search.leader != nil
+}
