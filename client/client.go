@@ -15,10 +15,7 @@ import (
 )
 
 // CellID identifies a cell within its region.
-type CellID = routing.CellID
-
-// RoutingMap is an immutable assignment of buckets to cells and of cells to nodes.
-type RoutingMap = routing.Map
+type CellID = cellindexv1.CellID
 
 // Client calls a region. It is safe for concurrent use, and one per process is enough.
 type Client struct {
@@ -85,8 +82,19 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Map returns the newest routing map that the client holds.
-func (c *Client) Map() *RoutingMap { return c.maps.store.Current() }
+// Map returns the newest routing map that the client holds. The caller must not modify it.
+func (c *Client) Map() *cellindexv1.RoutingMap { return c.maps.store.CurrentProto() }
+
+// ListSpans returns spans that cover all routing keys, each in one cell according to
+// Map. A garbage collector scans them separately, so that a lost cell delays no other.
+func (c *Client) ListSpans() (spans []*cellindexv1.Span) {
+	for route := range c.getMap().Routes() {
+		spans = append(spans, route.Span.Proto())
+	}
+	return spans
+}
+
+func (c *Client) getMap() *routing.Map { return c.maps.store.Current() }
 
 // RefreshMap asks a node for a newer map. Calls do not depend on it: the client
 // polls in the background, and cells redirect calls that follow a stale map.

@@ -2,13 +2,13 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
-
-	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // Defaults of Config.
@@ -17,8 +17,10 @@ const (
 	DefaultMaxCallsPerCell = 65536
 )
 
-// Network opens connections. The client uses only its Dial method.
-type Network = transport.Network
+// Network opens connections. Close must interrupt a connection's Read and Write.
+type Network interface {
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
 
 // Config configures a Client. Only Endpoints is required.
 type Config struct {

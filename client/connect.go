@@ -18,7 +18,7 @@ const maxConnectingCells = 16
 func (c *Client) ConnectAll(ctx context.Context) {
 	var searches errgroup.Group
 	searches.SetLimit(maxConnectingCells)
-	for _, cell := range c.maps.store.Current().DataCells() {
+	for _, cell := range c.getMap().DataCells() {
 		searches.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 			defer cancel()

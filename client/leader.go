@@ -87,7 +87,7 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
 		return m.stream == nil && (!m.hostsReplica || isFull)
 	})
-	for _, node := range l.client.Map().CellNodes(l.cell) {
+	for _, node := range l.client.getMap().CellNodes(l.cell) {
 		l.addMember(node.Address)
 	}
 	for _, m := range l.members {
@@ -152,7 +152,7 @@ func (l *leaderSearch) probeMember(m *member, now time.Duration) {
 }
 
 func (l *leaderSearch) sendProbe(m *member, probe *callpb.Call) {
-	probe.Kind, probe.Cell, probe.RegionId = callpb.Call_PROBE, uint32(l.cell), l.client.Map().RegionID()
+	probe.Kind, probe.Cell, probe.RegionId = callpb.Call_PROBE, uint32(l.cell), l.client.getMap().RegionID()
 	if err := m.stream.Send(probe); err != nil {
 		l.disconnectMember(m, err)
 	}

@@ -45,7 +45,7 @@ func (c *Client) listAccountBuckets(ctx context.Context, request *cellindexv1.Li
 	listing := &bucketListing{client: c, request: request}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, shard := range c.routes.hasher.AccountSpans(request.Account) {
-		for route := range c.Map().RoutesIn(shard) {
+		for route := range c.getMap().RoutesIn(shard) {
 			span, _ := shard.Intersect(route.Span)
 			group.Go(func() error { return listing.handleFailure(listing.listSpan(ctx, span)) })
 		}

@@ -50,8 +50,12 @@ type mapPoller struct {
 }
 
 func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
+	storeConfig := mapstore.Config{Logger: config.Logger}
+	if config.MapCacheFile != "" {
+		storeConfig.File = mapstore.LocalFile(config.MapCacheFile)
+	}
 	return &mapPoller{
-		store:      mapstore.Open(mapstore.Config{Path: config.MapCacheFile, Logger: config.Logger}),
+		store:      mapstore.Open(storeConfig),
 		pool:       transport.NewPool(dialer),
 		endpoints:  slices.Clone(config.Endpoints),
 		pollSignal: make(chan struct{}, 1),

@@ -15,7 +15,7 @@ const pingCell = routing.ControlCell
 // Ping exchanges an empty message with the named node, over the connection that
 // calls use. Its latency is the lower bound for any call to that node.
 func (c *Client) Ping(ctx context.Context, nodeName string) error {
-	node, found := c.Map().Node(nodeName)
+	node, found := c.getMap().Node(nodeName)
 	if !found {
 		return fmt.Errorf("ping node %q: not in the routing map", nodeName)
 	}

@@ -49,7 +49,7 @@ func (c *Client) checkReachability(ctx context.Context) {
 func (r *reachabilityCheck) runRound(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
 	defer cancel()
-	targets := r.chooseTargets(r.client.Map())
+	targets := r.chooseTargets(r.client.getMap())
 	failures := make([]error, len(targets))
 	var pings sync.WaitGroup
 	for i, node := range targets {

@@ -34,8 +34,8 @@ func (c collector) run(ctx context.Context, interval time.Duration) {
 
 // collectGarbage scans each span by itself, so that an unavailable cell does not stop the others.
 func (c collector) collectGarbage(ctx context.Context) (err error) {
-	for route := range c.index.Map().Routes() {
-		err = errors.Join(err, c.collectSpan(ctx, route.Span.Proto()))
+	for _, span := range c.index.ListSpans() {
+		err = errors.Join(err, c.collectSpan(ctx, span))
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -35,7 +36,7 @@ while the control cell or those cells are down.`,
 			if err != nil {
 				return err
 			}
-			location := status.LocateAccount(regionClient.Map(), region, account, bucket)
+			location := status.LocateAccount(routing.MustParseMap(regionClient.Map()), region, account, bucket)
 			return printResult(env, location, func(output io.Writer) error { return printLocation(output, location) })
 		},
 	}

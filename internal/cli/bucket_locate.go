@@ -10,6 +10,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // locateTimeout is short because the command matters most when the cell is down.
@@ -55,7 +56,7 @@ func locateBucket(ctx context.Context, region *client.Client, address dataAddres
 	if !confirmed && failure.Outcome == cellindexv1.Error_REJECTED {
 		return bucketLocation{}, err
 	}
-	routes, cell := region.Map(), region.Locate(address.account, address.bucket)
+	routes, cell := routing.MustParseMap(region.Map()), region.Locate(address.account, address.bucket)
 	location := bucketLocation{Cell: cell.String(), RoutingKey: routes.Hasher().Key(address.account, address.bucket).String(), Confirmed: confirmed}
 	for _, node := range routes.CellNodes(cell) {
 		location.Nodes = append(location.Nodes, node.Name)

@@ -82,7 +82,7 @@ func (c *controlConnection) callLeader(
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	target := peer.TargetIn(c.client.Map(), routing.ControlCell)
+	target := peer.TargetIn(routing.MustParseMap(c.client.Map()), routing.ControlCell)
 	target.AttemptTimeout = attemptTimeout
 	_, err := peer.CallLeader(ctx, c.caller, target,
 		func(ctx context.Context, connection *grpc.ClientConn) (struct{}, error) {

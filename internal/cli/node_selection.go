@@ -11,6 +11,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/textfile"
 	"github.com/vokara/cellindex/internal/control/status"
 )
@@ -56,7 +57,7 @@ func readNodeList(ctx context.Context, env *environment, path string) ([]string,
 	}
 	defer regionClient.Close()
 	nodes, err := parseNodeList(string(content), func(name string) bool {
-		_, found := regionClient.Map().Node(name)
+		_, found := routing.MustParseMap(regionClient.Map()).Node(name)
 		return found
 	})
 	if err != nil {

@@ -38,6 +38,7 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 				return nil
 			}
 			defer region.Close()
+			go region.ConnectAll(command.Context())
 			listener, err := net.Listen("tcp", listenAddress)
 			if err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/verify"
 	"github.com/vokara/cellindex/internal/testing/verify/check"
@@ -87,5 +88,5 @@ func checkReplicas(ctx context.Context, env *environment) ([]check.Violation, er
 	defer region.Close()
 	ctx, cancel := context.WithTimeout(ctx, verify.AuditTimeout)
 	defer cancel()
-	return verify.CheckReplicas(ctx, region.Map(), transport.Dialer{TLS: env.credentials.ClientConfig}), nil
+	return verify.CheckReplicas(ctx, routing.MustParseMap(region.Map()), transport.Dialer{TLS: env.credentials.ClientConfig}), nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
@@ -142,7 +143,8 @@ func (n *Node) openDirectory() (err error) {
 		return err
 	}
 	n.closeOnExit(n.directory)
-	n.maps = mapstore.Open(mapstore.Config{Path: n.directory.Path("routing-map"), FS: n.config.FS, Logger: n.config.Logger})
+	mapFile := atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("routing-map")}
+	n.maps = mapstore.Open(mapstore.Config{File: mapFile, Logger: n.config.Logger})
 	if routingMap := n.maps.Current(); routingMap != nil {
 		return n.directory.BindRegion(n.ctx, routingMap.RegionID())
 	}

@@ -36,7 +36,7 @@ func startLoadedRegion(b *testing.B, layout devcluster.Layout, objectCount int) 
 func measureRestart(b *testing.B, region *benchtest.Region, load benchtest.Load, name string) {
 	var buckets []testBucket
 	connected := region.NewClient()
-	for _, cell := range connected.Map().DataCells() {
+	for _, cell := range routing.MustParseMap(connected.Map()).DataCells() {
 		buckets = append(buckets, createBucket(b, connected, cell.ID, name))
 	}
 	run := region.StartLoad(load)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 	"github.com/vokara/cellindex/internal/testing/verify/verifytest"
@@ -19,7 +20,7 @@ func TestRegionRestartsAfterSIGKILLWithoutTheControlCell(t *testing.T) {
 	require.NoError(t, devcluster.StartAll(region.ListDataNodes()...))
 	load.RequireProgress()
 	withEmptyCache := region.NewClient()
-	for _, cell := range withEmptyCache.Map().DataCells() {
+	for _, cell := range routing.MustParseMap(withEmptyCache.Map()).DataCells() {
 		bucket := createBucket(t, withEmptyCache, cell.ID, "created-later")
 		require.NoError(t, bucket.putObject(t.Context(), "key"))
 		require.NoError(t, bucket.getObject(t.Context(), "key"))

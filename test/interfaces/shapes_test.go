@@ -333,7 +333,7 @@ func (r *region) listPartShapes(bucket func() string, partCount int) []shape {
 
 func (r *region) listGarbageShapes() (shapes []shape) {
 	newFetch := func(bucket string, maxRecords int) request {
-		span := routing.SingleKeySpan(r.client.Map().Hasher().Key(account, bucket))
+		span := routing.SingleKeySpan(routing.MustParseMap(r.client.Map()).Hasher().Key(account, bucket))
 		return &cellindexv1.FetchGarbageRequest{Span: span.Proto(), MaxRecords: int32(maxRecords)}
 	}
 	// createGarbage returns a page of records once their grace period has ended.

@@ -13,13 +13,14 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 func TestHotBucketGetsACellOfItsOwn(t *testing.T) {
 	s := startIdleScenario(t)
 	client := s.NewClient()
 	locate := func(bucket string) string {
-		return client.Map().Lookup(client.Map().Hasher().Key("acme", bucket)).Cell.String()
+		return routing.MustParseMap(client.Map()).Lookup(routing.MustParseMap(client.Map()).Hasher().Key("acme", bucket)).Cell.String()
 	}
 	initialCell, neighbor := locate("hot"), "neighbor"
 	for index := 0; locate(neighbor) != initialCell; index++ {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
@@ -58,7 +59,7 @@ func TestCellChangesAreBoundedAndCanBeCanceled(t *testing.T) {
 	s.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
 		require.NoError(t, client.RefreshMap(t.Context()))
 		isOwner := map[string]bool{}
-		for route := range client.Map().Routes() {
+		for route := range routing.MustParseMap(client.Map()).Routes() {
 			isOwner[route.Cell.String()] = true
 		}
 		return len(status.Cells) == len(isOwner) && devcluster.IsFullyReplicated(status)

@@ -67,3 +67,24 @@ func TestPackagesAvoidForbiddenDependencies(t *testing.T) {
 		}
 	}
 }
+
+func TestClientLinksLittleBeyondGRPCAndProtobuf(t *testing.T) {
+	const format = `{{with .Module}}{{.Path}}{{end}}`
+	allowed := append(listPackages(t, "-deps", "-f", format, "google.golang.org/grpc"),
+		strings.TrimSuffix(module, "/"),
+		"github.com/cespare/xxhash/v2",
+		"github.com/dchest/siphash",
+		"github.com/google/renameio/v2",
+		"github.com/planetscale/vtprotobuf",
+		"golang.org/x/sync")
+	assert.Subset(t, allowed, listPackages(t, "-deps", "-f", format, module+"client"))
+}
+
+func TestClientBuildsOnOtherSystems(t *testing.T) {
+	for _, system := range []string{"windows", "darwin"} {
+		build := exec.Command("go", "build", module+"client/...")
+		build.Env = append(build.Environ(), "GOOS="+system)
+		output, err := build.CombinedOutput()
+		assert.NoError(t, err, "%s: %s", system, output)
+	}
+}

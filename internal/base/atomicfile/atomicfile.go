@@ -2,19 +2,14 @@
 package atomicfile
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/kv"
 )
-
-// ErrCorrupt reports a file whose checksum does not match its content.
-var ErrCorrupt = errors.New("file is corrupt")
-
-const checksumSize = 8
 
 // Write replaces the file at path. After a crash the file has its old or its
 // new content, and after Write returns it has the new one. Writes to one path
@@ -47,11 +42,11 @@ func SyncDirectory(fs vfs.FS, path string) error {
 
 // WriteChecksummed is Write with a trailing checksum, for ReadChecksummed.
 func WriteChecksummed(fs vfs.FS, path string, content []byte) error {
-	return Write(fs, path, binary.BigEndian.AppendUint64(content[:len(content):len(content)], xxhash.Sum64(content)))
+	return Write(fs, path, kv.AppendChecksum(content))
 }
 
 // ReadChecksummed returns the content that WriteChecksummed stored. The error
-// matches os.ErrNotExist for a missing file and ErrCorrupt for a damaged one.
+// matches os.ErrNotExist for a missing file and kv.ErrCorruption for a damaged one.
 func ReadChecksummed(fs vfs.FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {
@@ -62,13 +57,23 @@ func ReadChecksummed(fs vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	contentSize := len(stored) - checksumSize
-	if contentSize < 0 {
-		return nil, fmt.Errorf("read %s: %w: size is %d bytes, expected at least %d", path, ErrCorrupt, len(stored), checksumSize)
-	}
-	content := stored[:contentSize]
-	if actual, expected := xxhash.Sum64(content), binary.BigEndian.Uint64(stored[contentSize:]); actual != expected {
-		return nil, fmt.Errorf("read %s: %w: checksum is %#x, expected %#x", path, ErrCorrupt, actual, expected)
+	content, err := kv.VerifyChecksum(stored)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	return content, nil
+}
+
+// ChecksummedFile binds ReadChecksummed and WriteChecksummed to one file.
+type ChecksummedFile struct {
+	FS   vfs.FS
+	Path string
+}
+
+// ReadContent calls ReadChecksummed.
+func (f ChecksummedFile) ReadContent() ([]byte, error) { return ReadChecksummed(f.FS, f.Path) }
+
+// WriteContent calls WriteChecksummed.
+func (f ChecksummedFile) WriteContent(content []byte) error {
+	return WriteChecksummed(f.FS, f.Path, content)
 }

@@ -1,46 +1,15 @@
 package routing
 
-import (
-	"fmt"
-	"strconv"
-	"strings"
-)
+import cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 
-// CellID identifies a cell within its region. Data cells start at 1.
-type CellID uint32
+// CellID is the public identifier of a cell.
+type CellID = cellindexv1.CellID
 
 // ControlCell is the ID of the control cell, which owns no span.
-const ControlCell CellID = 0
+const ControlCell = cellindexv1.ControlCell
 
-const controlCellName = "control"
-
-func (id CellID) String() string {
-	if id == ControlCell {
-		return controlCellName
-	}
-	return fmt.Sprintf("cell-%03d", uint32(id))
-}
-
-// ParseCellID parses the output of CellID.String, or a bare cell number.
-func ParseCellID(text string) (CellID, error) {
-	if text == controlCellName {
-		return ControlCell, nil
-	}
-	number, err := strconv.ParseUint(strings.TrimPrefix(text, "cell-"), 10, 32)
-	if err != nil || number == 0 {
-		return 0, fmt.Errorf("cell ID is %q, expected a name such as cell-001", text)
-	}
-	return CellID(number), nil
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (id CellID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (id *CellID) UnmarshalText(text []byte) (err error) {
-	*id, err = ParseCellID(string(text))
-	return err
-}
+// ParseCellID calls cellindexv1.ParseCellID.
+func ParseCellID(text string) (CellID, error) { return cellindexv1.ParseCellID(text) }
 
 // Node is a process that hosts replicas.
 type Node struct {

@@ -143,3 +143,12 @@ func encodeCells(cells []Cell) (messages []*cellindexv1.RoutingCell) {
 	}
 	return messages
 }
+
+// MustParseMap is ParseMap for the result of Map.Proto in this process, such as a client's map.
+func MustParseMap(message *cellindexv1.RoutingMap) *Map {
+	parsed, err := ParseMap(message)
+	if err != nil {
+		panic(err)
+	}
+	return parsed
+}

@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"syscall"
 )
 
 // IdleWaiter blocks goroutines until a processor has nothing else to run.
@@ -62,16 +61,19 @@ func (w *IdleWaiter) waitForPoll() (err error) {
 	// the goroutine until the poller delivers the event.
 	var token [1]byte
 	written := false
-	pollErr := raw.Read(func(descriptor uintptr) (done bool) {
+	pollErr := raw.Read(func(uintptr) (done bool) {
 		if written {
-			_, err = syscall.Read(int(descriptor), token[:])
 			return true
 		}
 		_, err = w.writeEnd.Write(token[:])
 		written = err == nil
 		return !written
 	})
-	return errors.Join(pollErr, err)
+	if pollErr != nil || err != nil {
+		return errors.Join(pollErr, err)
+	}
+	_, err = w.readEnd.Read(token[:])
+	return err
 }
 
 // Close releases the pipe. No Wait may be in progress.

@@ -49,7 +49,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 			server := grpc.NewServer()
 			cellindexv1.RegisterBulkServiceServer(
 				server,
-				NewService(r.Map, func(routing.CellID) *cell.Cell { return r.On(node) }),
+				NewService(func() *routing.Map { return r.routingMap }, func(routing.CellID) *cell.Cell { return r.On(node) }),
 			)
 			listener, err := network.Listen(node.Member().Address)
 			require.NoError(t, err)
@@ -64,7 +64,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 	})
 }
 
-func (r *region) Map() *routing.Map                 { return r.routingMap }
+func (r *region) Map() *cellindexv1.RoutingMap      { return r.routingMap.Proto() }
 func (r *region) RefreshMap(context.Context) error  { return nil }
 func (r *region) Locate(_, _ string) routing.CellID { return 1 }
 

@@ -29,7 +29,7 @@ const (
 
 // Router locates buckets. A *client.Client is one.
 type Router interface {
-	Map() *routing.Map
+	Map() *cellindexv1.RoutingMap
 	RefreshMap(context.Context) error
 	Locate(account, bucket string) routing.CellID
 	// GetBucket follows redirects, which Locate then reflects.
@@ -55,7 +55,7 @@ type serviceCall func(ctx context.Context, service cellindexv1.BulkServiceClient
 // callLeader repeats call until the leader of a bucket's cell gives a final answer.
 func (c *Client) callLeader(ctx context.Context, account, bucket string, call serviceCall) error {
 	for answerTime := time.Now(); ; {
-		target := peer.TargetIn(c.router.Map(), c.router.Locate(account, bucket))
+		target := peer.TargetIn(routing.MustParseMap(c.router.Map()), c.router.Locate(account, bucket))
 		target.AttemptTimeout, target.MaxAttemptCount = attemptTimeout, len(target.Nodes)
 		_, err := peer.CallLeader(
 			ctx,

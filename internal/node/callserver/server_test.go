@@ -93,7 +93,8 @@ func TestServer_RefusesClientWithMapOfOtherRegion(t *testing.T) {
 	node := startTestNode(t, func(*cell.Call) { t.Error("a call of another region reached the cell") })
 	config := node.newClientConfig(security.RoleFrontend)
 	config.MapCacheFile, config.CallTimeout = filepath.Join(t.TempDir(), "map"), 100*time.Millisecond
-	require.NoError(t, mapstore.Open(mapstore.Config{Path: config.MapCacheFile}).Set(newTestMap(t, "region-2", node.address)))
+	cache := mapstore.Open(mapstore.Config{File: mapstore.LocalFile(config.MapCacheFile)})
+	require.NoError(t, cache.Set(newTestMap(t, "region-2", node.address)))
 	connected := node.connect(config)
 
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {

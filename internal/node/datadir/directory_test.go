@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const testPath = "/var/lib/cellindex"
@@ -96,7 +97,7 @@ func TestCorruptIdentityIsRepairedFromItsCopy(t *testing.T) {
 		corruptFile(name)
 	}
 	_, err := Open(fs, testPath, "node-1")
-	require.ErrorIs(t, err, atomicfile.ErrCorrupt)
+	require.ErrorIs(t, err, kv.ErrCorruption)
 }
 
 func TestReplicaDirectoriesAppearAndDisappearAtomically(t *testing.T) {

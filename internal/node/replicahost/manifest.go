@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/node/datadir"
 )
@@ -22,7 +23,7 @@ func readManifest(
 ) (*peerpb.ReplicaManifest, error) {
 	fs, manifest := directory.FS(), &peerpb.ReplicaManifest{}
 	content, err := atomicfile.ReadChecksummed(fs, fs.PathJoin(replicaPath, manifestName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, atomicfile.ErrCorrupt) {
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, kv.ErrCorruption) {
 		return nil, err
 	}
 	if err == nil {

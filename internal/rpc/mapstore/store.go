@@ -13,10 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -29,10 +26,8 @@ const maxDeltaCount = 256
 
 // Config configures a Store.
 type Config struct {
-	// Path is the file that persists the map. If empty, the map is kept in memory only.
-	Path string
-	// FS defaults to the operating system's file system.
-	FS vfs.FS
+	// File persists the map. If it is nil, the map is kept in memory only.
+	File File
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -65,16 +60,13 @@ func newState(routingMap *routing.Map, deltas []*cellindexv1.RoutingMapDelta) *s
 // Open returns a Store with the persisted map. The map is a hint that any node
 // can supply again, so an unreadable file is logged and leaves the Store empty.
 func Open(config Config) *Store {
-	if config.FS == nil {
-		config.FS = vfs.Default
-	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
 	store := &Store{config: config, updateSlot: make(chan struct{}, 1)}
 	routingMap, err := store.readFile()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		config.Logger.Warn("ignoring unreadable routing map", "path", config.Path, "error", err)
+		config.Logger.Warn("ignoring unreadable routing map", "error", err)
 	}
 	store.current.Store(newState(routingMap, nil))
 	return store
@@ -82,6 +74,9 @@ func Open(config Config) *Store {
 
 // Current returns the newest map, or nil if the Store has none.
 func (s *Store) Current() *routing.Map { return s.current.Load().routingMap }
+
+// CurrentProto returns the encoding of Current, which must not be nil. The caller must not modify it.
+func (s *Store) CurrentProto() *cellindexv1.RoutingMap { return s.current.Load().encodeMap() }
 
 // Watch returns Current and a channel that is closed when a newer map replaces it.
 func (s *Store) Watch() (*routing.Map, <-chan struct{}) {
@@ -155,10 +150,10 @@ func (s *Store) publishLocked(next *routing.Map, newDeltas []*cellindexv1.Routin
 }
 
 func (s *Store) readFile() (*routing.Map, error) {
-	if s.config.Path == "" {
+	if s.config.File == nil {
 		return nil, os.ErrNotExist
 	}
-	content, err := atomicfile.ReadChecksummed(s.config.FS, s.config.Path)
+	content, err := s.config.File.ReadContent()
 	if err != nil {
 		return nil, err
 	}
@@ -170,12 +165,12 @@ func (s *Store) readFile() (*routing.Map, error) {
 }
 
 func (s *Store) writeFile(routingMap *routing.Map) error {
-	if s.config.Path == "" {
+	if s.config.File == nil {
 		return nil
 	}
 	content, err := routingMap.Proto().MarshalVT()
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteChecksummed(s.config.FS, s.config.Path, content)
+	return s.config.File.WriteContent(content)
 }

@@ -22,7 +22,9 @@ const (
 // Dialer describes how to reach servers. The zero value uses plaintext TCP.
 type Dialer struct {
 	// Network defaults to TCP.
-	Network Network
+	Network interface {
+		Dial(ctx context.Context, address string) (net.Conn, error)
+	}
 	// TLS is called for each connection, so that authorities can rotate. It is nil,
 	// or returns nil, for plaintext. An empty ServerName defaults to the dialed host.
 	TLS func() *tls.Config
@@ -55,7 +57,10 @@ func (d Dialer) startStream(stream *Stream, greeting hello, receiver Receiver) {
 func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return networkOrDefault(d.Network).Dial(ctx, address)
+	if d.Network == nil {
+		d.Network = TCP{}
+	}
+	return d.Network.Dial(ctx, address)
 }
 
 func (d Dialer) connect(ctx context.Context, address string) (link, error) {

@@ -52,7 +52,7 @@ func (s *socket) tryWrite(frame []byte) (bool, error) {
 	if err := s.encode(frame); err != nil {
 		return false, err
 	}
-	if raw, ok := s.output.Conn.(*rawConn); ok {
+	if raw, ok := s.output.Conn.(interface{ tryWrite([]byte) int }); ok {
 		s.sentSize += raw.tryWrite(s.sending[s.sentSize:])
 	}
 	return s.releaseIfSent(), nil

@@ -80,7 +80,7 @@ func PreloadByImport(
 // selectBuckets returns a range of routing keys with an equal share of the objects. It
 // ignores the cells, about which the generators' routing maps can differ.
 func (p *preloader) selectBuckets(share Share) (selected []keyedBucket) {
-	hasher, buckets := p.target.Map().Hasher(), make([]keyedBucket, len(p.dataset.Buckets))
+	hasher, buckets := routing.MustParseMap(p.target.Map()).Hasher(), make([]keyedBucket, len(p.dataset.Buckets))
 	var objectCount, precedingCount uint64
 	for i, bucket := range p.dataset.Buckets {
 		buckets[i] = keyedBucket{hasher.Key(bucket.Account, bucket.Name), i}

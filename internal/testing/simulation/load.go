@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 	"github.com/vokara/cellindex/internal/testing/verify"
@@ -88,7 +89,7 @@ func (r *Region) RequireEqualReplicas() {
 func (r *Region) ScrubCells() []check.Violation {
 	ctx, cancel := context.WithTimeout(r.t.Context(), RecoveryTimeout)
 	defer cancel()
-	return verify.CheckReplicas(ctx, r.NewClient("map-reader").Map(), transport.Dialer{
+	return verify.CheckReplicas(ctx, routing.MustParseMap(r.NewClient("map-reader").Map()), transport.Dialer{
 		Network: r.newEndpoint("scrubber"),
 	})
 }

@@ -137,7 +137,7 @@ func (e *Experiment) fetchRoutes(ctx context.Context) (*routing.Map, error) {
 		return nil, err
 	}
 	defer connected.Close()
-	return connected.Map(), nil
+	return routing.MustParseMap(connected.Map()), nil
 }
 
 func (e *Experiment) newDialer() transport.Dialer {

@@ -100,7 +100,7 @@ func (m *bucketModel) collectAndRecordState(ctx context.Context) error {
 }
 
 func (m *bucketModel) collectGarbage(ctx context.Context) error {
-	span := routing.SingleKeySpan(m.client.Map().Hasher().Key(account, m.name))
+	span := routing.SingleKeySpan(routing.MustParseMap(m.client.Map()).Hasher().Key(account, m.name))
 	page, err := m.client.FetchGarbage(ctx, &cellindexv1.FetchGarbageRequest{Span: span.Proto()})
 	if err != nil || len(page.Records) == 0 {
 		return err

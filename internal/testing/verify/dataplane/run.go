@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/verify/faults"
 	"github.com/vokara/cellindex/internal/testing/verify/history"
@@ -145,7 +146,7 @@ func (e *experiment) restoreCellsFromStalledBackup(ctx context.Context) error {
 	if err := errors.Join(e.region.WipeNodes(ctx, nodes...), os.Rename(unmounted, e.backupDirectory)); err != nil {
 		return err
 	}
-	for _, lost := range e.workers[0].client.Map().DataCells() {
+	for _, lost := range routing.MustParseMap(e.workers[0].client.Map()).DataCells() {
 		if _, err := e.region.RunCommand(ctx, "cell", "restore", lost.ID.String(), "--confirm"); err != nil {
 			return err
 		}

@@ -43,7 +43,7 @@ func (r *Recorder) chooseBuckets() (buckets []*bucket) {
 		return []*bucket{{recorder: r, account: r.config.Account, name: r.config.Bucket, isShared: true}}
 	}
 	region := r.config.Clients[0]
-	cellCount, bucketCounts := len(region.Map().DataCells()), map[client.CellID]int{}
+	cellCount, bucketCounts := len(routing.MustParseMap(region.Map()).DataCells()), map[client.CellID]int{}
 	for i := 0; len(buckets) < 2*cellCount && i < maxNameAttemptsPerCell*cellCount; i++ {
 		candidate := &bucket{recorder: r, account: fmt.Sprintf("%s-%d", r.name, i), name: "history"}
 		cell := region.Locate(candidate.account, candidate.name)
@@ -112,7 +112,7 @@ func (b *bucket) collectGarbageUntilDone(ctx context.Context) {
 
 // collectGarbage records and acknowledges the run's records that are due.
 func (b *bucket) collectGarbage(ctx context.Context) error {
-	routingKey := b.recorder.config.Clients[0].Map().Hasher().Key(b.account, b.name)
+	routingKey := routing.MustParseMap(b.recorder.config.Clients[0].Map()).Hasher().Key(b.account, b.name)
 	for request := (&cellindexv1.FetchGarbageRequest{Span: routing.SingleKeySpan(routingKey).Proto()}); ; {
 		response, err := b.execute(ctx, request)
 		if err != nil {

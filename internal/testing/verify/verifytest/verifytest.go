@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 	"github.com/vokara/cellindex/internal/testing/verify"
@@ -72,7 +73,7 @@ func (l *Load) RequireEqualReplicas() {
 	l.t.Helper()
 	ctx, cancel := context.WithTimeout(l.t.Context(), devtest.Timeout)
 	defer cancel()
-	require.Empty(l.t, verify.CheckReplicas(ctx, l.client.Map(), transport.Dialer{
+	require.Empty(l.t, verify.CheckReplicas(ctx, routing.MustParseMap(l.client.Map()), transport.Dialer{
 		TLS: l.region.Credentials.ClientConfig,
 	}))
 }
