@@ -27,6 +27,7 @@ type Client struct {
 	monitor   *monitor
 	pings     pingTable
 	counters  counters
+	latency   recentLatency
 
 	closed               atomic.Bool
 	stopBackground       context.CancelFunc

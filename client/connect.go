@@ -20,7 +20,7 @@ func (c *Client) ConnectAll(ctx context.Context) {
 	searches.SetLimit(maxConnectingCells)
 	for _, cell := range c.getMap().DataCells() {
 		searches.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+			ctx, cancel := context.WithTimeout(ctx, refreshInterval)
 			defer cancel()
 			for s := c.getSession(cell.ID); ctx.Err() == nil && !s.searchLeader(); {
 				concurrent.Sleep(ctx, tickInterval)

@@ -63,7 +63,7 @@ func TestClient_ReadsFromFollowersAfterTheMapDropsOne(t *testing.T) {
 				// A silent follower makes the client try the other one.
 				region.update(func() { remaining.silent = !remaining.silent })
 				requireGet(t, c, account, 1)
-				time.Sleep(probeTimeout)
+				time.Sleep(refreshInterval)
 			}
 		})
 	}

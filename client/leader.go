@@ -16,10 +16,12 @@ const (
 	probeIntervalDivisor = 16
 	maxProbeInterval     = 250 * time.Millisecond
 	// After probeTimeout an unanswered probe is repeated. A stream to a machine that has
-	// lost power can stay open until something more is sent on it. It also separates
-	// the probe rounds of a session that has a leader and lacks another member.
+	// lost power can stay open until something more is sent on it.
 	probeTimeout = callpb.MaxProbeHoldDuration + maxProbeInterval
-	// After relayTimeout without a result, the session also probes the leader through its followers.
+	// refreshInterval separates the probe rounds that look for a further member or route.
+	refreshInterval = time.Second
+	// A session probes the leader through its followers after relayTimeout without a
+	// route, or once the stream to the leader has left a ping unanswered.
 	relayTimeout = 600 * time.Millisecond
 
 	// maxMembers bounds the nodes that a session remembers beyond those in the map.
@@ -49,8 +51,6 @@ type leaderRoute struct {
 	stream *transport.Stream
 	// state.Relayed means that stream ends at a follower, which forwards the calls.
 	state *callpb.ReplicaState
-	// contactTime is when the leader last answered a probe on this route.
-	contactTime time.Duration
 }
 
 // leaderSearch finds the leader of one cell. The session's mutex guards it.
@@ -66,9 +66,9 @@ type leaderSearch struct {
 	nextProbeTime, nextRelayProbeTime time.Duration
 }
 
-// hasContact reports whether the leader has recently answered a probe.
-func (l *leaderSearch) hasContact(now time.Duration) bool {
-	return l.leader != nil && now-l.leader.contactTime < rerouteTimeout+maxProbeInterval
+// hasContact reports whether the leader's node answers.
+func (l *leaderSearch) hasContact() bool {
+	return l.leader != nil && l.leader.stream.SilentDuration() < rerouteTimeout
 }
 
 // probeMembers probes every node that may host a replica, unless it did so recently.
@@ -91,19 +91,22 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 		l.addMember(node.Address)
 	}
 	for _, m := range l.members {
-		// A leader answers at once, and would otherwise be probed in every round.
-		if l.leader == nil || m.stream != l.leader.stream || now-l.leader.contactTime >= silenceTimeout {
+		// A probe would only add to the load of a slow leader. The followers report a new one.
+		if l.leader == nil || l.leader.state.Relayed || m.stream != l.leader.stream {
 			l.probeMember(m, now)
 		}
 	}
-	if l.isUnreachable(now, outageDuration) && now >= l.nextRelayProbeTime {
-		l.nextRelayProbeTime = now + maxProbeInterval
+	if l.isUnreachable(outageDuration) && now >= l.nextRelayProbeTime {
+		l.nextRelayProbeTime = now + refreshInterval
 		l.probeThroughFollowers()
 	}
 }
 
-func (l *leaderSearch) isUnreachable(now, outageDuration time.Duration) bool {
-	return outageDuration >= relayTimeout && !l.hasContact(now)
+func (l *leaderSearch) isUnreachable(outageDuration time.Duration) bool {
+	if l.leader != nil {
+		return l.leader.stream.SilentDuration() > transport.MaxPingDelay+silenceTimeout
+	}
+	return outageDuration >= relayTimeout
 }
 
 func (l *leaderSearch) probeThroughFollowers() {
@@ -116,7 +119,7 @@ func (l *leaderSearch) probeThroughFollowers() {
 
 // refreshMembers is probeMembers for a session that has a leader.
 func (l *leaderSearch) refreshMembers(now time.Duration) {
-	if now >= l.nextProbeTime+probeTimeout {
+	if now >= l.nextProbeTime+refreshInterval {
 		l.probeMembers(now, 0)
 	}
 }
@@ -186,13 +189,11 @@ func (l *leaderSearch) handleProbeReply(
 			cmp.Compare(state.Incarnation, l.leader.state.Incarnation),
 			cmp.Compare(state.Term, l.leader.state.Term))
 	}
-	isUnreachable := l.isUnreachable(now, outageDuration)
+	isUnreachable := l.isUnreachable(outageDuration)
 	switch {
-	case order <= 0 && stream == l.leader.stream && state.Relayed == l.leader.state.Relayed:
-		l.leader.contactTime = now
-	case order < 0:
+	case order < 0, order == 0 && stream == l.leader.stream:
 	case state.IsLeader && (order > 0 || isUnreachable || l.leader.state.Relayed && !state.Relayed):
-		return &leaderRoute{stream: stream, state: state, contactTime: now}
+		return &leaderRoute{stream: stream, state: state}
 	case state.LeaderAddress != "" && !state.Relayed:
 		if added := l.addMember(state.LeaderAddress); added != nil {
 			l.probeMember(added, now)

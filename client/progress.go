@@ -3,15 +3,36 @@ package client
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// After silenceTimeout without a result the session probes all replicas. It leaves a
-// leader that answers them only for one with a later term, so a slow leader causes no retries.
-const silenceTimeout = 200 * time.Millisecond
+const (
+	// After silenceTimeout without a result the session probes the followers. It leaves a leader
+	// whose node answers only for one with a later term, so a slow leader causes no retries.
+	silenceTimeout = 200 * time.Millisecond
+	// While all calls are slow, the timeout is latencyToSilenceRatio times their latency, up to
+	// maxSilenceTimeout. Probes for each of them would keep an overloaded region overloaded.
+	latencyToSilenceRatio = 4
+	maxSilenceTimeout     = 2 * time.Second
+	// latencyWindow is the number of calls over which that latency is averaged.
+	latencyWindow = 32
+)
+
+// recentLatency is a moving average over the answered attempts of a client, which may lose concurrent samples.
+type recentLatency struct{ mean atomic.Int64 }
+
+func (l *recentLatency) add(latency time.Duration) {
+	mean := l.mean.Load()
+	l.mean.Store(mean + (int64(latency)-mean)/latencyWindow)
+}
+
+func (l *recentLatency) getSilenceTimeout() time.Duration {
+	return min(max(latencyToSilenceRatio*time.Duration(l.mean.Load()), silenceTimeout), maxSilenceTimeout)
+}
 
 var errLeaderReplaced = errors.New("a replica reported a later term or a better route")
 
@@ -43,7 +64,7 @@ func (s *session) isServingLocked() bool {
 // checkProgressLocked looks for another leader, and then for another cell, while no results arrive.
 func (s *session) checkProgressLocked() {
 	waitDuration := s.progress.getWaitDuration(s.now)
-	if s.calls.len() == 0 || waitDuration < silenceTimeout {
+	if s.calls.len() == 0 || waitDuration < s.client.latency.getSilenceTimeout() {
 		return
 	}
 	s.search.probeMembers(s.now, waitDuration)

@@ -34,6 +34,7 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 	if c == nil {
 		return
 	}
+	s.client.latency.add(s.now - c.stateTime)
 	if c.follower != nil {
 		s.handleFollowerReplyLocked(c, reply)
 		return

@@ -39,8 +39,9 @@ func (o *ownerSearch) startRound(now time.Duration) {
 
 // rerouteLocked forwards c to another cell, and reports whether it did.
 func (s *session) rerouteLocked(c *call) bool {
-	// A leader that answers probes will also answer or redirect the calls.
-	if s.search.hasContact(s.now) || min(s.progress.getWaitDuration(s.now), s.now-c.arrivalTime) < rerouteTimeout {
+	// A leader whose node answers will usually answer or redirect the calls too.
+	waitDuration := min(s.progress.getWaitDuration(s.now), s.now-c.arrivalTime)
+	if waitDuration < rerouteTimeout || waitDuration < refreshInterval && s.search.hasContact() {
 		return false
 	}
 	c.cell = s.owners.chooseCell(s.client.routes, c)

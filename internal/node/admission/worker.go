@@ -21,6 +21,9 @@ const (
 	// In between, it may have one worker per processor.
 	idleYieldDuration = batchDuration / 16
 	busyYieldDuration = batchDuration
+	// Calls that take longer than maxCachedUnitDuration wait for the disk, so the same
+	// share of the processors needs proportionally more workers.
+	maxCachedUnitDuration = 100 * time.Microsecond
 
 	// A worker runs for one slice between yields. A long yield earns a longer slice,
 	// or else the readers of an overloaded node would starve the cell. A slice also
@@ -89,7 +92,7 @@ func (q *Queue[C]) endSliceLocked() time.Duration {
 	if activeCount >= processorCount {
 		yieldDuration = q.yieldLocked()
 	}
-	guaranteedWorkers := (processorCount + 1) / 2
+	guaranteedWorkers := (processorCount + 1) / 2 * int(1+q.unitDuration/maxCachedUnitDuration)
 	isOverLimit := q.stats.Workers > reservedWorkers && q.controller.workerCount.Load() > maxWorkers
 	if isOverLimit || yieldDuration > busyYieldDuration && q.stats.Workers > guaranteedWorkers {
 		return 0

@@ -1,7 +1,6 @@
 package callserver
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -17,7 +16,7 @@ const (
 	maxRelayedSize      = 32 << 20
 	relayedCallOverhead = 1 << 10
 	// A leader whose address has accepted no connection for connectTimeout is asked to hand over.
-	connectTimeout = time.Second
+	connectTimeout = 900 * time.Millisecond
 )
 
 var errRelayFull = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
@@ -60,7 +59,7 @@ func findRelayAddress(c *call, hosted Cell) string {
 
 func (r *relay) forwardCall(c *call, hosted Cell, leaderAddress string) {
 	stream := r.leaders.Stream(leaderAddress)
-	if errors.Is(stream.Err(), transport.ErrNotConnected) || stream.ConnectingDuration() > connectTimeout {
+	if stream.IsUnreachable(connectTimeout) {
 		hosted.ReportLeaderUnreachable()
 	}
 	// Send times of different clients must not meet on one connection.

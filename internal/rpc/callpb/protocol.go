@@ -14,4 +14,4 @@ const MaxCallSize = 8 << 20
 const MaxFollowerReadCount = 32
 
 // MaxProbeHoldDuration limits the delay of a probe with Call.known_state.
-const MaxProbeHoldDuration = 750 * time.Millisecond
+const MaxProbeHoldDuration = 3 * time.Second

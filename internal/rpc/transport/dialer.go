@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -43,8 +44,9 @@ func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver)
 
 func (d Dialer) startStream(stream *Stream, greeting hello, receiver Receiver) {
 	stream.queue = greeting.encode()
+	stream.isDialing.Store(true)
 	go func() {
-		established, err := d.connect(stream.ctx, stream.peerAddress)
+		established, err := d.connect(stream)
 		if err != nil {
 			stream.fail(fmt.Errorf("%w: %w", ErrNotConnected, err))
 			stream.finish(receiver)
@@ -63,11 +65,13 @@ func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
 	return d.Network.Dial(ctx, address)
 }
 
-func (d Dialer) connect(ctx context.Context, address string) (link, error) {
+func (d Dialer) connect(stream *Stream) (link, error) {
+	ctx, address := stream.ctx, stream.peerAddress
 	conn, err := d.dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
+	stream.isDialing.Store(false)
 	defer limitHandshake(ctx, conn)()
 	output := &bufferedConn{Conn: wrapRaw(conn)}
 	var secure *tls.Conn
@@ -103,4 +107,13 @@ func limitHandshake(ctx context.Context, conn net.Conn) (finish func()) {
 		stop()
 		cancel()
 	}
+}
+
+// IsUnreachable reports whether the peer's address has rejected the stream, or accepted no
+// connection within timeout. A slow handshake does not count, because overload causes that.
+func (s *Stream) IsUnreachable(timeout time.Duration) bool {
+	if err := s.Err(); err != nil {
+		return errors.Is(err, ErrNotConnected) && !errors.Is(err, net.ErrClosed)
+	}
+	return s.isDialing.Load() && s.SilentDuration() >= timeout
 }

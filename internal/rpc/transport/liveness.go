@@ -8,19 +8,34 @@ import "time"
 type liveness struct {
 	timer        *time.Timer
 	timerRunning bool
-	// unanswered is true if a message was queued after the last bytes arrived.
-	unanswered bool
+	// unansweredTime is when a message was first queued after the last bytes arrived, or zero.
+	unansweredTime time.Time
 	// silentIntervals counts the timer's expirations since the last bytes arrived.
 	silentIntervals int
 }
 
 func (l *liveness) recordAnswer() {
-	l.unanswered, l.silentIntervals = false, 0
+	l.unansweredTime, l.silentIntervals = time.Time{}, 0
+}
+
+// MaxPingDelay is the longest SilentDuration before a stream pings its peer.
+const MaxPingDelay = 2 * livenessInterval
+
+// SilentDuration returns the age of the oldest message after which the peer has sent nothing, or 0.
+func (s *Stream) SilentDuration() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.liveness.unansweredTime.IsZero() {
+		return 0
+	}
+	return time.Since(s.liveness.unansweredTime)
 }
 
 func (s *Stream) expectAnswerLocked() {
 	l := &s.liveness
-	l.unanswered = true
+	if l.unansweredTime.IsZero() {
+		l.unansweredTime = time.Now()
+	}
 	if l.timerRunning {
 		return
 	}
@@ -36,7 +51,7 @@ func (s *Stream) checkLiveness() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	l := &s.liveness
-	if !l.unanswered || s.err != nil {
+	if l.unansweredTime.IsZero() || s.err != nil {
 		l.timerRunning = false
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
@@ -48,8 +49,9 @@ var (
 // No method blocks on the network.
 type Stream struct {
 	peerAddress string
-	createTime  time.Time
-	tlsState    *tls.ConnectionState
+	// isDialing is true until the peer's machine has accepted the connection.
+	isDialing atomic.Bool
+	tlsState  *tls.ConnectionState
 	// directWrites is shared by the streams of a Server or Mesh.
 	directWrites *scheduling.DutyCycleLimiter
 	// ctx is canceled when err is set.
@@ -84,7 +86,6 @@ func newStream(peerAddress string, directWrites *scheduling.DutyCycleLimiter) *S
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Stream{
 		peerAddress:  peerAddress,
-		createTime:   time.Now(),
 		directWrites: directWrites,
 		ctx:          ctx,
 		cancel:       cancel,
@@ -109,16 +110,6 @@ func (s *Stream) Err() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.err
-}
-
-// ConnectingDuration returns how long the stream has waited for its connection, or 0 once it has one.
-func (s *Stream) ConnectingDuration() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.link != nil {
-		return 0
-	}
-	return time.Since(s.createTime)
 }
 
 // QueuedSize returns the number of bytes that wait for the next frame.
