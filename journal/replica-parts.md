@@ -10,7 +10,7 @@ local variable, and nothing said which combinations could occur.
 
 | Option | Result |
 |---|---|
-| A mutex or goroutine per part | Not built. It adds a lock or a wake-up to each message, which [replication-messages.md](replication-messages.md) set out to avoid. |
+| A mutex or goroutine per part | Not built. It adds a lock or a wake-up to each message. |
 | Parts with a pointer to the `Replica` | The table replicator had this form. It moves methods, and each can still reach everything. |
 | Parts with listed dependencies, under the one mutex | Chosen. |
 
