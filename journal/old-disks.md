@@ -87,6 +87,12 @@ record the claims of those they call. Letting a rejected process exit was droppe
 would also delay each failover, since followers first connect to each other then. Instead, a follower that sees its leader contradict itself ends the
 term. My first draft made that follower suspect, which would have let one reverted leader disable both healthy followers.
 
+**Votes.** An independent run on real processes still lost an acknowledged write. It paused the leader, wrote through its successor, paused that too,
+and restored the third replica from a copy taken just before the election, all within one generation. The gate waits only 0.5 s for a silent peer, and
+waiting longer would stop a restart beside a dead one. A vote now starts the next round within 40 ms. Holding the vote until a witness has answered
+was rejected, because elections would then depend on nodes outside the cell. A copy that lacks only the last second of one term stays undetectable
+while the leader is unreachable: it looks the same as a power loss with one rack down, after which the cell must serve.
+
 **Log marks.** A counter per replica was too expensive, but a commit index per replica fits into the counter's write.
 
 ## Checks

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -52,5 +53,19 @@ func (s *byteSize) Set(text string) error {
 		return fmt.Errorf("size is %q, expected a value such as 512MiB or 1.5GiB", text)
 	}
 	*s = byteSize(size)
+	return nil
+}
+
+// nonEmptyString is a flag whose absence widens a command, so an unset shell variable must not count as absent.
+type nonEmptyString string
+
+func (s *nonEmptyString) Type() string   { return "string" }
+func (s *nonEmptyString) String() string { return string(*s) }
+
+func (s *nonEmptyString) Set(text string) error {
+	if text == "" {
+		return errors.New("expected a value that is not empty")
+	}
+	*s = nonEmptyString(text)
 	return nil
 }

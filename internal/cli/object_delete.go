@@ -34,8 +34,10 @@ selects an entry to remove. Deleting a key that does not exist succeeds.`,
 		}),
 	}
 	flags := command.Flags()
-	flags.StringVar(&request.VersionId, "version-id", "", "Permanently remove the version or delete marker `ID`")
-	flags.StringVar(&request.IfMatch, "if-match", "", "Delete only if the version has `ETAG`, or exists for *")
+	flags.Var((*nonEmptyString)(&request.VersionId), "version-id",
+		"Permanently remove the version or delete marker `ID`")
+	flags.Var((*nonEmptyString)(&request.IfMatch), "if-match",
+		"Delete only if the version has `ETAG`, or exists for *")
 	flags.Func("if-match-size", "Delete only if the version has this size in `BYTES`",
 		newConditionSetter(&request.IfMatchSize))
 	flags.Func("if-match-last-modified-ms", "Delete only if the version has this Unix time in `MILLISECONDS`",

@@ -28,7 +28,8 @@ func newObjectGetCommand(env *environment) *cobra.Command {
 			return printResult(env, response, buildObjectTable(response.Object).print)
 		}),
 	}
-	command.Flags().StringVar(&request.VersionId, "version-id", "", "Read version `ID` instead of the current one")
+	command.Flags().Var((*nonEmptyString)(&request.VersionId), "version-id",
+		"Read version `ID` instead of the current one")
 	return command
 }
 

@@ -40,8 +40,10 @@ them in the data plane. A failed condition changes nothing and exits with 1.`,
 	flags.StringVar(&request.ContentType, "content-type", "", "Media `TYPE` of the object")
 	flags.StringToStringVar(&request.UserMetadata, "metadata", nil, "User metadata as `NAME=VALUE,...`")
 	flags.StringToStringVar(&tags, "tags", nil, "Tags as `KEY=VALUE,...`")
-	flags.StringVar(&request.IfMatch, "if-match", "", "Write only if the current version has `ETAG`, or exists for *")
-	flags.StringVar(&request.IfNoneMatch, "if-none-match", "", "Write only if the current version does not have `ETAG`, or is absent for *")
+	flags.Var((*nonEmptyString)(&request.IfMatch), "if-match",
+		"Write only if the current version has `ETAG`, or exists for *")
+	flags.Var((*nonEmptyString)(&request.IfNoneMatch), "if-none-match",
+		"Write only if the current version does not have `ETAG`, or is absent for *")
 	command.MarkFlagsMutuallyExclusive("if-match", "if-none-match")
 	return command
 }

@@ -34,7 +34,8 @@ location becomes garbage unless the key references it.`,
 	flags := command.Flags()
 	flags.Var((*locationValue)(&request.ExpectedLocation), "expected-location", "Current `LOCATION` of the bytes")
 	flags.Var((*locationValue)(&request.Location), "location", "New `LOCATION`, as text or as base64:DATA")
-	flags.StringVar(&request.VersionId, "version-id", "", "Update version `ID` instead of the current one")
+	flags.Var((*nonEmptyString)(&request.VersionId), "version-id",
+		"Update version `ID` instead of the current one")
 	flags.StringVar(&request.StorageClass, "storage-class", "", "Also set the storage `CLASS` of the version")
 	flags.Int32Var(&request.PartNumber, "part-number", 0, "Compare only the part with this `NUMBER`")
 	// Marking fails only for an undefined flag.

@@ -229,3 +229,29 @@ func TestCurrentCopyOfARunningNodeIsRejected(t *testing.T) {
 		require.EqualValues(t, 4, r.b.findReplica(testCell).GetStatus().GetCell().GetNextReplicaId())
 	})
 }
+
+func TestCopyFromJustBeforeAVoteIsSuspectWhileTheNewLeaderIsUnreachable(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
+		t.Run(phase.String(), func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				time.Sleep(time.Second + phase)
+				oldCopy := r.b.disk.copySyncedData()
+				for _, other := range []string{"client", "b", "c"} {
+					r.setBlocked("a", other, true)
+				}
+				require.NoError(t, r.putObject(testCell, "key"))
+				time.Sleep(50 * time.Millisecond)
+				r.b.powerOff()
+				reconnect := r.c.isolate()
+				r.b.disk = oldCopy
+				r.setBlocked("a", "b", false)
+				r.b.start()
+				r.b.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)
+
+				reconnect()
+				r.waitForRebuild(r.b, testCell)
+				r.requireKeys(testCell, "key")
+			})
+		})
+	}
+}

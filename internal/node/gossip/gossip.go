@@ -41,6 +41,8 @@ type Host interface {
 	// ExpectLogMarks makes stored replicas that do not reach their marks suspect.
 	ExpectLogMarks(marks []witness.LogMark)
 	UpdateLogMarks() []witness.LogMark
+	// Voted has a value if a replica has voted since the last value was received.
+	Voted() <-chan struct{}
 	IsDiskFull() bool
 }
 

@@ -38,7 +38,9 @@ func (n *testNode) HasStoredReplicas() bool   { return !n.isSuspect.Load() }
 func (n *testNode) AdmitReplicas()            { n.isAdmitted.Store(true) }
 func (n *testNode) IsDiskFull() bool          { return n.isFull.Load() }
 
-func (n *testNode) ExpectLogMarks([]witness.LogMark)  {}
+func (n *testNode) ExpectLogMarks([]witness.LogMark) {}
+func (n *testNode) Voted() <-chan struct{}           { return nil }
+
 func (n *testNode) UpdateLogMarks() []witness.LogMark { return nil }
 func (n *testNode) AdmitCells([]routing.CellID)       {}
 

@@ -9,30 +9,31 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (
 	roundInterval = time.Second
-	peersPerRound = 8
+	// minRoundInterval limits the rate of the rounds that votes start early.
+	minRoundInterval = 40 * time.Millisecond
+	peersPerRound    = 8
 	// controlCallsPerRound limits the calls of the whole region to the control nodes.
 	controlCallsPerRound = 200
 )
 
 // runRounds advances the generation and reports it to witnesses in rotation.
 func (a *Agent) runRounds(ctx context.Context) {
-	ticker := time.NewTicker(roundInterval)
-	defer ticker.Stop()
+	roundContext := a.startRoundTimer(ctx)
 	// A process that a machine snapshot has reverted must not count past the evidence. Each round
 	// therefore repeats a witness of the previous one, and advances only if that one had any.
 	var accepted []routing.Node
 	isWitnessed := true
 	// The offset spreads nodes that started together over the control nodes.
 	for round := xxhash.Sum64String(a.config.Self.Name); ; round++ {
-		select {
-		case <-ctx.Done():
+		<-roundContext.Done()
+		if ctx.Err() != nil {
 			return
-		case <-ticker.C:
 		}
 		a.ledger.SetLogMarks(a.config.Host.UpdateLogMarks())
 		writeLedger := a.ledger.Sync
@@ -44,12 +45,29 @@ func (a *Agent) runRounds(ctx context.Context) {
 		if err != nil {
 			a.config.Logger.Error("failed to write the generations", "error", err)
 		}
-		accepted, err = a.exchangeWithAll(ctx, mergeNodes(a.selectWitnesses(round), accepted[:min(1, len(accepted))]))
+		roundContext = a.startRoundTimer(ctx)
+		witnesses := mergeNodes(a.selectWitnesses(round), accepted[:min(1, len(accepted))])
+		accepted, err = a.exchangeWithAll(roundContext, witnesses)
 		isWitnessed = len(accepted) > 0
 		if err := a.handleRollback(err); err != nil {
 			a.config.Logger.Error("failed to record a rollback", "error", err)
 		}
 	}
+}
+
+// startRoundTimer returns a context that ends when the next round is due. A vote makes it due
+// early, because a copy of the disk from before that vote would follow a deposed leader.
+func (a *Agent) startRoundTimer(ctx context.Context) context.Context {
+	ctx, cancel := context.WithTimeout(ctx, roundInterval)
+	go func() {
+		defer cancel()
+		concurrent.Sleep(ctx, minRoundInterval)
+		select {
+		case <-ctx.Done():
+		case <-a.config.Host.Voted():
+		}
+	}()
+	return ctx
 }
 
 // selectWitnesses returns all witnesses while they need this node's state urgently.

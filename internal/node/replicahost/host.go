@@ -107,6 +107,7 @@ type Host struct {
 	admitAll context.CancelFunc
 	// recovered is closed when the stored replicas serve or the wait for them has timed out.
 	recovered      chan struct{}
+	voted          chan struct{}
 	isShuttingDown atomic.Bool
 
 	// directorySlot serializes the creation, recovery and deletion of replicas.
@@ -132,6 +133,7 @@ func Open(config Config) (*Host, error) {
 		snapshots:     newSnapshotLimits(config),
 		scrubs:        newScrubLimits(config),
 		recovered:     make(chan struct{}),
+		voted:         make(chan struct{}, 1),
 		directorySlot: semaphore.NewWeighted(1),
 		replicas:      map[routing.CellID][]*hostedReplica{},
 	}

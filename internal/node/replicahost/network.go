@@ -112,6 +112,15 @@ func (n replicaNetwork) Queue(address string, message *peerpb.RaftMessage) {
 		message.RegionHash = n.host.network.getRegionHash()
 		_ = n.host.network.mesh.Stream(address).Queue(message) // Raft repeats lost messages.
 	}
+	if message.Type == peerpb.RaftMessage_VOTE || (message.Type == peerpb.RaftMessage_VOTE_RESPONSE && !message.Reject) {
+		select {
+		case n.host.voted <- struct{}{}:
+		default:
+		}
+	}
 }
+
+// Voted implements gossip.Host.
+func (h *Host) Voted() <-chan struct{} { return h.voted }
 
 func (n replicaNetwork) Flush(address string) { n.host.network.mesh.Stream(address).Flush() }

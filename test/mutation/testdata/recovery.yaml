@@ -50,3 +50,10 @@ GateIgnoresStartingPeer:
   replacement: ''
   test_package: internal/node
   tests: TestCopyOfTheSameGenerationDoesNotOutvoteAReachableReplica
+
+VoteIsNotWitnessed:
+  package: internal/node/gossip
+  original: 'case <-a.config.Host.Voted():'
+  replacement: ''
+  test_package: internal/node
+  tests: TestCopyFromJustBeforeAVoteIsSuspectWhileTheNewLeaderIsUnreachable
