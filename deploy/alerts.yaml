@@ -128,6 +128,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.cell }} holds garbage records that have been due for over a day."
+      - alert: CellindexReplicaArchived
+        expr: cellindex_node_archived_replicas > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has archived a replica, which may hold writes that its cell has lost."
       - alert: CellindexCertificateExpiring
         expr: cellindex_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

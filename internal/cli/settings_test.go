@@ -96,3 +96,14 @@ func TestSettingsOfANodeInjectNoFaultAndSelectNoRack(t *testing.T) {
 		require.Equal(t, expected, actual, commandLine)
 	}
 }
+
+func TestEmptyConditionIsNotTreatedAsAbsent(t *testing.T) {
+	for _, commandLine := range []string{
+		"object delete a/b/c --if-match=", "object delete a/b/c --version-id=", "object put a/b/c --if-none-match=",
+	} {
+		var stderr bytes.Buffer
+		code := Run(t.Context(), strings.Fields(commandLine+" --endpoints invalid"), io.Discard, &stderr)
+		require.Equal(t, int(exitUsage), code, commandLine)
+		require.Contains(t, stderr.String(), "expected a value that is not empty", commandLine)
+	}
+}

@@ -146,6 +146,7 @@ func TestReplicaWithAConflictingCommittedEntryIsArchivedAtOnce(t *testing.T) {
 		r.a.start()
 		r.waitForRebuild(r.a, testCell)
 		require.Equal(t, []string{"cell-001.1"}, r.a.listDirectory("/data/archive"))
+		r.waitUntil("the node reports its archive", func() bool { return r.a.node.Report().Disk.ArchivedReplicaCount == 1 })
 	})
 }
 

@@ -401,9 +401,10 @@ type DiskReport struct {
 	AvailableBytes uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	ReserveBytes   uint64 `protobuf:"varint,3,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	// The node's cells refuse writes that add data.
-	Full          bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Full                 bool   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	ArchivedReplicaCount uint32 `protobuf:"varint,5,opt,name=archived_replica_count,json=archivedReplicaCount,proto3" json:"archived_replica_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -462,6 +463,13 @@ func (x *DiskReport) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *DiskReport) GetArchivedReplicaCount() uint32 {
+	if x != nil {
+		return x.ArchivedReplicaCount
+	}
+	return 0
 }
 
 type MachineReport struct {
@@ -1513,14 +1521,15 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13OverloadCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8f\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x01\n" +
 	"\n" +
 	"DiskReport\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
 	"\rreserve_bytes\x18\x03 \x01(\x04R\freserveBytes\x12\x12\n" +
-	"\x04full\x18\x04 \x01(\bR\x04full\"\xad\x01\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\x124\n" +
+	"\x16archived_replica_count\x18\x05 \x01(\rR\x14archivedReplicaCount\"\xad\x01\n" +
 	"\rMachineReport\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x01 \x01(\x01R\tcoreCount\x12 \n" +

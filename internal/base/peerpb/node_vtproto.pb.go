@@ -149,6 +149,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.AvailableBytes = m.AvailableBytes
 	r.ReserveBytes = m.ReserveBytes
 	r.Full = m.Full
+	r.ArchivedReplicaCount = m.ArchivedReplicaCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -724,6 +725,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 		return false
 	}
 	if this.Full != that.Full {
+		return false
+	}
+	if this.ArchivedReplicaCount != that.ArchivedReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1646,6 +1650,11 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArchivedReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedReplicaCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Full {
 		i--
@@ -2749,6 +2758,9 @@ func (m *DiskReport) SizeVT() (n int) {
 	}
 	if m.Full {
 		n += 2
+	}
+	if m.ArchivedReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchivedReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4272,6 +4284,25 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Full = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedReplicaCount", wireType)
+			}
+			m.ArchivedReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

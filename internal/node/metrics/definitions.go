@@ -15,6 +15,8 @@ var nodeMetrics = []definition[*peerpb.NodeReport]{
 		func(r *peerpb.NodeReport) float64 { return float64(r.Disk.GetAvailableBytes()) }},
 	{"node_disk_full", "1 if the free space is below the disk reserve.",
 		func(r *peerpb.NodeReport) float64 { return toFloat(r.Disk.GetFull()) }},
+	{"node_archived_replicas", "Replicas that the node keeps because they may hold writes that their cell has lost.",
+		func(r *peerpb.NodeReport) float64 { return float64(r.Disk.GetArchivedReplicaCount()) }},
 	{"node_cpu_utilization_ratio", "Share of the node's cores that was not idle in the last second.",
 		func(r *peerpb.NodeReport) float64 { return r.Machine.GetUtilization() }},
 	{"node_routing_map_sequence", "Sequence number of the node's routing map.",

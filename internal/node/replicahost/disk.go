@@ -63,6 +63,8 @@ func (m *diskMonitor) poll() {
 		threshold += threshold / 8
 	}
 	next.Full = next.AvailableBytes < threshold
+	archives, _ := m.directory.ListArchives() // The next poll tries again.
+	next.ArchivedReplicaCount = uint32(len(archives))
 	m.report.Store(next)
 	switch {
 	case next.Full && !wasFull:
