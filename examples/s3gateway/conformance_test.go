@@ -31,7 +31,9 @@ func (h *harness) getListing(query string) string {
 	response := requireResult(http.DefaultClient.Do(request))(h.t)
 	defer response.Body.Close()
 	require.Equal(h.t, http.StatusOK, response.StatusCode)
-	return string(requireResult(io.ReadAll(response.Body))(h.t))
+	document := string(requireResult(io.ReadAll(response.Body))(h.t))
+	require.NotContains(h.t, document, `xmlns=""`, "a parser that checks namespaces would skip the element")
+	return document
 }
 
 // findElements accepts the character references that encoding/xml rejects.

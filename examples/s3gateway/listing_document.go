@@ -121,7 +121,7 @@ func (e listingEncoder) newDocument(rootName string, request listingRequest, pag
 
 func (e listingEncoder) encodeObject(elementName string, summary *cellindexv1.ObjectSummary) listedEntry {
 	entry := listedEntry{
-		XMLName:      xml.Name{Local: "DeleteMarker"},
+		XMLName:      xml.Name{Space: s3Namespace, Local: "DeleteMarker"},
 		Key:          e.encodeKey(summary.Key),
 		LastModified: formatListingTime(summary.LastModifiedMs),
 		Owner:        e.owner,
