@@ -95,6 +95,8 @@ func TestDiscardedMajorityIsArchivedWhenItReturns(t *testing.T) {
 		_, err := r.recoverCell("a", "b")
 		require.NoError(t, err)
 		require.NoError(t, r.putObject(testCell, "new"))
+		require.Equal(t, cellindexv1.Health_HEALTH_DEGRADED, r.getStatus().Cells[0].Health, "the cell has one voter")
+		require.Contains(t, r.listProblemCodes(), "cell_under_replicated")
 
 		r.a.start()
 		r.b.start()

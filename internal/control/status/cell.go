@@ -27,6 +27,9 @@ const (
 	stateUnreachable  = "unreachable"
 )
 
+// minVoterCount voters survive the loss of one. A cell has fewer after a recovery.
+const minVoterCount = 3
+
 var stoppedStates = map[peerpb.ReplicaReport_State]string{
 	peerpb.ReplicaReport_STARTING:    stateStarting,
 	peerpb.ReplicaReport_QUARANTINED: stateQuarantined,
@@ -109,7 +112,7 @@ func (c *Cell) evaluate() *cellindexv1.CellStatus {
 	switch {
 	case !cell.Serving:
 		cell.Health = cellindexv1.Health_HEALTH_UNAVAILABLE
-	case int(cell.HealthyVoterCount) < len(cell.Voters):
+	case int(cell.HealthyVoterCount) < max(len(cell.Voters), minVoterCount):
 		cell.Health = cellindexv1.Health_HEALTH_DEGRADED
 	default:
 		cell.Health = cellindexv1.Health_HEALTH_HEALTHY

@@ -105,7 +105,7 @@ func inferReplicationFactor(cells []*Cell) int {
 		}
 	}
 	slices.Sort(voterCounts)
-	return voterCounts[(len(voterCounts)-1)/2]
+	return max(voterCounts[(len(voterCounts)-1)/2], minVoterCount)
 }
 
 func describeVoters(cell *Cell) string {
