@@ -122,3 +122,12 @@ preconditions that they could explain. The check of single keys still includes b
 
 **Recovery without loss.** `cell recover` may lose writes, and a history with permitted losses checks little. The fault stops one voter, waits for
 a leader, and only then destroys a second. The leader has every committed entry, so all checks apply unchanged.
+
+The first runs of the new faults failed four times through errors of the test:
+
+| Error | Correction |
+|---|---|
+| `recover-cell` named the two destroyed voters, but an equally complete learner was the plan's source | It confirms the printed plan |
+| A second `recover-cell` stopped the only voter of the cell that the first had just recovered, which the status called healthy | A round waits for three voters |
+| `bad-sector` damaged tables that a running compaction had already read, so no read failed | It damages the current tables again once those are gone |
+| `mass-removal` was refused because a cell was not serving, and would have accepted that reason as the expected refusal | It repeats such a command, and requires the reason |

@@ -45,20 +45,23 @@ func (t *trial) compactBadSector(ctx context.Context) error {
 		return errors.Join(err, writeErr)
 	}
 	follower := findFollower(t.initial.Cells[0])
-	var tables []string
-	err = writeUntil("the follower has a table", func(*cellindexv1.RegionStatus) bool {
-		tables, _ = filepath.Glob(filepath.Join(t.FindNode(follower.Node).DataDirectory, "replicas/*/store/*.sst"))
-		return len(tables) > 0
-	})
-	if err != nil {
-		return err
+	isDamaged := func(replica *cellindexv1.CellReplicaStatus) bool { return replica.Id == follower.Id }
+	listTables := func() []string {
+		tables, _ := filepath.Glob(filepath.Join(t.FindNode(follower.Node).DataDirectory, "replicas/*/store/*.sst"))
+		return tables
 	}
-	return t.Rules.ApplyDuring(faults.Rules{BadSectorFiles: tables}, func() error {
-		return writeUntil("the follower is rebuilt", func(status *cellindexv1.RegionStatus) bool {
-			isDamaged := func(replica *cellindexv1.CellReplicaStatus) bool { return replica.Id == follower.Id }
-			return !slices.ContainsFunc(status.Cells[0].Replicas, isDamaged)
+	// A compaction that had already read the first sectors can delete every damaged table.
+	for isRebuilt := false; !isRebuilt && err == nil; {
+		damaged := listTables()
+		err = t.Rules.ApplyDuring(faults.Rules{BadSectorFiles: damaged}, func() error {
+			return writeUntil("the follower is rebuilt", func(status *cellindexv1.RegionStatus) bool {
+				isRebuilt = !slices.ContainsFunc(status.Cells[0].Replicas, isDamaged)
+				hasBadSector := func(table string) bool { return slices.Contains(damaged, table) }
+				return isRebuilt || !slices.ContainsFunc(listTables(), hasBadSector)
+			})
 		})
-	})
+	}
+	return err
 }
 
 // degradeMoveDestination restarts a follower of a move's destination during the copy,

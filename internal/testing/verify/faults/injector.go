@@ -24,6 +24,7 @@ import (
 
 const (
 	maxFaultsPerRound = 3
+	voterCount        = 3
 	// roundTimeout includes the time until every replica is healthy again.
 	roundTimeout = 2 * time.Minute
 )
@@ -88,7 +89,11 @@ func (i *Injector) Run(ctx context.Context, kinds []Kind, duration time.Duration
 }
 
 func (i *Injector) waitForRecovery(ctx context.Context) (*cellindexv1.RegionStatus, error) {
-	return i.Region.WaitForStatus(ctx, devcluster.IsFullyReplicated)
+	// A recovered cell starts with one voter, and is healthy while it adds the others.
+	lacksVoters := func(cell *cellindexv1.CellStatus) bool { return len(cell.Voters) < voterCount }
+	return i.Region.WaitForStatus(ctx, func(status *cellindexv1.RegionStatus) bool {
+		return devcluster.IsFullyReplicated(status) && !slices.ContainsFunc(status.Cells, lacksVoters)
+	})
 }
 
 func choose[T any](random *rand.Rand, candidates []T) T {
