@@ -49,16 +49,23 @@ newer writes. Only the command retries now.
 
 ## Measurements
 
-`go test -tags long ./test/backup -run xxx -bench NAME -benchtime 1x -v`, with three data nodes and versitygw on one 32-core machine
-and one disk. Other work kept its load average between 60 and 175, so the times are noisy.
+`go test -tags long ./test/backup -run xxx -bench NAME -benchtime 1x -v -cores-per-node 4`. Three data nodes and versitygw share one
+otherwise idle 32-core machine and its disk. The server neither syncs nor leaves loopback, so a real network and store will be slower.
 
 | Measure | Setup | Result |
 |---|---|---|
-| Writes lost with every disk | `CellRestore`, 10,000 calls/s | 0.67, 0.17 and 0.53 s |
-| Cell restore, until it serves | The same: 20 million objects, 1.6 GiB, 4 threads per node | 5.6, 7.7 and 7.8 s |
-| Undoing the deletion of 2 million keys | `BucketRestore` | 22.4, 12.4 and 11.9 s |
-| The backup's share of the nodes' CPU profile | `BackupCost`, 8 cells, 20,000 calls/s, 30 s without a snapshot | 0.53% |
-| p99 with and without backup | `BackupCost`, 15,000 calls/s, four alternations | No result: 57 to 261 ms, and 52 to 306 ms |
+| Writes lost with every disk | `CellRestore -object-count 50000000 -load-duration 10s -skip-audit`, 20,000 calls/s | 0.51, 0.13 and 0.34 s |
+| Cell restore, until it serves | The same: 4.0 GiB, and only 10 s of log | 6.1, 6.7 and 8.0 s |
+| Undoing the deletion of 2 million keys | `BucketRestore`, with an audit of every object | 9.5, 10.6 and 8.2 s |
+| p99 with backup | `BackupCost -call-rate 30000 -load-duration 15s -round-count 4`, 8 cells | 3.26, 2.84, 2.73 and 2.95 ms |
+| p99 without | Alternating with those | 2.95, 2.78, 2.84 and 2.89 ms |
+| CPU per call with backup | The same runs | 250, 242, 240 and 237 µs |
+| CPU per call without | The same runs | 243, 238, 242 and 241 µs |
+
+The means differ by 2.7% for the p99 and 0.5% for the CPU, which is less than the runs differ among themselves. A CPU profile gave the
+backup 0.53% of the samples. These runs cover log shipping only: the cost during the upload of a large snapshot was not measured.
+
+With a load average of 60 to 175 from other work, a cell of 20 million objects took 5.6 to 7.8 s, and the bucket 12 to 22 s.
 
 ## Left open
 
