@@ -63,3 +63,6 @@ The same nodes with 3.9 GiB of tables each, 1,500 calls/s of the standard mix wi
 | Anonymous memory, of a budget of 210 MiB | 149 to 157 MiB |
 | Cold restart until all cells serve | 0.8 to 2.1 s; per node 610 to 780 reads and 11 to 34 MiB |
 | The same with full log tails, at 500 reads per second and 50 MiB/s; one run | 2.4 s; 1,000 reads and 99 MiB |
+
+In four consecutive minutes with a garbage collector, no call failed, reads per call were 0.94, 0.84, 0.82 and 0.82, and anonymous memory 166, 174, 178 and 179 MiB.
+The GET p99 was 294, 80, 25 and 16 ms.

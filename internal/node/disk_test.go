@@ -40,8 +40,10 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 			disk.unreadablePrefix.Store(nil)
 			return syscall.EIO
 		}
-		isFirstBlock := operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 && strings.HasSuffix(operation.Path, ".sst")
-		if prefix := disk.badTablePrefix.Load(); prefix != nil && isFirstBlock && strings.HasPrefix(operation.Path, *prefix) {
+		isFirstBlock := operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 &&
+			strings.HasSuffix(operation.Path, ".sst")
+		prefix := disk.badTablePrefix.Load()
+		if prefix != nil && isFirstBlock && strings.HasPrefix(operation.Path, *prefix) {
 			return syscall.EIO
 		}
 		return nil

@@ -78,7 +78,8 @@ func (s *Store) open() (err error) {
 	if err := completeReplacement(fs, s.directory); err != nil {
 		return err
 	}
-	if err := errors.Join(fs.RemoveAll(s.getIncomingDirectory()), fs.RemoveAll(s.getCheckpointsDirectory())); err != nil {
+	err = errors.Join(fs.RemoveAll(s.getIncomingDirectory()), fs.RemoveAll(s.getCheckpointsDirectory()))
+	if err != nil {
 		return err
 	}
 	s.engine.warmup.addStore(s.directory)
@@ -101,7 +102,8 @@ func (s *Store) loadState() error {
 	applied, err := s.readApplied(&pebble.IterOptions{})
 	if err == nil {
 		s.sizeUntilFlush = s.drawFlushThreshold()
-		s.state.Store(&storeState{applied: applied, rows: s.engine.rows.NewPartition(), filter: memtableFilter{}.rotate(s.sizeUntilFlush)})
+		filter := memtableFilter{}.rotate(s.sizeUntilFlush)
+		s.state.Store(&storeState{applied: applied, rows: s.engine.rows.NewPartition(), filter: filter})
 	}
 	return err
 }

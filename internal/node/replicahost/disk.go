@@ -119,7 +119,8 @@ func (r *hostedReplica) isCellFull() bool {
 	usableCount := 0
 	for _, voter := range voters {
 		isStopped := slices.ContainsFunc(status.Members, func(progress *peerpb.MemberProgress) bool {
-			return progress.ReplicaId == voter.ReplicaId && time.Duration(progress.SilentNanoseconds) > stoppedVoterTimeout
+			return progress.ReplicaId == voter.ReplicaId &&
+				time.Duration(progress.SilentNanoseconds) > stoppedVoterTimeout
 		})
 		if !isStopped && !r.host.isFullVoter(voter) {
 			usableCount++

@@ -44,7 +44,9 @@ func (s *snapshotSender) observeRead(err error) {
 }
 
 // receiveFiles ends the replica's run if it succeeds. The next run opens the new store.
-func (i *instance) receiveFiles(ctx context.Context, header *peerpb.SnapshotHeader, source *peerpb.SnapshotFiles) error {
+func (i *instance) receiveFiles(
+	ctx context.Context, header *peerpb.SnapshotHeader, source *peerpb.SnapshotFiles,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(i.ctx, cancel)()

@@ -40,7 +40,8 @@ func divideMemory(memoryBytes, totalBytes, cacheBytes int64) (MemoryBudget, erro
 		return MemoryBudget{}, fmt.Errorf("memory budget is %s, expected more than %s",
 			formatBytes(budgetBytes), formatBytes(cacheBytes+minHeapBytes))
 	case budget.CacheBytes > memoryBytes-heapBytes:
-		return MemoryBudget{}, fmt.Errorf("memory budget is %s of cache and %s of heap, expected at most the %s of memory",
+		return MemoryBudget{}, fmt.Errorf(
+			"memory budget is %s of cache and %s of heap, expected at most the %s of memory",
 			formatBytes(budget.CacheBytes), formatBytes(heapBytes), formatBytes(memoryBytes))
 	}
 	return budget, nil
