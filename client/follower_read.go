@@ -15,12 +15,16 @@ const (
 	// Reads stay on one replica until it has switchMargin more calls in flight than
 	// another, so that they share frames.
 	switchMargin = 16
+	// A replica's latest queue delay counts as one call in flight per queueDelayPerCall.
+	// It shows the calls of all other clients.
+	queueDelayPerCall = 3 * time.Millisecond
 )
 
 // readBalancer spreads the reads of a session over the replicas while the leader
 // is busy. See journal/follower-reads.md.
 type readBalancer struct {
 	busyReportExpiryTime time.Duration
+	leaderQueueDelay     time.Duration
 	// target is the follower that receives reads, or nil for the leader.
 	target *member
 	// followerCallCount is the sum of the members' readCount.
@@ -35,7 +39,10 @@ func (b *readBalancer) chooseFollower(search *leaderSearch, inFlightCount int, n
 	// The leader counts switchMargin more, so that a client with few calls in flight leaves it too.
 	getLoad := func(follower *member) int {
 		if follower == nil {
-			return inFlightCount - b.followerCallCount + switchMargin
+			return inFlightCount - b.followerCallCount + switchMargin + int(b.leaderQueueDelay/queueDelayPerCall)
+		}
+		if now-follower.lastResultTime < busyReportLifetime {
+			return follower.readCount + int(follower.queueDelay/queueDelayPerCall)
 		}
 		return follower.readCount
 	}
@@ -64,6 +71,17 @@ func (b *readBalancer) chooseFollower(search *leaderSearch, inFlightCount int, n
 		return nil
 	}
 	return b.target
+}
+
+func (b *readBalancer) recordLeaderReply(reply *callpb.Reply, now time.Duration) {
+	b.leaderQueueDelay = getQueueDelay(reply)
+	if reply.Busy {
+		b.busyReportExpiryTime = now + busyReportLifetime
+	}
+}
+
+func getQueueDelay(reply *callpb.Reply) time.Duration {
+	return time.Duration(reply.QueueDelayMilliseconds) * time.Millisecond
 }
 
 // takeUnreportedCount returns the number of follower reads that request, on its way to the leader, represents.
@@ -101,7 +119,7 @@ func (s *session) sendToFollowerLocked(c *call) bool {
 func (s *session) handleFollowerReplyLocked(c *call, reply *callpb.Reply) {
 	switch failure := reply.Error; {
 	case failure == nil || failure.Outcome == cellindexv1.Error_REJECTED:
-		c.follower.lastResultTime = s.now
+		c.follower.lastResultTime, c.follower.queueDelay = s.now, getQueueDelay(reply)
 		// A follower's answer does not show that the session's leader still leads.
 		previous := s.progress
 		s.handleResultLocked(c, reply)
@@ -122,8 +140,12 @@ func (s *session) failFollowerReadLocked(c *call) {
 	s.repeatAttemptLocked(c)
 }
 
-// getFollowerReadDeadline returns when to give up on c.follower: once it is silent, or
-// the read has used half of its timeout. A follower that is merely busy keeps its reads.
-func (c *call) getFollowerReadDeadline() time.Duration {
-	return min(max(c.stateTime, c.follower.lastResultTime)+silenceTimeout, (c.stateTime+c.expiryTime)/2)
+// getFollowerReadDeadline returns the earliest time to give up on c.follower: once its node is
+// silent, or the read has used half of its timeout. A follower that is merely busy keeps its
+// reads, because repeating them would double the work of an overloaded cell.
+func (c *call) getFollowerReadDeadline(now time.Duration) time.Duration {
+	if c.follower.stream == nil {
+		return now
+	}
+	return min(now+silenceTimeout-c.follower.stream.SilentDuration(), (c.stateTime+c.expiryTime)/2)
 }

@@ -41,9 +41,10 @@ type member struct {
 	// hostsReplica is the node's latest answer about the cell. It outlasts the stream,
 	// so that the session can find the node again if the map is wrong.
 	hostsReplica bool
-	// readCount counts the follower reads in flight. lastResultTime is when one last succeeded.
-	readCount      int
-	lastResultTime time.Duration
+	// readCount counts the follower reads in flight. lastResultTime is when one last
+	// succeeded, and queueDelay how long the member had queued it.
+	readCount                  int
+	lastResultTime, queueDelay time.Duration
 }
 
 // leaderRoute is the way to a replica that has claimed the leadership.

@@ -40,9 +40,7 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 		return
 	}
 	c.learnRoute(s.client.routes, reply, s.now)
-	if reply.Busy {
-		s.reads.busyReportExpiryTime = s.now + busyReportLifetime
-	}
+	s.reads.recordLeaderReply(reply, s.now)
 	s.handleResultLocked(c, reply)
 }
 
@@ -63,7 +61,7 @@ func (c *call) learnRoute(routes *routeTable, reply *callpb.Reply, now time.Dura
 func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
 	failure := reply.Error
 	if failure == nil || failure.Outcome == cellindexv1.Error_REJECTED {
-		s.throttle.recordAdmission(c.account, time.Duration(reply.QueueDelayMilliseconds)*time.Millisecond, s.now)
+		s.throttle.recordAdmission(c.account, getQueueDelay(reply), s.now)
 		s.endAttemptLocked(c)
 		if failure == nil {
 			s.succeedLocked(c, reply.Response)

@@ -32,7 +32,7 @@ func (s *session) checkCallLocked(c *call) {
 		return
 	}
 	switch {
-	case s.now < c.getStateDeadline():
+	case s.now < c.getStateDeadline(s.now):
 	case c.isBackingOff():
 		s.enqueueLocked(c)
 	default:
@@ -44,16 +44,16 @@ func (s *session) checkCallLocked(c *call) {
 // scheduleCheckLocked must follow each change that makes c.getStateDeadline earlier.
 func (s *session) scheduleCheckLocked(c *call) {
 	interval := max(rerouteTimeout, time.Duration(s.calls.len())*checkIntervalPerCall)
-	s.calls.setDueTime(c, min(c.expiryTime, c.getStateDeadline(), s.now+interval))
+	s.calls.setDueTime(c, min(c.expiryTime, c.getStateDeadline(s.now), s.now+interval))
 }
 
 // getStateDeadline returns when c stops backing off or waiting for a follower, and otherwise c.expiryTime.
-func (c *call) getStateDeadline() time.Duration {
+func (c *call) getStateDeadline(now time.Duration) time.Duration {
 	switch {
 	case c.isBackingOff():
 		return c.retryTime
 	case c.follower != nil:
-		return c.getFollowerReadDeadline()
+		return c.getFollowerReadDeadline(now)
 	default:
 		return c.expiryTime
 	}

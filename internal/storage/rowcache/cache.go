@@ -8,13 +8,17 @@ package rowcache
 
 import (
 	"hash/maphash"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (
-	shardCount = 16
+	// populationChunkSize bounds the time for which one system call locks the address space.
+	populationChunkSize = 1 << 20
+	shardCount          = 16
 	// writeStripeCount makes it unlikely that a write to another key, among the
 	// hundreds in flight, prevents a fill.
 	writeStripeCount = 2048
@@ -26,6 +30,7 @@ type Cache struct {
 	seed            maphash.Seed
 	lastPartitionID atomic.Uint32
 	freeMemory      func()
+	population      sync.WaitGroup
 }
 
 // New returns a cache of about size bytes, which become resident as they are used.
@@ -39,11 +44,19 @@ func New(size int64) *Cache {
 	for i := range c.shards {
 		c.shards[i].setMemory(indexes[i*indexSize:][:indexSize], rings[i*ringSize:][:ringSize])
 	}
+	// The first calls would otherwise each touch a new page of the index, which takes
+	// 20 µs in a virtual machine, just when their other caches are cold too.
+	c.population.Go(func() {
+		for chunk := range slices.Chunk(indexes, populationChunkSize) {
+			populateMemory(chunk)
+		}
+	})
 	return c
 }
 
 // Close frees the memory. No partition may be used afterwards.
 func (c *Cache) Close() {
+	c.population.Wait()
 	for i := range c.shards {
 		c.shards[i].setMemory(nil, nil)
 	}

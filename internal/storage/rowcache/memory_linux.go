@@ -11,3 +11,6 @@ func allocateMemory(size int) (memory []byte, free func()) {
 	}
 	return memory, func() { _ = unix.Munmap(memory) }
 }
+
+// populateMemory takes the page faults of mapped memory in advance. An old kernel ignores it.
+func populateMemory(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }
