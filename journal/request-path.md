@@ -1,0 +1,77 @@
+# The request path for hundreds of clients
+
+**Problem.** With 384 clients `dense` failed 1 to 2% of its calls without a fault, and the p99 of a GET was 6 to 8 times the floor.
+The path had been tuned for one saturated cell. This entry supersedes [congestion.md](congestion.md) and
+[read-confirmation.md](read-confirmation.md), the trigger in [follower-reads.md](follower-reads.md), and inline execution in [admission.md](admission.md).
+
+Unless stated, runs are on `quarter` with 384 clients, last 7 to 12 s, and switch one mechanism at run time. Latencies are p50 / p99 in ms.
+The machines lost 2 to 7% of their time to the hypervisor on average, and single ones much more. The floor's GET p99 was 20, 12 and 15 at
+different times, and two runs of one variant differ by up to 1.7x. Only the CPU and packet counts are precise.
+
+## Each mechanism by itself
+
+The base has no client term check and no frame pacing; earlier measurements had shown both to lengthen the tail. It reads on the leader,
+asks the fastest follower, starts four rounds per round trip, and executes light cells inline. The balancer was paused.
+
+| Variant | GET | PUT | Worst cell's GET p99 | µs per call | Packets in and out per node, thousand/s | Decision |
+|---|---|---|---|---|---|---|
+| Base | 12.7 / 50, 10.6 / 55 | 17.9 / 62, 15.5 / 68 | 106, 78 | 194, 190 | 29.8, 30.3 | |
+| Follower reads for the hottest cell | 12.2 / 100, 10.8 / 51 | 15.8 / 54, 14.3 / 46 | 168, 168 | 193, 187 | 29.8, 30.6 | Only once a read waits 40 ms |
+| No frame window | 10.0 / 33, 10.0 / 51 | 14.6 / 45, 14.9 / 67 | 45, 83 | 186, 186 | 28.4, 29.0 | Kept, but it closes at the third frame |
+| No inline execution | 11.1 / 35, 10.2 / 52 | 15.8 / 49, 14.9 / 67 | 52, 74 | 192, 189 | 29.2, 30.4 | **Deleted**, with its watchdog and replaceable readers |
+| One round per round trip | 10.4 / 33, 10.2 / 55 | 13.8 / 43, 13.8 / 68 | 53, 152 | 184, 183 | 28.3, 29.0 | Two |
+| Ask both followers | 10.4 / 36 | 15.8 / 49 | 78 | 191 | 35.4 | No |
+| Always two entries in flight | 10.6 / 44 | 14.6 / 56 | 266 | 187 | 31.0 | No |
+| Delayed TCP acknowledgements | 10.2 / 30, 9.8 / 52 | 14.6 / 41, 14.3 / 66 | 41, 135 | 193, 192 | 28.6, 29.2 | No |
+
+Later builds, each beside its own base:
+
+| Variant | GET p99; base | µs per call; base | Decision |
+|---|---|---|---|
+| Every reply written by its own goroutine's caller, without a limit | 56, 50; 71, 48 | 208, 202; 213, 201 | No difference; the limit stays for clients that send from one goroutine |
+| `GOMAXPROCS` of 2 on 4 cores | 61, 74; 56, 50 | 185, 177; 208, 202 | No: 12% less CPU, and a longer tail |
+| `GOMAXPROCS` of 8 | 58; 50 | 209; 202 | No |
+| Workers never yield | 55, 68; 56, 50 | 208, 200; 208, 202 | Yields stay |
+| One follower syncs every 50 ms | 108, 90; 71, 62 | 201, 187; 202, 202 | No |
+| Appends start no read round | 79, 64; 71, 62 | 205, 200; 202, 202 | No |
+| The same, with four rounds per round trip and never a follower read, at twice the usual steal time | 143, 102; 71, 62 | 205, 193; 202, 202 | Follower reads stay |
+
+**Wrong guess:** that follower reads and the frame window could go, leaving one read path. One bucket at 100,000 calls/s from 48 clients needs both:
+
+| Variant | Answered calls/s | GET | PUT |
+|---|---|---|---|
+| Both | 100,000 | 75 / 209, 63 / 171 | 54 / 104, 41 / 98 |
+| No frame window | 100,000 | 117 / 592 | 132 / 318 |
+| No follower reads | 74,000 | over 1% failed | over 1% failed |
+
+So followers keep reading, by the mirror image of the leader's exchange, through the same queue.
+
+## Where the CPU goes
+
+The null service takes 94 to 110 µs per call. A profile of 12 nodes at 192 µs is flat:
+
+| Work | Share |
+|---|---|
+| Socket reads and writes with TLS | 22% |
+| Lookups, listings and prefetches | 20% |
+| Applying entries, mostly inserts into the memtable | 9% |
+| Log syncs | 7% |
+| Flushes and compactions | 8% |
+| Go scheduler | 7% |
+
+A node's cost hardly depends on its calls: one with 3,600 calls/s took 1.3 cores, and one with 13,400 took 1.4. Replication and confirmation
+rounds start as soon as the previous ones end, so a node receives 10,000 to 21,000 packets/s and performs 2,000 disk writes/s either way. The least
+possible for an unbatched GET is two packets, a read, a write and one wake-up. It now has one more wake-up, for the worker, and its share of a round.
+The first touch of a page costs 15 to 20 µs on these machines, which makes every growing cache expensive.
+
+## Load that waiting clients create
+
+| Version | Result |
+|---|---|
+| A waiting session probes all replicas every 12 ms or more, and each map poll picks new nodes | 2,000 clients: 43,000 packets/s into each node, p50 of 140 to 850 ms for the whole run |
+| A follower holds a probe until its state changes; map sources last 40 s; servers do not ping idle clients | The same start failed 24,543 calls, and recovered after 8 s |
+| Clients connect before the load, as those of the null service do (`ConnectAll`) | No failed call; GET 15.8 / 85 |
+| The same build on `deep` | 87% of calls failed: the leader was still probed 5 times a second per waiting cell, and relays 8 times |
+| A client judges its leader by the stream, and waits four times its recent latency before it probes | One failed call at a third of the rate; the entry on `deep` continues from there |
+
+2,000 clients that start together at the full rate without `ConnectAll` still overload 12 nodes with handshakes for several seconds.
