@@ -185,7 +185,7 @@ func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, 
 	}
 	started.cell, started.owner = c.routes.lookup(started.key)
 	started.chosenCell = started.cell
-	c.getSession(started.cell).submit(started, now)
+	c.getSession(started.cell).submitCall(started, now)
 	return started
 }
 
@@ -193,7 +193,7 @@ func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, 
 func (c *call) cancel() {
 	c.canceled.Store(true)
 	if s := c.session.Load(); s != nil {
-		s.cancel(c)
+		s.cancelCall(c)
 	}
 }
 

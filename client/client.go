@@ -53,7 +53,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		monitor:   newMonitor(),
 		sessions:  make(map[CellID]*session),
 	}
-	if err := c.maps.bootstrap(ctx, c.getTimeout(ctx)); err != nil {
+	if err := c.maps.fetchInitialMap(ctx, c.getTimeout(ctx)); err != nil {
 		c.maps.close()
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (c *Client) getMap() *routing.Map { return c.maps.store.Current() }
 
 // RefreshMap asks a node for a newer map. Calls do not depend on it: the client
 // polls in the background, and cells redirect calls that follow a stale map.
-func (c *Client) RefreshMap(ctx context.Context) error { return c.maps.refresh(ctx) }
+func (c *Client) RefreshMap(ctx context.Context) error { return c.maps.refreshMap(ctx) }
 
 // Locate returns the cell to which the client sends a bucket's next call. It
 // performs no I/O, so it can be out of date, and the bucket need not exist.

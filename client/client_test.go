@@ -53,7 +53,7 @@ func startPuts(c *Client, account string, count int) <-chan error {
 
 // connectAndWrite returns a client that has written once to an account of cell 1.
 func connectAndWrite(t *testing.T, region *fakeRegion, config Config) (_ *Client, account string) {
-	c, account := region.connect(config), region.findAccount(1)
+	c, account := region.connectClient(config), region.findAccount(1)
 	requirePut(t, c, account, 1)
 	region.takeAttempts()
 	return c, account
@@ -82,18 +82,18 @@ func TestNew_NamesUnreachableEndpoints(t *testing.T) {
 func TestNew_UsesCachedMapWhenEndpointsAreDown(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		config := Config{MapCacheFile: filepath.Join(t.TempDir(), "map")}
-		region.connect(config).Close()
+		region.connectClient(config).Close()
 		for _, cell := range region.cells {
 			cell.nodes[0].server.Stop()
-			region.elect(cell.nodes[1], cell.nodes[2])
+			region.electLeader(cell.nodes[1], cell.nodes[2])
 		}
-		requirePut(t, region.connect(config), region.findAccount(1), 1)
+		requirePut(t, region.connectClient(config), region.findAccount(1), 1)
 	})
 }
 
 func TestClient_Ping(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c := region.connect(Config{})
+		c := region.connectClient(Config{})
 		require.NoError(t, c.Ping(t.Context(), "node-1-2"))
 		region.cells[1].nodes[1].server.Stop()
 		require.Error(t, c.Ping(t.Context(), "node-1-2"))
@@ -104,7 +104,7 @@ func TestClient_Ping(t *testing.T) {
 func TestClient_CanceledMutationInFlightHasUnknownOutcome(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
-		region.update(func() { region.cells[1].nodes[0].silent = true })
+		region.updateState(func() { region.cells[1].nodes[0].silent = true })
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(time.Second, cancel)
 		_, err := c.PutObject(ctx, newPut(account))
@@ -117,7 +117,7 @@ func TestClient_NeverSendsMutationThatItReportedAsNotApplied(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
 		nodes := region.cells[1].nodes
-		region.update(func() { nodes[0].state.IsLeader = false })
+		region.updateState(func() { nodes[0].state.IsLeader = false })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second+tickInterval/2)
 		defer cancel()
 		_, err := c.PutObject(ctx, newPut(account))
@@ -125,7 +125,7 @@ func TestClient_NeverSendsMutationThatItReportedAsNotApplied(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.EqualError(t, err, `PutObject in bucket "photos": cell-001: no result after 1.005s: no leader: not the leader`)
 
-		region.elect(nodes[1], nodes[2])
+		region.electLeader(nodes[1], nodes[2])
 		requireGet(t, c, account, 1)
 	})
 }
@@ -133,7 +133,7 @@ func TestClient_NeverSendsMutationThatItReportedAsNotApplied(t *testing.T) {
 func TestClient_CloseFailsIncompleteAndLaterCalls(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
-		region.update(func() { region.cells[1].nodes[0].silent = true })
+		region.updateState(func() { region.cells[1].nodes[0].silent = true })
 		results := startPuts(c, account, 1)
 		require.NoError(t, c.Close())
 		requireFailure(t, <-results, cellindexv1.Error_OUTCOME_UNKNOWN, cellindexv1.Error_UNKNOWN)

@@ -16,7 +16,7 @@ func TestClient_ReadsFromFollowersOnlyWhileLeaderIsBusy(t *testing.T) {
 		c, account := connectAndWrite(t, region, Config{})
 		leader := region.cells[1].nodes[0]
 		requireGet(t, c, account, 1)
-		region.update(func() { leader.busy = true })
+		region.updateState(func() { leader.busy = true })
 		requireGet(t, c, account, 1)
 		require.Zero(t, c.Stats().FollowerReads)
 		region.takeAttempts()
@@ -28,7 +28,7 @@ func TestClient_ReadsFromFollowersOnlyWhileLeaderIsBusy(t *testing.T) {
 		require.Len(t, attempts, 1)
 		require.EqualValues(t, callpb.MaxFollowerReadCount, attempts[0].FollowerReadCount)
 
-		region.update(func() { leader.busy = false })
+		region.updateState(func() { leader.busy = false })
 		time.Sleep(busyReportLifetime)
 		requireGet(t, c, account, 1)
 		require.EqualValues(t, callpb.MaxFollowerReadCount, c.Stats().FollowerReads)
@@ -39,7 +39,7 @@ func TestClient_AvoidsSilentFollowers(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
 		nodes := region.cells[1].nodes
-		region.update(func() { nodes[1].silent, nodes[2].silent = true, true })
+		region.updateState(func() { nodes[1].silent, nodes[2].silent = true, true })
 		previousRetries := c.Stats().Retries
 
 		for range 10 {
@@ -56,12 +56,12 @@ func TestClient_ReadsFromFollowersAfterTheMapDropsOne(t *testing.T) {
 			c, account := connectAndWrite(t, region, Config{FollowerReads: true})
 			nodes := region.cells[1].nodes
 			removed, remaining := nodes[1+removedIndex], nodes[2-removedIndex]
-			region.update(func() { removed.cell = region.cells[2] })
-			region.publish(routing.Change{SetCells: []routing.Cell{{ID: 1, Nodes: []string{nodes[0].address, remaining.address}}}})
+			region.updateState(func() { removed.cell = region.cells[2] })
+			region.publishChange(routing.Change{SetCells: []routing.Cell{{ID: 1, Nodes: []string{nodes[0].address, remaining.address}}}})
 
 			for range 100 {
 				// A silent follower makes the client try the other one.
-				region.update(func() { remaining.silent = !remaining.silent })
+				region.updateState(func() { remaining.silent = !remaining.silent })
 				requireGet(t, c, account, 1)
 				time.Sleep(refreshInterval)
 			}
@@ -72,7 +72,7 @@ func TestClient_ReadsFromFollowersAfterTheMapDropsOne(t *testing.T) {
 func TestClient_AvoidsFollowersOfAnEarlierIncarnation(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		nodes := region.cells[1].nodes
-		region.update(func() { nodes[0].state.Incarnation, nodes[1].staleCounter, nodes[2].staleCounter = 2, 7, 7 })
+		region.updateState(func() { nodes[0].state.Incarnation, nodes[1].staleCounter, nodes[2].staleCounter = 2, 7, 7 })
 		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
 		requireGet(t, c, account, 1)
 	})

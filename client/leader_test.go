@@ -18,12 +18,12 @@ func TestClient_RetriesLostReplyExactlyOnce(t *testing.T) {
 			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 				c, account := connectAndWrite(t, region, Config{CallTimeout: 600 * time.Millisecond})
 				nodes := region.cells[1].nodes
-				region.update(func() { nodes[0].silent = true })
+				region.updateState(func() { nodes[0].silent = true })
 				results := startPuts(c, account, 1)
 				time.Sleep(time.Millisecond)
 				failLeader(nodes[0])
 				time.Sleep(500 * time.Millisecond)
-				region.elect(nodes[1], nodes[2])
+				region.electLeader(nodes[1], nodes[2])
 
 				require.NoError(t, <-results)
 				attempts := region.takeAttempts()
@@ -39,7 +39,7 @@ func TestClient_FindsLeaderThatIsNotInTheMap(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
 		followers := region.cells[1].nodes
-		region.elect(region.addNode(1), followers...)
+		region.electLeader(region.addNode(1), followers...)
 		requirePut(t, c, account, 2)
 	})
 }
@@ -48,7 +48,7 @@ func TestClient_CorrectsDeadlineWhenSpanTimeJumps(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
 		for i, jump := range []time.Duration{time.Hour, -time.Hour} {
-			region.update(func() { region.spanTimeOrigin = region.spanTimeOrigin.Add(jump) })
+			region.updateState(func() { region.spanTimeOrigin = region.spanTimeOrigin.Add(jump) })
 			requirePut(t, c, account, 2+i)
 		}
 	})
@@ -58,13 +58,13 @@ func TestClient_KeepsDeadlineOnceAnAttemptMayHaveCommitted(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
 		nodes := region.cells[1].nodes
-		region.update(func() { nodes[0].silent = true })
+		region.updateState(func() { nodes[0].silent = true })
 		results := startPuts(c, account, 1)
-		region.update(func() {
+		region.updateState(func() {
 			region.spanTimeOrigin = region.spanTimeOrigin.Add(-time.Hour)
 			clear(region.results)
 		})
-		region.elect(nodes[1], nodes[2])
+		region.electLeader(nodes[1], nodes[2])
 
 		requireFailure(t, <-results, cellindexv1.Error_OUTCOME_UNKNOWN, cellindexv1.Error_UNKNOWN)
 		requireGet(t, c, account, 2)
@@ -73,7 +73,7 @@ func TestClient_KeepsDeadlineOnceAnAttemptMayHaveCommitted(t *testing.T) {
 
 func TestClient_KeepsRequestIDAndDeadlineOfCaller(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, account := region.connect(Config{}), region.findAccount(1)
+		c, account := region.connectClient(Config{}), region.findAccount(1)
 		deadline, err := c.CommitDeadline(t.Context(), account, testBucket, time.Second)
 		require.NoError(t, err)
 		request := newPut(account)
@@ -93,19 +93,19 @@ func TestClient_KeepsRequestIDAndDeadlineOfCaller(t *testing.T) {
 
 func TestClient_RepeatsProbeThatWasLostOnAnOpenStream(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, leader := region.connect(Config{}), region.cells[1].nodes[0]
-		region.update(func() { leader.silent = true })
+		c, leader := region.connectClient(Config{}), region.cells[1].nodes[0]
+		region.updateState(func() { leader.silent = true })
 		results := startPuts(c, region.findAccount(1), 1)
-		region.update(func() { leader.silent = false })
+		region.updateState(func() { leader.silent = false })
 		require.NoError(t, <-results)
 	})
 }
 
 func TestClient_ConnectAllSkipsASilentCell(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c := region.connect(Config{})
+		c := region.connectClient(Config{})
 		for _, node := range region.cells[1].nodes {
-			region.update(func() { node.silent = true })
+			region.updateState(func() { node.silent = true })
 		}
 		c.ConnectAll(t.Context())
 		require.False(t, c.getSession(1).searchLeader())

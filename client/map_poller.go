@@ -62,9 +62,9 @@ func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
 	}
 }
 
-// bootstrap returns once the store has a map, from the cache file or from the
+// fetchInitialMap returns once the store has a map, from the cache file or from the
 // first endpoint that answers.
-func (p *mapPoller) bootstrap(ctx context.Context, timeout time.Duration) error {
+func (p *mapPoller) fetchInitialMap(ctx context.Context, timeout time.Duration) error {
 	if p.store.Current() != nil {
 		p.requestPoll()
 		return nil
@@ -92,7 +92,7 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedu
 	for i, address := range addresses {
 		attempts.Go(func() {
 			for delay := time.Duration(i) * schedule.stagger; concurrent.Sleep(ctx, delay); delay = schedule.retryDelay {
-				if err := p.fetch(ctx, address); err == nil {
+				if err := p.fetchMap(ctx, address); err == nil {
 					responder.Store(&address)
 					cancel()
 				} else if failures[i] == nil || ctx.Err() == nil {
@@ -108,7 +108,7 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedu
 	return nil
 }
 
-func (p *mapPoller) fetch(ctx context.Context, address string) error {
+func (p *mapPoller) fetchMap(ctx context.Context, address string) error {
 	connection, err := p.pool.Get(address)
 	if err != nil {
 		return err
@@ -122,7 +122,7 @@ func (p *mapPoller) fetch(ctx context.Context, address string) error {
 	return nil
 }
 
-func (p *mapPoller) refresh(ctx context.Context) error {
+func (p *mapPoller) refreshMap(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, mapPollTimeout)
 	defer cancel()
 	err := p.fetchFromAny(ctx, p.chooseSources(), pollSchedule)
@@ -171,7 +171,7 @@ func (p *mapPoller) run(ctx context.Context) {
 		case <-time.After(addJitter(mapPollInterval)):
 		}
 		// After a failure the current map stays in use, and other nodes are polled next.
-		_ = p.refresh(ctx)
+		_ = p.refreshMap(ctx)
 		if time.Since(sourceTime) >= sourceLifetime {
 			sourceTime = time.Now()
 			p.source.Store(nil)

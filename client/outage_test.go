@@ -20,7 +20,7 @@ func (r *fakeRegion) stopCell(id CellID) {
 }
 
 func (r *fakeRegion) silenceCell(id CellID) {
-	r.update(func() {
+	r.updateState(func() {
 		for _, node := range r.cells[id].nodes {
 			node.silent = true
 		}
@@ -29,7 +29,7 @@ func (r *fakeRegion) silenceCell(id CellID) {
 
 func (r *fakeRegion) completeMove(account string, destination CellID) {
 	r.moveBucket(account, destination)
-	r.publish(routing.Change{SetRoutes: []routing.Route{{Span: r.getSpan(account), Cell: destination, Epoch: 2}}})
+	r.publishChange(routing.Change{SetRoutes: []routing.Route{{Span: r.getSpan(account), Cell: destination, Epoch: 2}}})
 }
 
 // offerPuts starts 100 calls per second, and ignores their results.
@@ -92,8 +92,8 @@ func TestClient_FindsTheOwnerAfterARedirectToARemovedCell(t *testing.T) {
 		c, account := connectAndWrite(t, region, Config{})
 		span := region.getSpan(account)
 		region.moveBucket(account, 2)
-		region.update(func() { region.cells[1].staleRedirect = &cellindexv1.Redirect{Span: span.Proto(), Cell: 3, Epoch: 2} })
-		region.publish(routing.Change{SetRoutes: []routing.Route{{Span: span, Cell: 2, Epoch: 3}}})
+		region.updateState(func() { region.cells[1].staleRedirect = &cellindexv1.Redirect{Span: span.Proto(), Cell: 3, Epoch: 2} })
+		region.publishChange(routing.Change{SetRoutes: []routing.Route{{Span: span, Cell: 2, Epoch: 3}}})
 		require.NoError(t, c.RefreshMap(t.Context()))
 		requirePut(t, c, account, 2)
 	})
@@ -103,7 +103,7 @@ func TestClient_PollsInEachRoundWhileManyCallsArrivePerTick(t *testing.T) {
 	const outageDuration, arrivalInterval = 2 * time.Second, tickInterval / 33
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
-		region.update(func() { region.cells[1].nodes[0].state.IsLeader = false })
+		region.updateState(func() { region.cells[1].nodes[0].state.IsLeader = false })
 		region.maps.pollCount.Store(0)
 		for range outageDuration / arrivalInterval {
 			startPuts(c, account, 1)
@@ -133,7 +133,7 @@ func TestClient_FailsNoCallInAnElectionWhileTheFormerOwnerIsLost(t *testing.T) {
 			nodes[0].server.Stop()
 			results := startPuts(c, account, callCount)
 			time.Sleep(3 * time.Second)
-			region.elect(nodes[1], nodes[2])
+			region.electLeader(nodes[1], nodes[2])
 			for range callCount {
 				require.NoError(t, <-results)
 			}
@@ -161,7 +161,7 @@ func TestClient_NeverRetriesCallThatWasCanceledInItsBackoff(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
 		ctx, cancel := context.WithCancel(t.Context())
-		region.update(func() {
+		region.updateState(func() {
 			region.refuse = func(*callpb.Call) *cellindexv1.Error {
 				region.refuse = nil
 				time.AfterFunc(time.Microsecond, cancel)

@@ -24,7 +24,7 @@ func (c *Client) Ping(ctx context.Context, nodeName string) error {
 
 func (c *Client) sendPing(ctx context.Context, node routing.Node, unreachableNodes []string) error {
 	id, answered := c.pings.add()
-	defer c.pings.complete(id)
+	defer c.pings.completePing(id)
 	stream := c.streams.Stream(node.Address)
 	ping := &callpb.Call{Kind: callpb.Call_PING, Id: id, Cell: uint32(pingCell), UnreachableNodes: unreachableNodes}
 	err := stream.Send(ping)
@@ -59,7 +59,7 @@ func (t *pingTable) add() (id uint64, answered <-chan struct{}) {
 	return t.lastID, t.answered[t.lastID]
 }
 
-func (t *pingTable) complete(id uint64) {
+func (t *pingTable) completePing(id uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if answered, found := t.answered[id]; found {

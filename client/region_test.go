@@ -120,7 +120,7 @@ func newFakeRegion(t *testing.T) *fakeRegion {
 			mapped.Nodes = append(mapped.Nodes, address)
 		}
 		config.Cells = append(config.Cells, mapped)
-		r.elect(r.cells[id].nodes[0], r.cells[id].nodes[1:]...)
+		r.electLeader(r.cells[id].nodes[0], r.cells[id].nodes[1:]...)
 	}
 	r.owners, err = routing.NewMap(config)
 	require.NoError(t, err)
@@ -148,17 +148,17 @@ func (r *fakeRegion) addNode(id CellID) *fakeNode {
 	return node
 }
 
-// update changes the region after all pending messages have been handled.
-func (r *fakeRegion) update(change func()) {
+// updateState changes the region after all pending messages have been handled.
+func (r *fakeRegion) updateState(change func()) {
 	synctest.Wait()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	change()
 }
 
-// elect starts a new term of which only leader and voters know.
-func (r *fakeRegion) elect(leader *fakeNode, voters ...*fakeNode) {
-	r.update(func() {
+// electLeader starts a new term of which only leader and voters know.
+func (r *fakeRegion) electLeader(leader *fakeNode, voters ...*fakeNode) {
+	r.updateState(func() {
 		term := voters[0].state.Term + 1
 		for _, voter := range voters {
 			voter.state.Term, voter.state.IsLeader, voter.state.LeaderAddress = term, false, leader.address
@@ -174,12 +174,12 @@ func (r *fakeRegion) getSpan(account string) routing.Span {
 // moveBucket changes the owner of an account's bucket, and not the routing map.
 func (r *fakeRegion) moveBucket(account string, destination CellID) {
 	span := r.getSpan(account)
-	r.update(func() {
+	r.updateState(func() {
 		r.moved[span.First] = &cellindexv1.Redirect{Span: span.Proto(), Cell: uint32(destination), Epoch: 2, Proof: []byte("proof")}
 	})
 }
 
-func (r *fakeRegion) publish(change routing.Change) {
+func (r *fakeRegion) publishChange(change routing.Change) {
 	next, err := r.maps.Current().Apply(change)
 	require.NoError(r.t, err)
 	require.NoError(r.t, r.maps.Set(next))
@@ -197,11 +197,11 @@ func (r *fakeRegion) findAccount(cell CellID, excluded ...string) string {
 
 // takeAttempts returns and forgets the calls that leaders have received.
 func (r *fakeRegion) takeAttempts() (attempts []*callpb.Call) {
-	r.update(func() { attempts, r.attempts = r.attempts, nil })
+	r.updateState(func() { attempts, r.attempts = r.attempts, nil })
 	return attempts
 }
 
-func (r *fakeRegion) connect(config Config) *Client {
+func (r *fakeRegion) connectClient(config Config) *Client {
 	config.Endpoints, config.Network = []string{"node-1-1", "node-2-1"}, r.network
 	connected, err := New(r.t.Context(), config)
 	require.NoError(r.t, err)
@@ -220,7 +220,7 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 			return err
 		}
 		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell, Busy: n.busy}
-		n.answer(received, reply)
+		n.handleCall(received, reply)
 		if n.silent {
 			continue
 		}
@@ -231,7 +231,7 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 	return nil
 }
 
-func (n *fakeNode) answer(received *callpb.Call, reply *callpb.Reply) {
+func (n *fakeNode) handleCall(received *callpb.Call, reply *callpb.Reply) {
 	isProbe := received.Kind == callpb.Call_PROBE
 	if isProbe {
 		reply.Replica = n.state
@@ -242,16 +242,16 @@ func (n *fakeNode) answer(received *callpb.Call, reply *callpb.Reply) {
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not hosted")
 	case isProbe:
 	case received.AllowFollower:
-		reply.Response, reply.Error = n.execute(received, reply)
+		reply.Response, reply.Error = n.executeCall(received, reply)
 	case !n.state.IsLeader, n.staleCounter != 0:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not the leader")
 	default:
 		n.region.attempts = append(n.region.attempts, received)
-		reply.Response, reply.Error = n.execute(received, reply)
+		reply.Response, reply.Error = n.executeCall(received, reply)
 	}
 }
 
-func (n *fakeNode) execute(received *callpb.Call, reply *callpb.Reply) (*cellindexv1.Response, *cellindexv1.Error) {
+func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cellindexv1.Response, *cellindexv1.Error) {
 	r, account := n.region, received.Request.Account()
 	span := r.getSpan(account)
 	redirect := r.moved[span.First]
@@ -270,13 +270,13 @@ func (n *fakeNode) execute(received *callpb.Call, reply *callpb.Reply) (*cellind
 		reply.Span = span.Proto()
 	}
 	if received.Request.IsMutation() {
-		return r.increment(received, reply.SpanTime)
+		return r.incrementCounter(received, reply.SpanTime)
 	}
 	object := &cellindexv1.Object{VersionId: strconv.Itoa(cmp.Or(n.staleCounter, r.counters[account]))}
 	return (&cellindexv1.GetObjectResponse{Object: object}).Envelope(), nil
 }
 
-func (r *fakeRegion) increment(received *callpb.Call, spanTime int64) (*cellindexv1.Response, *cellindexv1.Error) {
+func (r *fakeRegion) incrementCounter(received *callpb.Call, spanTime int64) (*cellindexv1.Response, *cellindexv1.Error) {
 	requestID := cmp.Or(received.RequestId, received.Request.RequestID())
 	deadline := cmp.Or(received.CommitDeadline, received.Request.CommitDeadline())
 	switch {

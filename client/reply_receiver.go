@@ -63,7 +63,7 @@ func (r replyReceiver) dispatchReplies(stream *transport.Stream, replies []callp
 	for len(replies) > 0 {
 		count := 1
 		if cell := CellID(replies[0].Cell); cell == pingCell {
-			r.client.pings.complete(replies[0].Id)
+			r.client.pings.completePing(replies[0].Id)
 		} else {
 			for count < len(replies) && CellID(replies[count].Cell) == cell {
 				count++

@@ -31,7 +31,7 @@ func TestClient_FindsAnnouncedDestinationWhenSourceIsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 				c, account := connectAndWrite(t, region, Config{})
-				region.publish(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 1, Epoch: 1, MoveDestination: 2}}})
+				region.publishChange(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 1, Epoch: 1, MoveDestination: 2}}})
 				require.NoError(t, c.RefreshMap(t.Context()))
 				region.moveBucket(account, 2)
 				failCell(region, 1)
@@ -44,7 +44,7 @@ func TestClient_FindsAnnouncedDestinationWhenSourceIsDown(t *testing.T) {
 func TestClient_IgnoresWrongRouteInNewerMap(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
-		region.publish(routing.Change{SetRoutes: []routing.Route{{Span: routing.FullSpan, Cell: 2, Epoch: 9}}})
+		region.publishChange(routing.Change{SetRoutes: []routing.Route{{Span: routing.FullSpan, Cell: 2, Epoch: 9}}})
 		require.NoError(t, c.RefreshMap(t.Context()))
 
 		requirePut(t, c, account, 2)
@@ -56,12 +56,12 @@ func TestClient_IgnoresWrongRouteInNewerMap(t *testing.T) {
 func TestClient_FindsNewLeaderDespiteWrongNodesInNewerMap(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})
-		region.publish(routing.Change{SetCells: []routing.Cell{{ID: 1, Nodes: []string{"node-2-1"}}}})
+		region.publishChange(routing.Change{SetCells: []routing.Cell{{ID: 1, Nodes: []string{"node-2-1"}}}})
 		require.NoError(t, c.RefreshMap(t.Context()))
 
 		nodes := region.cells[1].nodes
 		nodes[0].server.Stop()
-		region.elect(nodes[1], nodes[2])
+		region.electLeader(nodes[1], nodes[2])
 		requirePut(t, c, account, 2)
 	})
 }

@@ -89,7 +89,7 @@ func (c *Client) deliverReleased(next *call, now time.Duration) {
 		if released.finished {
 			released.callback(released.getResult())
 		} else {
-			c.getSession(released.cell).submit(released, now)
+			c.getSession(released.cell).submitCall(released, now)
 		}
 	}
 }
@@ -246,7 +246,7 @@ func (s *session) expireLocked(c *call) {
 	s.failLocked(c, cellindexv1.NewError(reason, message))
 }
 
-func (s *session) cancel(c *call) {
+func (s *session) cancelCall(c *call) {
 	s.lock()
 	defer s.dispatchAndUnlock()
 	if c.session.Load() != s {

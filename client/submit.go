@@ -35,8 +35,8 @@ func (s *submissionStack) takeAll() (first *call) {
 	return first
 }
 
-// submit takes over a new or forwarded call.
-func (s *session) submit(c *call, now time.Duration) {
+// submitCall takes over a new or forwarded call.
+func (s *session) submitCall(c *call, now time.Duration) {
 	c.arrivalTime = now
 	if !s.submissions.enabled.Load() {
 		s.mutex.Lock()

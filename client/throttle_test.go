@@ -16,7 +16,7 @@ func TestClient_HungCellUsesOnlyItsOwnLimit(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		const callLimit = 64
 		c, account := connectAndWrite(t, region, Config{MaxCallsPerCell: callLimit})
-		region.update(func() { region.cells[1].nodes[0].silent = true })
+		region.updateState(func() { region.cells[1].nodes[0].silent = true })
 		accepted := startPuts(c, account, callLimit)
 		time.Sleep(time.Second)
 
@@ -29,7 +29,7 @@ func TestClient_HungCellUsesOnlyItsOwnLimit(t *testing.T) {
 }
 
 func refuseAccount(region *fakeRegion, account string, reason cellindexv1.Error_Reason) {
-	region.update(func() {
+	region.updateState(func() {
 		region.refuse = func(received *callpb.Call) *cellindexv1.Error {
 			if received.Request.Account() != account {
 				return nil
@@ -47,7 +47,7 @@ func TestClient_OutlastsTemporaryRefusal(t *testing.T) {
 			refuseAccount(region, account, reason)
 			results := startPuts(c, account, callCount)
 			time.Sleep(time.Second)
-			region.update(func() { region.refuse = nil })
+			region.updateState(func() { region.refuse = nil })
 			for range callCount {
 				require.NoError(t, <-results, reason)
 			}
@@ -66,13 +66,13 @@ func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 		time.Sleep(time.Duration(halvingCount) * maxPauseDuration * 3 / 2)
 		region.takeAttempts()
 
-		const quietCallCount = 100
-		quietAccount := region.findAccount(1, account)
-		for range quietCallCount {
-			requireGet(t, c, quietAccount, 0)
-			time.Sleep(time.Second / quietCallCount)
+		const lowRateCallCount = 100
+		lowRateAccount := region.findAccount(1, account)
+		for range lowRateCallCount {
+			requireGet(t, c, lowRateAccount, 0)
+			time.Sleep(time.Second / lowRateCallCount)
 		}
-		require.LessOrEqual(t, len(region.takeAttempts())-quietCallCount, 5*minAccountWindow)
+		require.LessOrEqual(t, len(region.takeAttempts())-lowRateCallCount, 5*minAccountWindow)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := c.PutObject(ctx, newPut(account))
@@ -82,7 +82,7 @@ func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 
 func TestClient_RetriesSlowlyWhenBudgetIsSpent(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
-		c, account := region.connect(Config{}), region.findAccount(1)
+		c, account := region.connectClient(Config{}), region.findAccount(1)
 		c.getSession(1).throttle.retryBudget = 0
 		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
 		results := startPuts(c, account, 1)

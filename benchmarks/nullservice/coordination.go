@@ -15,7 +15,7 @@ type startTimeRegister struct {
 	unixNanoseconds uint64
 }
 
-func (r *startTimeRegister) propose(unixNanoseconds uint64) uint64 {
+func (r *startTimeRegister) proposeStartTime(unixNanoseconds uint64) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.unixNanoseconds < uint64(time.Now().UnixNano()) {
@@ -56,8 +56,8 @@ func (c coordinator) queryNodes(query message, nodeCount int) (replies []message
 	return replies, nil
 }
 
-// agreeOnStartTime returns the end of the warm-up, with a monotonic reading.
-func (c coordinator) agreeOnStartTime(o options) (time.Time, error) {
+// negotiateStartTime returns the end of the warm-up, with a monotonic reading.
+func (c coordinator) negotiateStartTime(o options) (time.Time, error) {
 	proposal := time.Now().Add(o.startDelay + o.warmup)
 	replies, err := c.queryNodes(message{kind: kindStartTime, id: uint64(proposal.UnixNano())}, 1)
 	if err != nil {

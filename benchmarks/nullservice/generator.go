@@ -42,7 +42,7 @@ func generateLoad(o options) (*bench.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result.StartTime, err = nodes.agreeOnStartTime(o)
+	result.StartTime, err = nodes.negotiateStartTime(o)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 
 // node answers calls, and replicates the writes of the cells that it leads.
 type node struct {
-	cells   []cell
+	cells   []replicationGroup
 	peers   []*stream
 	nodeLog commitLog
 	// clients maps the upper half of a call ID to its *stream.
@@ -31,7 +31,7 @@ func serveNode(listener net.Listener, o options) error {
 			return err
 		}
 		sender := &stream{connection: connection}
-		go sender.receive(func(m message) { n.handleMessage(sender, m) })
+		go sender.receiveMessages(func(m message) { n.handleMessage(sender, m) })
 	}
 }
 
@@ -43,7 +43,7 @@ func newNode(o options) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &node{cells: make([]cell, o.cellCount), nodeLog: nodeLog}
+	n := &node{cells: make([]replicationGroup, o.cellCount), nodeLog: nodeLog}
 	for i, nodes := range placeCells(len(o.addresses), o.cellCount).cellNodes {
 		n.cells[i].nodes = nodes
 		if !slices.Contains(nodes[:], o.nodeIndex) {
@@ -75,7 +75,7 @@ func (n *node) handleMessage(sender *stream, m message) {
 	case kindConfirm:
 		sender.queueConfirmReply(message{kindConfirmReply, m.mode, m.cell, m.id})
 	case kindStartTime:
-		sender.send(message{kind: kindReply, cell: uint16(len(n.cells)), id: n.startTime.propose(m.id)}, 0)
+		sender.send(message{kind: kindReply, cell: uint16(len(n.cells)), id: n.startTime.proposeStartTime(m.id)}, 0)
 	case kindCPUTime:
 		sender.send(message{kind: kindReply, id: getCPUMicroseconds()}, 0)
 	default:

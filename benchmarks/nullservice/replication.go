@@ -9,8 +9,8 @@ type pendingWrite struct {
 	callID uint64
 }
 
-// cell keeps one replication round in flight. Writes that arrive meanwhile share the next.
-type cell struct {
+// replicationGroup keeps one replication round in flight. Writes that arrive meanwhile share the next.
+type replicationGroup struct {
 	nodes [replicaCount]int
 	log   commitLog
 
@@ -20,14 +20,14 @@ type cell struct {
 	acknowledgementCount int
 }
 
-func (c *cell) queueWrite(write pendingWrite) {
+func (c *replicationGroup) queueWrite(write pendingWrite) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queued = append(c.queued, write)
 }
 
 // beginRound returns a writeCount of 0 if a round is in flight or no write is queued.
-func (c *cell) beginRound() (round uint64, writeCount int) {
+func (c *replicationGroup) beginRound() (round uint64, writeCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.inFlight) > 0 || len(c.queued) == 0 {
@@ -40,7 +40,7 @@ func (c *cell) beginRound() (round uint64, writeCount int) {
 }
 
 // acknowledgeRound returns the writes of round when a majority has acknowledged it.
-func (c *cell) acknowledgeRound(round uint64) (committed []pendingWrite) {
+func (c *replicationGroup) acknowledgeRound(round uint64) (committed []pendingWrite) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if round != c.round {

@@ -50,7 +50,7 @@ func dialStreams(addresses []string, handle func(message)) ([]*stream, error) {
 			connection, err := dialNode(address)
 			if err == nil {
 				streams[i] = &stream{connection: connection}
-				go streams[i].receive(handle)
+				go streams[i].receiveMessages(handle)
 			}
 			return err
 		})
@@ -108,8 +108,8 @@ func (s *stream) flushLocked() {
 	s.isWriting = false
 }
 
-// receive passes each message to handle until the connection fails.
-func (s *stream) receive(handle func(message)) {
+// receiveMessages passes each message to handle until the connection fails.
+func (s *stream) receiveMessages(handle func(message)) {
 	defer s.connection.Close()
 	reader := bufio.NewReaderSize(s.connection, 64<<10)
 	var header [headerSize]byte

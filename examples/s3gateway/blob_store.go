@@ -60,8 +60,8 @@ func (s blobStore) getPath(directory, name string) string {
 	return filepath.Join(string(s), directory, name)
 }
 
-// receive writes content to a new location in incomingDirectory.
-func (s blobStore) receive(content io.Reader) (blob, error) {
+// receiveBlob writes content to a new location in incomingDirectory.
+func (s blobStore) receiveBlob(content io.Reader) (blob, error) {
 	location, digest := rand.Text(), md5.New()
 	file, err := os.Create(s.getPath(incomingDirectory, location))
 	if err != nil {
@@ -80,13 +80,13 @@ func (s blobStore) discardIncoming(location string) {
 	_ = os.Remove(s.getPath(incomingDirectory, location))
 }
 
-// publish labels an incoming location and makes it durable.
-func (s blobStore) publish(location string, owner label) error {
+// publishBlob labels an incoming location and makes it durable.
+func (s blobStore) publishBlob(location string, owner label) error {
 	encoded, err := json.Marshal(owner)
 	if err != nil {
 		return err
 	}
-	labelFile, err := s.receive(bytes.NewReader(encoded))
+	labelFile, err := s.receiveBlob(bytes.NewReader(encoded))
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 // location into the index. After a failed offer the blob stays, because the write
 // may have committed; the collector finds out.
 func (g *gateway) storeContent(ctx context.Context, bucket, key string, content io.Reader, offer func(blob, label) error) error {
-	stored, err := g.blobs.receive(content)
+	stored, err := g.blobs.receiveBlob(content)
 	if err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func (g *gateway) storeContent(ctx context.Context, bucket, key string, content 
 	if owner.CommitDeadline, err = g.index.CommitDeadline(ctx, owner.Account, bucket, callTimeout); err != nil {
 		return convertError(err)
 	}
-	if err := g.blobs.publish(stored.location, owner); err != nil {
+	if err := g.blobs.publishBlob(stored.location, owner); err != nil {
 		return err
 	}
 	if err := offer(stored, owner); err != nil {

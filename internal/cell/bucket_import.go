@@ -139,7 +139,7 @@ func (b *ImportBatch) checkImports(transaction kv.Transaction, e *entry) error {
 func (b *ImportBatch) Close() { _, _, _ = b.rows.finish() }
 
 func (l *Leader) prepareImport(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {
-	return waitForImportStep(ctx, l.propose(func(transaction kv.Transaction, e *entry) error {
+	return waitForImportStep(ctx, l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		if err := l.checkImportable(e.state, key); err != nil {
 			return err
 		}
@@ -155,7 +155,7 @@ func (l *Leader) CancelImport(
 	request *cellindexv1.CancelImportRequest,
 ) (bool, error) {
 	var isCanceled bool
-	err := waitForImportStep(ctx, l.propose(func(transaction kv.Transaction, e *entry) (err error) {
+	err := waitForImportStep(ctx, l.proposeEntry(func(transaction kv.Transaction, e *entry) (err error) {
 		if err := l.checkImportable(e.state, key); err != nil {
 			return err
 		}

@@ -92,13 +92,13 @@ func (w *restoreWriter) addChange(ctx context.Context, change index.VersionChang
 func (w *restoreWriter) proposeStep() {
 	l, key, changes := w.leader, w.restore.Key(), w.changes
 	w.changes, w.changesSize = nil, 0
-	w.pending = append(w.pending, l.propose(func(transaction kv.Transaction, e *entry) error {
+	w.pending = append(w.pending, l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		record := e.state.FindOwned(key)
 		if record == nil || e.state.IsFenced(routing.SingleKeySpan(key)) {
 			return ownership.ErrRefused
 		}
 		e.buckets.Invalidate(index.Revision(e.sequence))
-		return e.evaluator.ApplyRestore(e.journal.wrap(transaction), l.newWriteScope(key, record), w.restore, changes)
+		return e.evaluator.ApplyRestore(e.journal.wrapTransaction(transaction), l.newWriteScope(key, record), w.restore, changes)
 	}))
 }
 

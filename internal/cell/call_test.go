@@ -26,7 +26,7 @@ func TestUnownedKeyIsNeverReportedAsAbsent(t *testing.T) {
 func TestFollowerNamesTheLeader(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		leader := f.WaitForLeader()
-		actual := <-celltest.Submit(f.On(f.ListOthers(leader)[0]), f.newGet(bucketKey, "a"))
+		actual := <-celltest.Submit(f.GetReplica(f.ListOthers(leader)[0]), f.newGet(bucketKey, "a"))
 		require.ErrorIs(t, actual.Error, cellindexv1.Error_NOT_LEADER)
 		require.Equal(t, leader.Name, actual.Error.Leader)
 	})
@@ -38,7 +38,7 @@ func TestIsolatedLeaderConfirmsNothing(t *testing.T) {
 		put, get := f.newPut(bucketKey, "a"), f.newGet(bucketKey, "a")
 		f.Isolate(isolated)
 
-		first, duplicate := celltest.Submit(f.On(isolated), put), celltest.Submit(f.On(isolated), put)
+		first, duplicate := celltest.Submit(f.GetReplica(isolated), put), celltest.Submit(f.GetReplica(isolated), put)
 		f.requireFailure(get, cellindexv1.Error_NOT_LEADER)
 		require.ErrorIs(t, (<-first).Error, cellindexv1.Error_OUTCOME_UNKNOWN)
 		require.NotNil(t, (<-duplicate).Error, "a duplicate must not get a result that was never committed")

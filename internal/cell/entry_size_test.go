@@ -23,7 +23,7 @@ func (f *fixture) countEntries(calls []*cell.Call) uint64 {
 	for _, call := range calls {
 		call.Completer = results
 	}
-	f.On(leader).Submit(calls...)
+	f.GetReplica(leader).Submit(calls...)
 	for range calls {
 		require.Nil(f.t, <-results)
 	}

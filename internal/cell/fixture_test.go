@@ -28,7 +28,7 @@ var (
 )
 
 type fixture struct {
-	*celltest.Cell
+	*celltest.ReplicatedCell
 	t      testing.TB
 	leader atomic.Pointer[cell.Leader]
 }
@@ -45,7 +45,7 @@ func runInCell(t *testing.T, test func(*testing.T, *fixture)) {
 
 func startFixture(t testing.TB, id routing.CellID, spans ...routing.Span) *fixture {
 	f := &fixture{t: t}
-	f.Cell = celltest.Start(t, celltest.Options{ID: id, Spans: spans, Lead: func(_ context.Context, _ *replicatest.Node, leader *cell.Leader) {
+	f.ReplicatedCell = celltest.Start(t, celltest.Options{ID: id, Spans: spans, Lead: func(_ context.Context, _ *replicatest.Node, leader *cell.Leader) {
 		f.leader.Store(leader)
 	}})
 	f.WaitUntil("the leader's tasks run", func() bool { return f.leader.Load() != nil })

@@ -21,7 +21,7 @@ func TestFollowerReadsOnlyWithTheReadIndexOfItsLeader(t *testing.T) {
 			f.requireSuccess(f.newPut(bucketKey, object))
 			call, result := f.newGet(bucketKey, object), make(errorReceiver, 1)
 			call.Completer = result
-			f.On(node).PrepareFollowerReads([]*cell.Call{&call}, func() { f.On(node).Submit(&call) })
+			f.GetReplica(node).PrepareFollowerReads([]*cell.Call{&call}, func() { f.GetReplica(node).Submit(&call) })
 			return <-result
 		}
 		require.Nil(t, writeAndReadOnFollower("first"))

@@ -40,8 +40,8 @@ func TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove(t *testing.T) {
 		m.source.powerCycle(0)
 		m.source.requireFailure(m.source.newPutAt("A"), cellindexv1.Error_LOCATION_COLLECTED)
 
-		m.fence()
-		m.activate(m.handOff())
+		m.fenceSource()
+		m.activateDestination(m.handOff())
 		require.Equal(t, m.source.readSpan(testMove.Span), m.destination.readSpan(testMove.Span))
 		m.destination.requireFailure(m.destination.newPutAt("A"), cellindexv1.Error_LOCATION_COLLECTED)
 		acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{RecordIds: [][]byte{records[0].RecordId}}
@@ -53,7 +53,7 @@ func TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove(t *testing.T) {
 func TestFencedBucketDeliversNoGarbage(t *testing.T) {
 	runInTransfer(t, func(_ *testing.T, m *transfer) {
 		m.source.releaseLocation("A")
-		m.fence()
+		m.fenceSource()
 		m.source.requireFailure(m.source.newGarbageFetch(), cellindexv1.Error_MOVING)
 	})
 }

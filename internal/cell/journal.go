@@ -51,8 +51,8 @@ func (j *journal) trackMoves(state *ownership.State) {
 	}
 }
 
-// wrap returns a transaction that also records its writes, if any move needs them.
-func (j *journal) wrap(transaction kv.Transaction) kv.Transaction {
+// wrapTransaction returns a transaction that also records its writes, if any move needs them.
+func (j *journal) wrapTransaction(transaction kv.Transaction) kv.Transaction {
 	if len(j.moves) == 0 {
 		return transaction
 	}

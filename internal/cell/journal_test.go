@@ -35,8 +35,8 @@ func TestBucketDeletedAfterItsCopyLeavesNoKeyAtTheDestination(t *testing.T) {
 		m.copyAll()
 		deletion := &cellindexv1.DeleteBucketRequest{Account: account, Bucket: bucket}
 		m.source.requireSuccess(m.source.newCall(bucketKey, deletion.Envelope()))
-		m.fence()
-		m.activate(m.handOff())
+		m.fenceSource()
+		m.activateDestination(m.handOff())
 		require.Equal(t, m.source.readSpan(testMove.Span), m.destination.readSpan(testMove.Span))
 	})
 }

@@ -166,7 +166,7 @@ func (l *Leader) beginEntry() *entry {
 func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e := l.beginEntry()
 	e.isOpen = false
-	journaled := e.journal.wrap(transaction)
+	journaled := e.journal.wrapTransaction(transaction)
 	e.evaluator.Flush(journaled)
 	e.results.Flush(journaled)
 	l.load.resultCount.Store(int64(e.results.Count()))

@@ -60,18 +60,18 @@ type trackedBucket struct {
 	upperBound float64
 }
 
-func (t *loadTracker) sample(key routing.Key, call callCounts) {
+func (t *loadTracker) sampleCall(key routing.Key, call callCounts) {
 	if rand.Uint32()%samplingPeriod == 0 {
-		t.record(key, callCounts{reads: call.reads * samplingPeriod, writes: call.writes * samplingPeriod})
+		t.recordCall(key, callCounts{reads: call.reads * samplingPeriod, writes: call.writes * samplingPeriod})
 	}
 }
 
 func (t *loadTracker) sampleRead(read *Call) {
-	t.sample(read.Key, callCounts{reads: 1})
+	t.sampleCall(read.Key, callCounts{reads: 1})
 	// The client has already sampled these.
 	if count := uint64(read.FollowerReadCount); count > 0 {
 		t.followerReadCount.Add(count)
-		t.record(read.Key, callCounts{reads: count})
+		t.recordCall(read.Key, callCounts{reads: count})
 	}
 }
 
@@ -87,11 +87,11 @@ func (l *Leader) answerAndSampleRead(
 	response, err := l.answerRead(view, scope, read, mode)
 	readTime := min(time.Since(startTime), maxSampledReadTime) + time.Duration(response.SizeVT())*responseTimePerByte
 	l.load.readTime.Add(int64(readTime * samplingPeriod))
-	l.load.record(read.Key, callCounts{readTime: readTime * samplingPeriod})
+	l.load.recordCall(read.Key, callCounts{readTime: readTime * samplingPeriod})
 	return response, err
 }
 
-func (t *loadTracker) record(key routing.Key, call callCounts) {
+func (t *loadTracker) recordCall(key routing.Key, call callCounts) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	bucket := t.admitLocked(key)

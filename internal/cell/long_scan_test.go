@@ -15,13 +15,13 @@ import (
 // tombstoneCount exceeds the limit of a foreground scan.
 const tombstoneCount = 5000
 
-func (f *fixture) execute(body cellindexv1.RequestBody) *cellindexv1.Response {
+func (f *fixture) executeRequest(body cellindexv1.RequestBody) *cellindexv1.Response {
 	return f.requireSuccess(f.newCall(bucketKey, body.Envelope()))
 }
 
 func (f *fixture) deleteAll(objects []*cellindexv1.ObjectIdentifier) (results []*cellindexv1.DeleteResult) {
 	for batch := range slices.Chunk(objects, 1000) {
-		response := f.execute(&cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket, Objects: batch})
+		response := f.executeRequest(&cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket, Objects: batch})
 		results = append(results, response.GetDeleteObjects().Results...)
 	}
 	return results
@@ -41,7 +41,7 @@ func TestListingCrossesALongRunOfDeletedKeys(t *testing.T) {
 		f.countEntries(puts)
 		f.deleteAll(deleted)
 
-		actual := f.execute(&cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket}).GetListObjects()
+		actual := f.executeRequest(&cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket}).GetListObjects()
 		require.Len(t, actual.Objects, 2)
 		require.False(t, actual.IsTruncated)
 	})

@@ -85,12 +85,12 @@ func (l *Leader) checkTable(move ownership.Move, batch Batch) error {
 }
 
 // Propose adds the batch to the copy, which must be at its From.
-func (b *StagedBatch) Propose() *Proposal { return b.leader.proposeBulk(b.evaluate) }
+func (b *StagedBatch) Propose() *Proposal { return b.leader.proposeBulk(b.evaluateEntry) }
 
 // Checkpoint proposes, on a source, that the digests of the destination's copy at
 // progress have matched. It deletes the journal through progress.Sequence.
 func (l *Leader) Checkpoint(move ownership.Move, progress ownership.Progress) *Proposal {
-	return l.propose(func(transaction kv.Transaction, e *entry) error {
+	return l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		if err := e.state.CheckRunning(move); err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ func checkChanges(changes kv.Batch, move ownership.Move) error {
 	return nil
 }
 
-func (b *StagedBatch) evaluate(transaction *storage.Transaction, e *entry) error {
+func (b *StagedBatch) evaluateEntry(transaction *storage.Transaction, e *entry) error {
 	move, batch := b.move, b.batch
 	if err := e.state.CheckIncoming(move); err != nil {
 		return err

@@ -81,7 +81,7 @@ func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry,
 	scope.Lookahead = m.lookahead.getValidHistories(m.leader)
 	scope.Revision = index.Revision(entry.sequence)
 	entry.buckets.RecordMutation(scope.Revision, m.Key, m.Request)
-	err := m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrap(transaction), scope, m.Request))
+	err := m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrapTransaction(transaction), scope, m.Request))
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ type Proposal struct {
 	result chan error
 }
 
-func (l *Leader) propose(evaluate func(kv.Transaction, *entry) error) *Proposal {
+func (l *Leader) proposeEntry(evaluate func(kv.Transaction, *entry) error) *Proposal {
 	proposal := l.newProposal(evaluate)
 	l.getReplica().Propose((*proposalCommand)(proposal))
 	return proposal
@@ -103,14 +103,14 @@ func (p *proposalCommand) Evaluate(transaction kv.Transaction) error {
 func (p *proposalCommand) Complete(err error) {
 	if err == nil {
 		if err = p.refusal; p.state != nil {
-			p.leader.publish(p.state, p.time)
+			p.leader.publishState(p.state, p.time)
 		}
 	}
 	p.result <- err
 }
 
-// publish makes the outcome of an applied proposal visible to reads.
-func (l *Leader) publish(state *ownership.State, loggedTime time.Duration) {
+// publishState makes the outcome of an applied proposal visible to reads.
+func (l *Leader) publishState(state *ownership.State, loggedTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.applied.Swap(state) != state {

@@ -65,7 +65,7 @@ func (l *Leader) Revoke(move ownership.Move, rivals []ownership.Dispute) *Propos
 
 // Resolve proposes ownership.State.Resolve.
 func (l *Leader) Resolve(dispute ownership.Dispute, peer *ownership.State) *Proposal {
-	return l.propose(func(transaction kv.Transaction, e *entry) error {
+	return l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		next, relinquished, err := e.state.Resolve(dispute, peer)
 		if err != nil {
 			return err

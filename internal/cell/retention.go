@@ -147,7 +147,7 @@ func (l *Leader) SetRetention(settings *cellindexv1.RetentionSettings, baseRevis
 		return fmt.Errorf("%v has a member that is not upgraded and would ignore the settings", l.cell.config.ID)
 	}
 	write := func(transaction kv.Transaction, _ *entry) error { return WriteRetention(transaction, settings) }
-	if err := l.propose(write).Wait(l.term); err != nil {
+	if err := l.proposeEntry(write).Wait(l.term); err != nil {
 		return err
 	}
 	l.retention.settings.Store(newCellSettings(settings))
@@ -156,7 +156,7 @@ func (l *Leader) SetRetention(settings *cellindexv1.RetentionSettings, baseRevis
 
 // LogTime commits an entry without commands.
 func (l *Leader) LogTime(ctx context.Context) error {
-	return l.propose(nil).Wait(ctx)
+	return l.proposeEntry(nil).Wait(ctx)
 }
 
 // SetBackupProgress releases the garbage that no restore needs any more.

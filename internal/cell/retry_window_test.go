@@ -35,7 +35,7 @@ func TestAnotherAccountCannotShortenTheRetryWindow(t *testing.T) {
 	pages := encodeRetainedResults(t, routing.Key{9}, 1_100_000)
 	synctest.Test(t, func(t *testing.T) {
 		options := celltest.Options{ID: 1, Spans: []routing.Span{ownedSpan}, ExtraEffects: pages}
-		f := &fixture{Cell: celltest.Start(t, options), t: t}
+		f := &fixture{ReplicatedCell: celltest.Start(t, options), t: t}
 		f.createBucket(bucketKey)
 		put := f.newPut(bucketKey, "a")
 		put.GeneratedID = false

@@ -59,7 +59,7 @@ func (m *transfer) copyAll() {
 	}
 }
 
-func (m *transfer) fence() { m.commit(m.source.leader.Load().Fence(testMove)) }
+func (m *transfer) fenceSource() { m.commit(m.source.leader.Load().Fence(testMove)) }
 
 func (m *transfer) handOff() (proof []byte) {
 	m.copyAll()
@@ -67,7 +67,7 @@ func (m *transfer) handOff() (proof []byte) {
 	return m.source.Do(m.source.newGet(bucketKey, "a")).Error.Redirect.Proof
 }
 
-func (m *transfer) activate(proof []byte) {
+func (m *transfer) activateDestination(proof []byte) {
 	m.commit(m.destination.leader.Load().Activate(testMove, proof))
 }
 
@@ -104,8 +104,8 @@ func TestCopyEqualsSourceWhateverTheWritesAroundTheCursor(t *testing.T) {
 				require.NoError(t, m.sendRound())
 			}
 		}
-		m.fence()
-		m.activate(m.handOff())
+		m.fenceSource()
+		m.activateDestination(m.handOff())
 		expected, expectedNeighbor := m.source.readSpan(testMove.Span), m.source.readSpan(neighbor)
 
 		for call, expectedResponse := range responses {
@@ -119,7 +119,7 @@ func TestCopyEqualsSourceWhateverTheWritesAroundTheCursor(t *testing.T) {
 
 func TestFenceDelaysOnlyWritesOfTheSpan(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
-		m.fence()
+		m.fenceSource()
 		waiting := celltest.Submit(m.source.FindLeader(), m.source.newPut(bucketKey, "a"))
 		m.source.createBucket(bucketKey.Next())
 		m.source.requireFailure(m.source.newGet(bucketKey, "a"), cellindexv1.Error_NO_SUCH_KEY)
@@ -132,7 +132,7 @@ func TestFenceDelaysOnlyWritesOfTheSpan(t *testing.T) {
 
 func TestFencedWriteFailsWhenTheTermEnds(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
-		m.fence()
+		m.fenceSource()
 		waiting := celltest.Submit(m.source.FindLeader(), m.source.newPut(bucketKey, "a"))
 		time.Sleep(time.Second)
 		m.source.Isolate(m.source.WaitForLeader())
@@ -143,7 +143,7 @@ func TestFencedWriteFailsWhenTheTermEnds(t *testing.T) {
 func TestRedirectedWriteActivatesTheDestination(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		put := m.source.newPut(bucketKey, "a")
-		m.fence()
+		m.fenceSource()
 		waiting := celltest.Submit(m.source.FindLeader(), put)
 		m.handOff()
 		redirect := (<-waiting).Error.Redirect
@@ -161,10 +161,10 @@ func TestDuplicateCannotOutliveItsResultDuringLateActivation(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		put := m.source.newPut(bucketKey, "a")
 		m.source.requireSuccess(put)
-		m.fence()
+		m.fenceSource()
 		proof := m.handOff()
 		time.Sleep(3 * commitTimeout)
-		m.activate(proof)
+		m.activateDestination(proof)
 		m.destination.requireFailure(put, cellindexv1.Error_DEADLINE_PASSED)
 		require.Equal(t, 1, m.destination.countVersions())
 	})
@@ -177,8 +177,8 @@ func TestSourceOutageDoesNotShortenTheGracePeriod(t *testing.T) {
 		rejected := m.source.newPut(bucketKey, "a")
 		rejected.Request.GetPutObject().IfMatch = "other"
 		m.source.requireFailure(rejected, cellindexv1.Error_NO_SUCH_KEY)
-		m.fence()
-		m.activate(m.handOff())
+		m.fenceSource()
+		m.activateDestination(m.handOff())
 
 		fetch := m.destination.newCall(bucketKey, (&cellindexv1.FetchGarbageRequest{Span: testMove.Span.Proto()}).Envelope())
 		require.Empty(t, m.destination.requireSuccess(fetch).GetFetchGarbage().Records)

@@ -62,7 +62,7 @@ func (l *Leader) proposeWithReceipt(
 	move ownership.Move,
 	transition func(*entry, ownership.Receipt) (*ownership.State, error),
 ) *Proposal {
-	return l.propose(func(transaction kv.Transaction, e *entry) error {
+	return l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		receipt, err := readReceipt(transaction, move)
 		if err != nil {
 			return err
@@ -76,7 +76,7 @@ func (l *Leader) proposeWithReceipt(
 }
 
 func (l *Leader) proposeTransition(transition func(*entry) (*ownership.State, error)) *Proposal {
-	return l.propose(func(transaction kv.Transaction, e *entry) error {
+	return l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		next, err := transition(e)
 		if err != nil {
 			return err

@@ -24,8 +24,8 @@ func printBenchSummary(output io.Writer, summary bench.Summary) error {
 	return printSections(output, sections)
 }
 
-// printBriefBenchSummary prints each operation as p50/p99/p99 of the worst cell, in milliseconds.
-func printBriefBenchSummary(output io.Writer, summary bench.Summary) error {
+// printShortBenchSummary prints each operation as p50/p99/p99 of the worst cell, in milliseconds.
+func printShortBenchSummary(output io.Writer, summary bench.Summary) error {
 	fields := []string{fmt.Sprintf("%.0f/s failed=%d warmup-failed=%d wrong=%d",
 		summary.AchievedRate, summary.ErrorCount, summary.WarmupErrorCount, summary.WrongAnswerCount)}
 	for _, row := range summary.Operations {

@@ -49,7 +49,7 @@ func (o *benchReportOptions) run(env *environment, paths []string) error {
 		summary.AddFloor(floor.Summarize(0))
 	}
 	if o.isBrief {
-		return reportSummary(env, summary, printBriefBenchSummary)
+		return reportSummary(env, summary, printShortBenchSummary)
 	}
 	return reportSummary(env, summary, printBenchSummary)
 }

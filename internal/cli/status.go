@@ -73,7 +73,7 @@ func formatHeadline(region *cellindexv1.RegionStatus) string {
 func tabulateProblems(problems []*cellindexv1.Problem, showAll bool) table {
 	rows := table{{"PROBLEM", "SUBJECT", "DETAIL"}}
 	if !showAll {
-		problems = status.AbridgeProblems(problems)
+		problems = status.TruncateProblems(problems)
 	}
 	for _, problem := range problems {
 		rows.addRow(problem.Code, problem.Subject, problem.Message)

@@ -30,7 +30,7 @@ func (c *Controller) UpdateAutomation(
 		}
 	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.Automation, error) {
-		err := l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		err := l.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 			if request.AcceptExposure {
 				state.ExpectedExposure = 0
 			}

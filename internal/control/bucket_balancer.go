@@ -75,7 +75,7 @@ func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
 }
 
 // describeIdleCells returns the cells that may take part in a new move.
-func (b *bucketBalancer) describeIdleCells() (cells []balancer.Cell) {
+func (b *bucketBalancer) describeIdleCells() (cells []balancer.CellLoad) {
 	for _, observed := range b.listDataCells() {
 		if b.canMoveSpans(observed) && observed.Leader.Cell.GetContents() != nil {
 			cells = append(cells, describeUsage(b.region, observed))
@@ -108,9 +108,9 @@ func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.Cell)
 	})
 }
 
-func describeUsage(r *region, cell *status.Cell) balancer.Cell {
+func describeUsage(r *region, cell *status.Cell) balancer.CellLoad {
 	report := cell.Leader.GetCell()
-	described := balancer.Cell{
+	described := balancer.CellLoad{
 		ID:          cell.ID,
 		BucketCount: report.GetContents().GetBucketCount(),
 		Usage: balancer.Usage{

@@ -21,7 +21,7 @@ import (
 func (r *region) recordCellSettings(ctx context.Context) error {
 	for _, existing := range r.cells {
 		if report := existing.Leader.GetCell(); report.GetIsLeader() && r.state.GarbageGracePeriod == nil {
-			return r.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+			return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 				state.GarbageGracePeriod = new(report.GarbageGracePeriod)
 			})
 		}

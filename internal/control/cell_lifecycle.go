@@ -45,7 +45,7 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 		}
 		created = append(created, planned)
 	}
-	return r.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+	return r.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		state.PendingCells, change.SetCells = state.PendingCells[len(created):], created
 	})
 }
@@ -55,7 +55,7 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 // of its replicas may exist already; deleteRemovedCells deletes those.
 func (r *resizer) replanPendingCells(ctx context.Context, isPlaceable func(*cellindexv1.RoutingCell) bool) error {
 	layout := r.newPlanner().dataLayout
-	return r.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		names := state.Operations[slices.IndexFunc(state.Operations, changesCells)].Cells
 		for _, pending := range state.PendingCells {
 			if isPlaceable(pending) {
@@ -101,7 +101,7 @@ func (r *resizer) removeUnusedCells(ctx context.Context) error {
 	for route := range r.routingMap.Routes() {
 		delete(isUnused, route.Cell)
 	}
-	return r.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
+	return r.updateState(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
 		change.RemovedCells = slices.Sorted(maps.Keys(isUnused))
 	})
 }

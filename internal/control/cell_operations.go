@@ -98,7 +98,7 @@ func (r *resizer) startCellRemoval(
 	}
 	cells := r.newPlanner().dataLayout.Cells()
 	operation.ExposureBefore = placement.MeasureExposure(r.routingMap, cells)
-	isLeaving := func(cell placement.Cell) bool { return containsSorted(operation.Cells, cell.ID.String()) }
+	isLeaving := func(cell placement.CellPlacement) bool { return containsSorted(operation.Cells, cell.ID.String()) }
 	operation.ExposureAfter = placement.MeasureExposure(r.routingMap, slices.DeleteFunc(cells, isLeaving))
 	withdrawal := describeCellWithdrawal(r.region, operation.Cells)
 	if err := withdrawal.checkConfirmation(operation, request.ConfirmedCount); err != nil {
@@ -121,7 +121,7 @@ func (r *resizer) commitCellOperation(
 	if !isRunning(operation) {
 		return nil
 	}
-	return r.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		if index >= 0 {
 			cancelOperation(state, state.Operations[index])
 		}
@@ -179,7 +179,7 @@ func (r *resizer) advanceCellOperations(ctx context.Context) error {
 			}
 		}
 	}
-	return r.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+	return r.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		state.Operations[index].DoneCount = uint32(doneCount)
 		if doneCount == len(cells) {
 			state.Operations[index].State, change.RemovedCells = cellindexv1.Operation_SUCCEEDED, leavingCells

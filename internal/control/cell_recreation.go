@@ -34,8 +34,8 @@ func (c *Controller) RecreateCell(
 		if err != nil {
 			return nil, err
 		}
-		// The survey has waited for connections to nodes that have just started.
-		if err := l.observe(ctx); err != nil {
+		// The inspection has waited for connections to nodes that have just started.
+		if err := l.refreshObservation(ctx); err != nil {
 			return nil, err
 		}
 		if plan.Voters, err = l.placeLostCell(lost.ID); err != nil {
@@ -56,7 +56,7 @@ func (c *Controller) RecreateCell(
 func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 	otherCells := slices.DeleteFunc(
 		l.newPlanner().dataLayout.Cells(),
-		func(cell placement.Cell) bool { return cell.ID == id },
+		func(cell placement.CellPlacement) bool { return cell.ID == id },
 	)
 	return placement.NewLayout(l.describeNodes(isDataNode), otherCells, int(l.state.ReplicaCount)).PlaceCell(id, 0)
 }
@@ -66,7 +66,7 @@ func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 func (l *leader) startIncarnation(
 	ctx context.Context, cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
 ) (incarnation uint64, err error) {
-	if err := l.update(
+	if err := l.updateState(
 		ctx,
 		func(_ *peerpb.ControlState, change *routing.Change) { change.SetCells = []routing.Cell{cell} },
 	); err != nil {

@@ -53,13 +53,13 @@ func (c *Controller) Serve(ctx context.Context, running *replica.Replica) {
 	var err error
 	for concurrent.Sleep(ctx, leadershipPollInterval) {
 		if running.TermState().Serving && !errors.Is(err, errSuperseded) {
-			err = c.lead(ctx, running)
+			err = c.runLeader(ctx, running)
 			c.config.Logger.Info("stopped leading the control cell", "cause", err)
 		}
 	}
 }
 
-func (c *Controller) lead(ctx context.Context, log replicatedLog) error {
+func (c *Controller) runLeader(ctx context.Context, log replicatedLog) error {
 	current := newLeader(c.config, log)
 	if err := current.load(ctx); err != nil {
 		return err
@@ -81,7 +81,7 @@ func runCommand[Response any](
 		response, err = command(ctx, current)
 		return err
 	}}
-	err = submit(ctx, current, current.commands, call, call.result)
+	err = submitCall(ctx, current, current.commands, call, call.result)
 	return response, err
 }
 

@@ -37,11 +37,11 @@ func (r *region) newCopyBudget() *copyBudget {
 			continue
 		}
 		if replacement := cell.Descriptor.Replacement; replacement != nil {
-			budget.charge(cell, cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode())
+			budget.chargeCopy(cell, cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode())
 			continue
 		}
 		for _, learner := range cell.Status.Learners {
-			budget.charge(cell, learner)
+			budget.chargeCopy(cell, learner)
 		}
 	}
 	return budget
@@ -53,7 +53,7 @@ func (b *copyBudget) canSend(cell *status.Cell) bool {
 
 func (b *copyBudget) canReceive(node string) bool { return b.receiveCounts[node] < maxCopiesPerNode }
 
-func (b *copyBudget) charge(cell *status.Cell, destination string) {
+func (b *copyBudget) chargeCopy(cell *status.Cell, destination string) {
 	b.runningCount++
 	b.sendCounts[cell.Status.Leader]++
 	b.receiveCounts[destination]++

@@ -88,7 +88,7 @@ func (r *resizer) fillDedicatedCell(ctx context.Context, operation *cellindexv1.
 		}
 		r.Logger.Warn("failed to move a hot bucket to its cell", "operation", operation.Id, "error", err)
 	}
-	return r.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		finished := findOperation(state.Operations, operation.Id)
 		finished.State, finished.DoneCount = finalState, doneCount
 	})

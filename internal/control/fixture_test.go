@@ -189,7 +189,7 @@ func (r *testRegion) replaceLeader() {
 	}), r.log
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { r.t.Log("leader stopped:", controller.lead(ctx, log)) })
+	running.Go(func() { r.t.Log("leader stopped:", controller.runLeader(ctx, log)) })
 	r.controller, r.stopLeader = controller, func() {
 		cancel()
 		running.Wait()
@@ -342,9 +342,9 @@ func listVoterNodes(cell controltest.CellState) (nodes []string) {
 func (r *testRegion) listFirstCellVoters() []string { return listVoterNodes(r.ListCells()[1]) }
 
 func (r *testRegion) getMaxOverlap() int {
-	var cells []placement.Cell
+	var cells []placement.CellPlacement
 	for _, cell := range r.ListCells()[1:] {
-		cells = append(cells, placement.Cell{ID: routing.CellID(cell.CellId), Nodes: listVoterNodes(cell)})
+		cells = append(cells, placement.CellPlacement{ID: routing.CellID(cell.CellId), Nodes: listVoterNodes(cell)})
 	}
 	return placement.FindMaxOverlap(cells)
 }

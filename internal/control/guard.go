@@ -135,7 +135,7 @@ func (g *guard) retryWhileTransient(ctx context.Context, check func() error) err
 			return err
 		}
 		concurrent.Sleep(ctx, checkRetryDelay)
-		if err := g.observe(ctx); err != nil {
+		if err := g.refreshObservation(ctx); err != nil {
 			return err
 		}
 	}

@@ -190,7 +190,7 @@ func TestNoOperatorReleasesTheReservationOfAnother(t *testing.T) {
 
 func TestRackSelectorMatchesEverySpelling(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
-		require.NoError(t, r.register(newRegistration(r.addRunningNode("node-09", "Rack-01"))))
+		require.NoError(t, r.registerNode(newRegistration(r.addRunningNode("node-09", "Rack-01"))))
 		request := r.newRequest(maintenance)
 		request.Selector.Racks = []string{"rack-1"}
 		operation, err := r.controller.StartOperation(t.Context(), request)

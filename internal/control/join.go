@@ -34,7 +34,7 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, join
 			continue
 		}
 		// Early failures are normal while a region is starting.
-		if err := c.register(ctx, self, routingMap, joinAddresses); err != nil && delay == maxJoinRetryDelay {
+		if err := c.registerNode(ctx, self, routingMap, joinAddresses); err != nil && delay == maxJoinRetryDelay {
 			c.config.Logger.Warn("node is not registered with the control cell", "error", err)
 		}
 		if !concurrent.Sleep(ctx, delay) {
@@ -51,7 +51,7 @@ func isListed(routingMap *routing.Map, node routing.Node) bool {
 	return listed == node
 }
 
-func (c *Controller) register(
+func (c *Controller) registerNode(
 	ctx context.Context, self routing.Node, routingMap *routing.Map, joinAddresses []string,
 ) (err error) {
 	request := &peerpb.RegisterNodeRequest{

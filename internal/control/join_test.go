@@ -22,13 +22,13 @@ func newRegistration(node routing.Node) *peerpb.RegisterNodeRequest {
 	}
 }
 
-func (r *testRegion) register(request *peerpb.RegisterNodeRequest) error {
+func (r *testRegion) registerNode(request *peerpb.RegisterNodeRequest) error {
 	_, err := r.controller.RegisterNode(r.t.Context(), request)
 	return err
 }
 
-// startNamesake runs a second node called name on host.
-func (r *testRegion) startNamesake(name, host string) {
+// startDuplicateNode runs a second node called name on host.
+func (r *testRegion) startDuplicateNode(name, host string) {
 	fleet := controltest.NewFleet(controltest.Config{Listen: func(string) (*transport.Server, error) {
 		return transport.Listen(transport.ServerConfig{Network: r.network.NewEndpoint(host), Address: host + ":1"})
 	}})
@@ -44,7 +44,7 @@ func TestNodesThatJoinTogetherShareOneMapVersionAndReceiveReplicas(t *testing.T)
 		var registrations errgroup.Group
 		for index := range 6 {
 			node := r.addRunningNode(formatNodeName(r.nodeCount+index), fmt.Sprint("rack-", index%3+1))
-			registrations.Go(func() error { return r.register(newRegistration(node)) })
+			registrations.Go(func() error { return r.registerNode(newRegistration(node)) })
 		}
 		require.NoError(t, registrations.Wait())
 		require.Equal(t, expected, r.controller.config.Maps.Current().Version())
@@ -62,21 +62,21 @@ func TestNodesThatJoinTogetherShareOneMapVersionAndReceiveReplicas(t *testing.T)
 func TestRegistrationChecksNameAndRack(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
 		moved := newRegistration(routing.Node{Name: "node-01", Rack: "rack-1", Address: "elsewhere:1"})
-		require.ErrorContains(t, r.register(moved), "node-01 does not answer at its advertised address elsewhere:1")
-		r.startNamesake("node-01", "elsewhere")
-		require.ErrorContains(t, r.register(moved), "another node named node-01 is running at node-01:1")
+		require.ErrorContains(t, r.registerNode(moved), "node-01 does not answer at its advertised address elsewhere:1")
+		r.startDuplicateNode("node-01", "elsewhere")
+		require.ErrorContains(t, r.registerNode(moved), "another node named node-01 is running at node-01:1")
 		r.StopNodes("node-01")
-		require.NoError(t, r.register(moved))
+		require.NoError(t, r.registerNode(moved))
 		actual, _ := r.controller.config.Maps.Current().Node("node-01")
 		require.Equal(t, "elsewhere:1", actual.Address)
 
 		moved.Node.Rack = "rack-2"
-		require.ErrorContains(t, r.register(moved), `rack of node-01 is "rack-2", expected "rack-1"`)
+		require.ErrorContains(t, r.registerNode(moved), `rack of node-01 is "rack-2", expected "rack-1"`)
 
 		r.waitForSuccess(r.requireAccepted(removal, "node-01"))
-		require.ErrorContains(t, r.register(moved), "node-01 was removed from the region")
+		require.ErrorContains(t, r.registerNode(moved), "node-01 was removed from the region")
 		moved.IsNew = true
-		require.NoError(t, r.register(moved))
-		require.ErrorContains(t, r.register(&peerpb.RegisterNodeRequest{}), "expected all three")
+		require.NoError(t, r.registerNode(moved))
+		require.ErrorContains(t, r.registerNode(&peerpb.RegisterNodeRequest{}), "expected all three")
 	})
 }

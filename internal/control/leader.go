@@ -118,9 +118,9 @@ func (l *leader) run(ctx context.Context) (err error) {
 	return err
 }
 
-// submit passes call to the goroutine of l through queue, and waits for the result.
+// submitCall passes call to the goroutine of l through queue, and waits for the result.
 // Once accepted, a call completes even if ctx ends.
-func submit[Call submission | registration](
+func submitCall[Call submission | registration](
 	ctx context.Context, l *leader, queue chan<- Call, call Call, result <-chan error,
 ) error {
 	select {
@@ -136,7 +136,7 @@ func submit[Call submission | registration](
 }
 
 func (l *leader) runStep(ctx context.Context, run step) error {
-	if err := l.observe(ctx); err != nil {
+	if err := l.refreshObservation(ctx); err != nil {
 		return err
 	}
 	err := run(ctx)

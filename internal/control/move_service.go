@@ -75,7 +75,7 @@ func (s MoveService) CancelMove(
 	ctx context.Context, request *cellindexv1.CancelMoveRequest,
 ) (*cellindexv1.Move, error) {
 	return runCommand(ctx, s.Controller, func(ctx context.Context, l *leader) (*cellindexv1.Move, error) {
-		err := l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		err := l.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 			if move := findMove(state.Moves, request.Id); move != nil && isMoveRunning(move) {
 				move.CancelReason = cmp.Or(move.CancelReason, operatorReason)
 			}

@@ -55,7 +55,7 @@ func (m *mover) startMove(ctx context.Context, move *cellindexv1.Move) error {
 	move.Source, move.Destination, move.Epoch = order.Source.String(), order.Destination.String(), uint64(order.Epoch)
 	move.RecordCount, move.DiskBytes = size.RecordCount, size.DiskBytes
 	m.Logger.Info("starting move", "move", order, "reason", move.Reason)
-	return m.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+	return m.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		state.Moves, change.SetRoutes = append(state.Moves, move), m.listMoveRoutes(order, move.State)
 	})
 }

@@ -70,7 +70,7 @@ func (m *mover) advanceMoves(ctx context.Context) error {
 			return err
 		})
 	}
-	return errors.Join(calls.Wait(), m.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+	return errors.Join(calls.Wait(), m.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		state.Moves, change.SetRoutes = forgetOldMoves(moves), slices.Concat(routes...)
 	}))
 }

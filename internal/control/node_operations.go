@@ -50,7 +50,7 @@ func (n *nodeOperator) startNodeOperation(
 		return newRefusal("a cell did not grant its permit: "+grpcstatus.Convert(err).Message(), nil)
 	}
 	n.Logger.Info("starting an operation", "operation", operation.Id, "kind", operation.Kind, "nodes", operation.Nodes)
-	err = n.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+	err = n.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		addOperation(state, operation)
 		if movesReplicas(operation.Kind) {
 			state.ExcludedNodes = union(state.ExcludedNodes, operation.Nodes)
@@ -90,7 +90,7 @@ func (n *nodeOperator) planEvacuation(operation *cellindexv1.Operation) error {
 
 // finishNodeOperations completes the drains and removals whose nodes are empty.
 func (n *nodeOperator) finishNodeOperations(ctx context.Context) error {
-	return n.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+	return n.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		for _, operation := range state.Operations {
 			if !isRunning(operation) || !movesReplicas(operation.Kind) || n.countReplicas(operation.Nodes) > 0 {
 				continue

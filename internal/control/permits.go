@@ -108,7 +108,7 @@ func (g *guard) reconcilePermits(ctx context.Context) error {
 // commitRelease commits an edit that ends reservations, and releases their permits
 // so that the next command can follow at once.
 func (g *guard) commitRelease(ctx context.Context, edit func(*peerpb.ControlState)) error {
-	if err := g.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) { edit(state) }); err != nil {
+	if err := g.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) { edit(state) }); err != nil {
 		return err
 	}
 	if err := g.reconcilePermits(ctx); err != nil {

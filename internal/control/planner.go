@@ -71,10 +71,10 @@ func listFinalNodes(cell *status.Cell) (nodes []string) {
 	return nodes
 }
 
-func describePlacement(cell *status.Cell, reserved reservations, work placement.Work) placement.Cell {
+func describePlacement(cell *status.Cell, reserved reservations, work placement.Work) placement.CellPlacement {
 	isStable := cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 &&
 		!hasMoves(cell)
-	return placement.Cell{
+	return placement.CellPlacement{
 		ID:              cell.ID,
 		Nodes:           listFinalNodes(cell),
 		SizeBytes:       int64(cell.Status.DiskBytes),
@@ -90,17 +90,17 @@ type planner struct {
 	region       *region
 	leavingNodes []string
 	dataLayout   *placement.Layout
-	controlCell  placement.Cell
+	controlCell  placement.CellPlacement
 }
 
 func (r *region) newPlanner(leavingNodes ...string) *planner {
 	reserved := r.listReservations()
-	var cells []placement.Cell
+	var cells []placement.CellPlacement
 	for _, cell := range r.cells {
 		cells = append(cells, describePlacement(cell, reserved, r.costs.GetCellWork(cell.ID)))
 	}
 	for _, pending := range r.state.PendingCells {
-		cells = append(cells, placement.Cell{ID: routing.CellID(pending.Id), Nodes: pending.Nodes, Pinned: true})
+		cells = append(cells, placement.CellPlacement{ID: routing.CellID(pending.Id), Nodes: pending.Nodes, Pinned: true})
 	}
 	layout := placement.NewLayout(r.describeNodes(isDataNode, leavingNodes...), cells[1:], int(r.state.ReplicaCount))
 	return &planner{region: r, leavingNodes: leavingNodes, dataLayout: layout, controlCell: cells[0]}
@@ -120,7 +120,7 @@ func (p *planner) chooseNode(cell routing.CellID, oldNode string) (newNode strin
 
 func (p *planner) chooseControlNode(filter nodeFilter, oldNode string) (newNode string, err error) {
 	nodes := p.region.describeNodes(filter, p.leavingNodes...)
-	layout := placement.NewLayout(nodes, []placement.Cell{p.controlCell}, int(p.region.state.ReplicaCount))
+	layout := placement.NewLayout(nodes, []placement.CellPlacement{p.controlCell}, int(p.region.state.ReplicaCount))
 	newNode, err = layout.Replace(routing.ControlCell, oldNode)
 	p.controlCell = layout.Cells()[0]
 	return newNode, err

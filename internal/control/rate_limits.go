@@ -28,7 +28,7 @@ func (c *Controller) SetRateLimit(ctx context.Context, limit *cellindexv1.RateLi
 			return nil, grpcstatus.Errorf(codes.InvalidArgument,
 				"the region would have %d rate limits, expected at most %d", len(limits), maxRateLimitCount)
 		}
-		err := l.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) { state.RateLimits = limits })
+		err := l.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) { state.RateLimits = limits })
 		return &cellindexv1.RateLimits{Limits: limits}, err
 	})
 }

@@ -139,7 +139,7 @@ func importPermits(state *peerpb.ControlState, permits []*peerpb.Permit) {
 // recoverMap returns the first map of a new control epoch, with a new control cell.
 func (r *region) recoverMap() (*routing.Map, error) {
 	planner := r.newPlanner()
-	planner.controlCell = placement.Cell{ID: routing.ControlCell}
+	planner.controlCell = placement.CellPlacement{ID: routing.ControlCell}
 	for range r.state.ReplicaCount {
 		// Repair adds the voters for which no node is available now.
 		_, err := planner.chooseNode(routing.ControlCell, "")

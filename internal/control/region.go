@@ -27,10 +27,10 @@ func newRegion(config Config, log replicatedLog) *region {
 	return &region{Config: config, store: store{log: log}, caller: peer.NewCaller(config.Pool)}
 }
 
-// observe collects the reports, and only then confirms leadership. Whatever they
+// refreshObservation collects the reports, and only then confirms leadership. Whatever they
 // show therefore predates every later leader, whose permits and moves this one
 // would otherwise undo as unknown.
-func (r *region) observe(ctx context.Context) error {
+func (r *region) refreshObservation(ctx context.Context) error {
 	if newest := r.Maps.Current(); newest != nil && newest.Version().ControlEpoch > r.controlEpoch() {
 		return fmt.Errorf("%w: its epoch is %d, and the newest is %d",
 			errSuperseded, r.controlEpoch(), newest.Version().ControlEpoch)
@@ -38,7 +38,7 @@ func (r *region) observe(ctx context.Context) error {
 	r.observation = newObservation(r.routingMap, status.CollectReports(ctx, r.Pool, r.routingMap))
 	r.failures.update(r.cells, r.reports, r.listReservations())
 	r.costs.Update(r.listDataCells(), r.reports, time.Now())
-	return r.confirm(ctx)
+	return r.confirmLeadership(ctx)
 }
 
 // countReplicas counts the voters and learners on the sorted nodes. The last

@@ -43,7 +43,7 @@ func (c *Controller) RegisterNode(
 		return nil, err
 	}
 	call := registration{node, request.IsNew, make(chan error, 1)}
-	return &peerpb.RegisterNodeResponse{}, submit(ctx, current, current.registrations, call, call.result)
+	return &peerpb.RegisterNodeResponse{}, submitCall(ctx, current, current.registrations, call, call.result)
 }
 
 // checkAddress keeps an address at which node does not answer out of the map. A wrong
@@ -79,7 +79,7 @@ func (l *leader) registerWaitingNodes(ctx context.Context, first registration) e
 			}
 			return refusal != nil
 		})
-		return l.update(ctx, func(state *peerpb.ControlState, change *routing.Change) {
+		return l.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 			for _, call := range batch {
 				if node := call.node; !isListed(l.routingMap, node) {
 					l.Logger.Info("registering a node", "name", node.Name, "rack", node.Rack, "address", node.Address)

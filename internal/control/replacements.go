@@ -218,6 +218,6 @@ func (r *replacementRound) addOrder(next pendingReplacement, destination string)
 	target, _ := r.routingMap.Node(destination)
 	r.Logger.Info("replacing a replica",
 		"cell", next.cell.ID, "source", next.old.GetNode(), "destination", destination, "repair", next.isRepair())
-	r.budget.charge(next.cell, destination)
+	r.budget.chargeCopy(next.cell, destination)
 	r.orders = append(r.orders, newReplaceOrder(next.cell, next.old.GetId(), target))
 }

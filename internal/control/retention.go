@@ -42,7 +42,7 @@ func (r *region) spreadRetention(ctx context.Context) error {
 	pushContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	r.pushRetention(pushContext, outdated, newest)
-	return r.update(ctx, func(state *peerpb.ControlState, _ *routing.Change) { state.Retention = newest })
+	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) { state.Retention = newest })
 }
 
 // pushRetention returns the names of the cells that have not confirmed settings when ctx ends.

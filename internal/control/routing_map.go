@@ -15,7 +15,7 @@ import (
 // recordMemberships copies each serving cell's members into the routing map.
 // Learners are included, so that clients know a node before it can lead.
 func (r *region) recordMemberships(ctx context.Context) error {
-	return r.update(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
+	return r.updateState(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
 		for _, cell := range r.cells {
 			recorded, found := r.routingMap.Cell(cell.ID)
 			observed := listMemberNodes(r.routingMap, cell)
@@ -43,7 +43,7 @@ func (r *region) recordOwners(ctx context.Context) error {
 	if err != nil || corrected == r.routingMap {
 		return err
 	}
-	return r.update(
+	return r.updateState(
 		ctx, func(_ *peerpb.ControlState, change *routing.Change) { *change = corrected.Diff(r.routingMap) },
 	)
 }

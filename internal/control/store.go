@@ -137,14 +137,14 @@ func (s *store) commit(ctx context.Context, write func(kv.Writer) error) error {
 	return nil
 }
 
-// confirm returns nil if s was current at some time during the call.
-func (s *store) confirm(ctx context.Context) error {
+// confirmLeadership returns nil if s was current at some time during the call.
+func (s *store) confirmLeadership(ctx context.Context) error {
 	return s.commit(ctx, func(kv.Writer) error { return nil })
 }
 
-// update atomically commits what edit does to a copy of the state and to an
+// updateState atomically commits what edit does to a copy of the state and to an
 // empty change of the routing map.
-func (s *store) update(ctx context.Context, edit func(*peerpb.ControlState, *routing.Change)) (err error) {
+func (s *store) updateState(ctx context.Context, edit func(*peerpb.ControlState, *routing.Change)) (err error) {
 	state, previousMap, nextMap := s.state.CloneVT(), s.routingMap, s.routingMap
 	var change routing.Change
 	edit(state, &change)

@@ -19,8 +19,8 @@ type testDisk struct {
 	fault     atomic.Pointer[writeFault]
 	// The next ReadAt of a path that starts with unreadablePrefix fails with EIO.
 	unreadablePrefix atomic.Pointer[string]
-	// The first block of each table whose path starts with badTablePrefix is never readable.
-	badTablePrefix atomic.Pointer[string]
+	// The first block of each table whose path starts with corruptTablePrefix is never readable.
+	corruptTablePrefix atomic.Pointer[string]
 }
 
 // writeFault runs before each write to a path that contains pathPart.
@@ -42,7 +42,7 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 		}
 		isFirstBlock := operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 &&
 			strings.HasSuffix(operation.Path, ".sst")
-		prefix := disk.badTablePrefix.Load()
+		prefix := disk.corruptTablePrefix.Load()
 		if prefix != nil && isFirstBlock && strings.HasPrefix(operation.Path, *prefix) {
 			return syscall.EIO
 		}

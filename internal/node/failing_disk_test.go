@@ -96,7 +96,7 @@ func TestRebuildSparesAFailingReplicaThatRecoversAndIsNeeded(t *testing.T) {
 
 func TestFollowerWithABadSectorIsRebuilt(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		r.b.disk.badTablePrefix.Store(new(testReplicaPath + "/store/"))
+		r.b.disk.corruptTablePrefix.Store(new(testReplicaPath + "/store/"))
 		// A follower reads tables only in the background, after flushes.
 		for range 2000 {
 			require.NoError(t, r.putObject(testCell, rand.Text()+strings.Repeat("k", 900)))

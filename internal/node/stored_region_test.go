@@ -99,7 +99,7 @@ func (r *testRegion) waitUntilProblemFree() {
 	r.waitUntil("the region has no problem", func() bool { return len(r.getStatus().Problems) == 0 })
 }
 
-func (r *testRegion) call(request interface{ Envelope() *cellindexv1.Request }) *cellindexv1.Response {
+func (r *testRegion) sendRequest(request interface{ Envelope() *cellindexv1.Request }) *cellindexv1.Response {
 	response, err := r.client.Do(r.t.Context(), request.Envelope())
 	require.NoError(r.t, err)
 	return response
@@ -134,24 +134,24 @@ func (r *testRegion) writeEveryRecordKind() []*cellindexv1.Request {
 func (r *testRegion) fillBucket(bucket string) []*cellindexv1.Request {
 	const etag = "9e107d9d372bb6826bd81d3542a419d6"
 	putObject := func(key, location string) {
-		r.call(&cellindexv1.PutObjectRequest{
+		r.sendRequest(&cellindexv1.PutObjectRequest{
 			Account: testAccount, Bucket: bucket, Key: key, Size: 7, Etag: etag, Location: []byte(location), ContentType: "image/jpeg",
 			UserMetadata: map[string]string{"camera": "front"}, Tags: []*cellindexv1.Tag{{Key: "class", Value: "hot"}},
 		})
 	}
 	startUpload := func(key string) string {
-		id := r.call(&cellindexv1.CreateMultipartUploadRequest{Account: testAccount, Bucket: bucket, Key: key}).GetCreateMultipartUpload().UploadId
-		r.call(&cellindexv1.UploadPartRequest{Account: testAccount, Bucket: bucket, Key: key, UploadId: id, PartNumber: 1, Size: 9, Etag: etag, Location: []byte(key)})
+		id := r.sendRequest(&cellindexv1.CreateMultipartUploadRequest{Account: testAccount, Bucket: bucket, Key: key}).GetCreateMultipartUpload().UploadId
+		r.sendRequest(&cellindexv1.UploadPartRequest{Account: testAccount, Bucket: bucket, Key: key, UploadId: id, PartNumber: 1, Size: 9, Etag: etag, Location: []byte(key)})
 		return id
 	}
-	r.call(&cellindexv1.CreateBucketRequest{Account: testAccount, Bucket: bucket})
+	r.sendRequest(&cellindexv1.CreateBucketRequest{Account: testAccount, Bucket: bucket})
 	putObject("versioned", "garbage")
 	putObject("versioned", "null-version")
 	putObject("deleted", "behind-marker")
-	r.call(&cellindexv1.PutBucketVersioningRequest{Account: testAccount, Bucket: bucket, Enabled: true})
+	r.sendRequest(&cellindexv1.PutBucketVersioningRequest{Account: testAccount, Bucket: bucket, Enabled: true})
 	putObject("versioned", "current-version")
-	r.call(&cellindexv1.DeleteObjectRequest{Account: testAccount, Bucket: bucket, Key: "deleted"})
-	r.call(&cellindexv1.CompleteMultipartUploadRequest{
+	r.sendRequest(&cellindexv1.DeleteObjectRequest{Account: testAccount, Bucket: bucket, Key: "deleted"})
+	r.sendRequest(&cellindexv1.CompleteMultipartUploadRequest{
 		Account: testAccount, Bucket: bucket, Key: "multipart", UploadId: startUpload("multipart"), Parts: []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: etag}},
 	})
 	return []*cellindexv1.Request{

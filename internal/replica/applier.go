@@ -70,7 +70,7 @@ func (a *applier) beginServing(lead *leadership) error {
 	if err := a.term.beginTerm(lead); err != nil {
 		return err
 	}
-	lead.update(func() {
+	lead.runEvent(func() {
 		lead.serving = true
 		a.role.publishTermStateLocked()
 	})

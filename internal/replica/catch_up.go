@@ -42,7 +42,7 @@ func (c *catchUpReader) startReadLocked(lead *leadership, peer *peer) {
 		if err != nil && !errors.Is(err, raft.ErrCompacted) {
 			return fmt.Errorf("read log entries [%d, %d) for replica %d: %w", low, high, peer.id, err)
 		}
-		lead.update(func() {
+		lead.runEvent(func() {
 			peer.catchingUp = false
 			c.hideReleasedEntriesLocked(entries)
 			// A heartbeat response is the one event that makes raft resume a paused member.

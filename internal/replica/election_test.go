@@ -43,12 +43,12 @@ func TestPartialPartitionsKeepLeader(t *testing.T) {
 		"follower cannot send":      func(from, _ string) bool { return from == "node-2" },
 		"one direction of one link": func(from, to string) bool { return from == "node-1" && to == "node-2" },
 	}
-	for name, isCut := range partitions {
+	for name, isPartitioned := range partitions {
 		t.Run(name, func(t *testing.T) {
 			runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 				expectedTerm := leader.Replica().TermState().Term
 				g.SetFilter(func(from, to *node, _ *peerpb.RaftMessage) deliveryRule {
-					return deliveryRule{Drop: isCut(from.Name, to.Name)}
+					return deliveryRule{Drop: isPartitioned(from.Name, to.Name)}
 				})
 				time.Sleep(5 * time.Second)
 				putValues(t, leader, "key", 3)

@@ -54,8 +54,8 @@ type leadership struct {
 	reconciling bool
 }
 
-// update is like executor.update, but skips event and returns false if the leadership has ended.
-func (l *leadership) update(event func()) (isCurrent bool) {
+// runEvent is like executor.runEvent, but skips event and returns false if the leadership has ended.
+func (l *leadership) runEvent(event func()) (isCurrent bool) {
 	l.executor.update(func() {
 		isCurrent = !l.ended
 		if isCurrent {
@@ -69,7 +69,7 @@ func (l *leadership) update(event func()) (isCurrent bool) {
 func (l *leadership) waitUntil(ctx context.Context, condition func() bool) error {
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		satisfied := false
-		isCurrent := l.update(func() { satisfied = condition() })
+		isCurrent := l.runEvent(func() { satisfied = condition() })
 		if !isCurrent {
 			return l.local.newNotLeaderError()
 		}
@@ -91,7 +91,7 @@ func (l *leadership) commitSystemEntry(
 ) (uint64, error) {
 	command := &functionCommand{result: make(chan error, 1), onComplete: onComplete}
 	proposal := &proposal{system: entry, commands: []Command{command}}
-	isCurrent := l.update(func() { l.proposals.addEvaluated(proposal) })
+	isCurrent := l.runEvent(func() { l.proposals.addEvaluated(proposal) })
 	if !isCurrent {
 		command.Complete(l.local.newNotLeaderError())
 	}

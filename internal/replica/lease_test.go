@@ -25,7 +25,7 @@ func TestLeaderHasNoLeaseByDefault(t *testing.T) {
 }
 
 func TestNoTermBeginsDuringALease(t *testing.T) {
-	for name, disturbFollower := range map[string]func(follower, leader *node){
+	for name, disruptFollower := range map[string]func(follower, leader *node){
 		"closed connection": func(follower, leader *node) {
 			follower.Replica().ReportDisconnected(leader.Member().Address)
 		},
@@ -45,7 +45,7 @@ func TestNoTermBeginsDuringALease(t *testing.T) {
 				require.NoError(t, <-startRead(leader.Replica()))
 				term := leader.Replica().TermState().Term
 				g.Isolate(leader)
-				disturbFollower(grantor, leader)
+				disruptFollower(grantor, leader)
 
 				require.True(t, hasValidLease(leader))
 				for ; hasValidLease(leader); time.Sleep(time.Millisecond) {

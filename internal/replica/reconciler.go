@@ -33,7 +33,7 @@ func (r *reconciler) startIfNeededLocked(lead *leadership) {
 			r.local.logger.Debug("membership change is waiting", "reason", err)
 			concurrent.Sleep(lead.ctx, electionTimeout)
 		}
-		lead.update(func() { lead.reconciling = false })
+		lead.runEvent(func() { lead.reconciling = false })
 		return nil
 	})
 }
@@ -92,7 +92,7 @@ func (r *reconciler) reconcileDescriptor(lead *leadership) error {
 // advanceMembership is the descriptorEdit for one step.
 func (r *reconciler) advanceMembership(lead *leadership, descriptor *peerpb.CellDescriptor) error {
 	learnerIndex := -1
-	lead.update(func() {
+	lead.runEvent(func() {
 		for _, member := range descriptor.Members {
 			member.Address = r.outbox.getAddress(member.ReplicaId)
 		}

@@ -54,7 +54,7 @@ func (s *snapshotSender) startSnapshotLocked(lead *leadership, replicaID uint64)
 			s.local.logger.Warn("sending a snapshot failed", "recipient", replicaID, "error", err)
 			concurrent.Sleep(ctx, snapshotRetryDelay)
 		}
-		lead.update(func() {
+		lead.runEvent(func() {
 			peer.cancelSnapshot = nil
 			if err != nil {
 				s.raft.ReportSnapshot(replicaID, raft.SnapshotFailure)

@@ -36,7 +36,7 @@ func BenchmarkWorkload(b *testing.B) {
 	dataset, err := workload.NewDataset(spec, *objectCount)
 	require.NoError(b, err)
 	leader := newLeader(b)
-	preloadCPU := measureCPU(func() { leader.preload(b, dataset) })
+	preloadCPU := measureCPU(func() { leader.preloadDataset(b, dataset) })
 	diskUsage := leader.store.DiskUsage()
 	b.Logf("preload: %v of CPU and %.1f bytes of disk per object",
 		preloadCPU/time.Duration(*objectCount), float64(diskUsage)/float64(*objectCount))
@@ -61,7 +61,7 @@ func BenchmarkWorkload(b *testing.B) {
 			leader.readDuration = 0
 			cpu := measureCPU(func() {
 				for b.Loop() {
-					leader.submit(b, generator.Next())
+					leader.submitCall(b, generator.Next())
 				}
 				leader.executeBatch(b)
 			})
@@ -106,10 +106,10 @@ func newLeader(b *testing.B) *leader {
 	return &leader{fs: fs, store: store, overlay: store.NewOverlay(), hasher: hasher}
 }
 
-// preload returns once compactions have stopped changing the store.
-func (l *leader) preload(b *testing.B, dataset *workload.Dataset) {
+// preloadDataset returns once compactions have stopped changing the store.
+func (l *leader) preloadDataset(b *testing.B, dataset *workload.Dataset) {
 	submit := func(request *cellindexv1.Request) {
-		l.submit(b, workload.Call{Request: request, Check: func(_ *cellindexv1.Response, err error) error { return err }})
+		l.submitCall(b, workload.Call{Request: request, Check: func(_ *cellindexv1.Response, err error) error { return err }})
 	}
 	type chunk struct {
 		bucketIndex int
@@ -137,7 +137,7 @@ func (l *leader) preload(b *testing.B, dataset *workload.Dataset) {
 	}
 }
 
-func (l *leader) submit(b *testing.B, call workload.Call) {
+func (l *leader) submitCall(b *testing.B, call workload.Call) {
 	if l.batch = append(l.batch, call); len(l.batch) == callsPerBatch {
 		l.executeBatch(b)
 	}

@@ -134,7 +134,7 @@ func (c *Checkpoint) VerifyTables(ctx context.Context) error {
 // DescribeFile returns the size and checksum of one of FileNames. It reads a table only
 // once while the store is open, and reports a damaged one as kv.ErrCorruption.
 func (c *Checkpoint) DescribeFile(name string) (CheckpointFile, error) {
-	if described, found := c.store.tableChecksums.find(name); found {
+	if described, found := c.store.tableChecksums.findFile(name); found {
 		return described, nil
 	}
 	file, err := c.OpenFile(name)
@@ -172,7 +172,7 @@ type tableChecksums struct {
 	byName map[string]CheckpointFile
 }
 
-func (t *tableChecksums) find(name string) (_ CheckpointFile, found bool) {
+func (t *tableChecksums) findFile(name string) (_ CheckpointFile, found bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	file, found := t.byName[name]

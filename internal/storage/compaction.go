@@ -154,7 +154,7 @@ func (s *storeScheduler) Unregister() {
 // a waiting manual compaction raises that too.
 func computeBacklogPercent(metrics *pebble.Metrics) int64 {
 	depthPercent := 100 * (metrics.Levels[0].Sublevels - compactedSublevelCount) / (backlogSublevelCount - compactedSublevelCount)
-	debtPercent := 100 * (int64(metrics.Compact.EstimatedDebt) - ordinaryDebtSize) / (backlogDebtSize - ordinaryDebtSize)
+	debtPercent := 100 * (int64(metrics.Compact.EstimatedDebt) - normalDebtSize) / (backlogDebtSize - normalDebtSize)
 	return max(int64(depthPercent), debtPercent, 0)
 }
 

@@ -19,8 +19,8 @@ const (
 	// at twice that depth, or when the bytes that remain to be compacted are twice the ordinary.
 	compactedSublevelCount = 4
 	backlogSublevelCount   = 2 * compactedSublevelCount
-	ordinaryDebtSize       = 512 << 20
-	backlogDebtSize        = 2 * ordinaryDebtSize
+	normalDebtSize         = 512 << 20
+	backlogDebtSize        = 2 * normalDebtSize
 	// maxSublevelCount is the depth of L0 at which Apply waits for compactions.
 	maxSublevelCount = 64
 	// firstBulkKeyspace follows the keyspaces of a cell's own, short-lived state.

@@ -63,7 +63,7 @@ func (r *reclaimer) reclaimAfterDelay() {
 	}
 	ranges, deletedSize := r.selectOccupied(r.takeRanges())
 	switch {
-	case !r.isWorthReclaiming(deletedSize):
+	case !r.shouldReclaim(deletedSize):
 		r.restoreRanges(ranges)
 	case r.store.FlushedIndex() != flushedIndex:
 		// A busy store's own compactions may free the space.
@@ -81,7 +81,7 @@ func (r *reclaimer) reclaimRanges(ranges []kv.Range) {
 	if err != nil || concurrent.WaitForClose(r.store.health.closing, flushed) != nil || !concurrent.Sleep(r.store.health.closing, tableDeletionDelay) {
 		return
 	}
-	if remaining, size := r.selectOccupied(ranges); r.isWorthReclaiming(size) {
+	if remaining, size := r.selectOccupied(ranges); r.shouldReclaim(size) {
 		for _, bounds := range remaining {
 			r.store.compactRange(bounds)
 		}
@@ -112,7 +112,7 @@ func (r *reclaimer) selectOccupied(ranges []kv.Range) (occupied []kv.Range, tota
 	return occupied, totalSize
 }
 
-func (r *reclaimer) isWorthReclaiming(size uint64) bool {
+func (r *reclaimer) shouldReclaim(size uint64) bool {
 	return size >= minReclaimedSize && size >= min(r.store.DiskUsage()/reclaimedShareDivisor, maxUnreclaimedSize)
 }
 

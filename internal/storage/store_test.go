@@ -160,9 +160,9 @@ func TestDamagedOrIncompleteSnapshotIsRejected(t *testing.T) {
 		require.Error(t, ingestSnapshot(destination, damaged))
 	}
 	require.Empty(t, readAll(t, openView(t, destination), kv.AllKeys()))
-	leftovers, err := disk.List(destination.getIncomingDirectory())
+	remainingFiles, err := disk.List(destination.getIncomingDirectory())
 	require.NoError(t, err)
-	require.Empty(t, leftovers)
+	require.Empty(t, remainingFiles)
 }
 
 func TestSnapshotOfSeveralTables(t *testing.T) {

@@ -139,9 +139,9 @@ func (r *region) readPeakMemoryKiB(node *machine) int {
 }
 
 func (r *region) requirePlacementWithout(drained []string) {
-	var cells []placement.Cell
+	var cells []placement.CellPlacement
 	for _, cell := range r.ListCells() {
-		placed := placement.Cell{ID: routing.CellID(cell.CellId)}
+		placed := placement.CellPlacement{ID: routing.CellID(cell.CellId)}
 		racks := map[string]bool{}
 		for _, member := range cell.Members {
 			require.False(r.t, slices.Contains(drained, member.Node), "%s is still on %s", placed.ID, member.Node)

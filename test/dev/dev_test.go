@@ -155,13 +155,13 @@ func readResponse(t *testing.T, response *http.Response, err error) (code int, b
 }
 
 func (r regionDescription) requireObject(t *testing.T) {
-	index := cellindexv1.NewIndexServiceClient(connect(t, strings.TrimPrefix(r.Router.URL, "http://")))
+	index := cellindexv1.NewIndexServiceClient(dialAddress(t, strings.TrimPrefix(r.Router.URL, "http://")))
 	response, err := index.GetObject(t.Context(), &cellindexv1.GetObjectRequest{Account: "acme", Bucket: "photos", Key: "a.jpg"}, grpc.WaitForReady(true))
 	require.NoError(t, err)
 	require.Equal(t, []byte{1, 2, 3}, response.Object.Location)
 }
 
-func connect(t *testing.T, address string) *grpc.ClientConn {
+func dialAddress(t *testing.T, address string) *grpc.ClientConn {
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
@@ -169,7 +169,7 @@ func connect(t *testing.T, address string) *grpc.ClientConn {
 }
 
 func requireReflectionAndHealth(t *testing.T, address string) {
-	connection := connect(t, address)
+	connection := dialAddress(t, address)
 	for _, service := range []string{"", "cellindex.v1.IndexService"} {
 		health, err := healthpb.NewHealthClient(connection).Check(t.Context(), &healthpb.HealthCheckRequest{Service: service})
 		require.NoError(t, err, address)

@@ -39,8 +39,8 @@ var (
 	serverCores = flag.Int("server-cores", 2, "GOMAXPROCS of each node and of the router")
 )
 
-// A shape is one kind of call on one kind of data.
-type shape struct {
+// A callScenario is one kind of call on one kind of data.
+type callScenario struct {
 	name string
 	// buildRequest is not measured, so it may load data. Its argument is unique.
 	// The requests must be valid in any order, and some are never sent.
@@ -89,7 +89,7 @@ func timeCall(ctx context.Context, call caller, body request) outcome {
 	return outcome{time.Since(start), decode}
 }
 
-func (s shape) checkOutcome(called outcome) error {
+func (s callScenario) checkOutcome(called outcome) error {
 	actual, err := called.decode()
 	if s.isCorrect == nil || errors.Is(err, errNoCommand) {
 		return err
@@ -100,12 +100,12 @@ func (s shape) checkOutcome(called outcome) error {
 	return nil
 }
 
-func (r *region) buildNextRequest(measured shape) request {
+func (r *region) buildNextRequest(measured callScenario) request {
 	return measured.buildRequest(int(r.callCount.Add(1)))
 }
 
-// timeLoneCall makes one call and checks its result.
-func (r *region) timeLoneCall(b *testing.B, measured shape, call caller) time.Duration {
+// timeSingleCall makes one call and checks its result.
+func (r *region) timeSingleCall(b *testing.B, measured callScenario, call caller) time.Duration {
 	called := timeCall(b.Context(), call, r.buildNextRequest(measured))
 	err := measured.checkOutcome(called)
 	if errors.Is(err, errNoCommand) {
@@ -116,18 +116,18 @@ func (r *region) timeLoneCall(b *testing.B, measured shape, call caller) time.Du
 }
 
 // measureLatency reports the first call separately, because it finds caches empty.
-func (r *region) measureLatency(b *testing.B, measured shape, call caller) {
-	firstLatency := r.timeLoneCall(b, measured, call)
+func (r *region) measureLatency(b *testing.B, measured callScenario, call caller) {
+	firstLatency := r.timeSingleCall(b, measured, call)
 	var latencies []time.Duration
 	for b.Loop() {
-		latencies = append(latencies, r.timeLoneCall(b, measured, call))
+		latencies = append(latencies, r.timeSingleCall(b, measured, call))
 	}
 	reportLatencies(b, latencies)
 	b.ReportMetric(float64(firstLatency.Microseconds()), "first-µs")
 }
 
-func (r *region) measureSaturation(b *testing.B, measured shape, call caller) {
-	latency := min(r.timeLoneCall(b, measured, call), r.timeLoneCall(b, measured, call))
+func (r *region) measureSaturation(b *testing.B, measured callScenario, call caller) {
+	latency := min(r.timeSingleCall(b, measured, call), r.timeSingleCall(b, measured, call))
 	callers := slices.Repeat([]caller{call}, min(saturatingCallerCount, 1+int(maxQueueingDelay/latency)))
 	// HTTP/1.1 needs a connection for each call in flight. These calls open them.
 	sendRequests(b.Context(), callers, slices.Repeat([]request{newGet("absent", absentKey)}, 4*len(callers)))
@@ -135,7 +135,7 @@ func (r *region) measureSaturation(b *testing.B, measured shape, call caller) {
 }
 
 // measureRounds reports the rate, and the CPU time of the nodes and the router per call.
-func (r *region) measureRounds(b *testing.B, measured shape, callers []caller) {
+func (r *region) measureRounds(b *testing.B, measured callScenario, callers []caller) {
 	var latencies []time.Duration
 	var elapsed, cpuTime time.Duration
 	for b.Loop() {
@@ -158,7 +158,7 @@ func (r *region) measureRounds(b *testing.B, measured shape, callers []caller) {
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(len(latencies)), "cpu-µs/call")
 }
 
-func (r *region) buildRound(measured shape) []request {
+func (r *region) buildRound(measured callScenario) []request {
 	return runPhase(builderCount, maxRoundSize, func(int, int) request { return r.buildNextRequest(measured) })
 }
 

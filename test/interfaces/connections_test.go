@@ -23,13 +23,13 @@ func BenchmarkConnections(b *testing.B) {
 		b.Run(through.name, func(b *testing.B) {
 			r := startBenchmarkRegion(b)
 			get := newSmallGetShape(r.declareSmallBucket())
-			r.timeLoneCall(b, get, through.connect(b, r))
+			r.timeSingleCall(b, get, through.connect(b, r))
 
 			residentBytesBefore := r.readServerResidentBytes(b)
 			callers := make([]caller, *connectionCount)
 			for i := range callers {
 				callers[i] = through.connect(b, r)
-				r.timeLoneCall(b, get, callers[i])
+				r.timeSingleCall(b, get, callers[i])
 			}
 			growthBytes := r.readServerResidentBytes(b) - residentBytesBefore
 			r.measureRounds(b, get, callers)

@@ -44,7 +44,7 @@ func TestListBucketsMergesCellsAndNeverOmitsSilently(t *testing.T) {
 
 	// These changes fall into several of the runs that the listing has cached.
 	deleted, expected := created[:200], append(created[200:], "new")
-	r.execute(&cellindexv1.CreateBucketRequest{Account: "large", Bucket: "new"})
+	r.executeRequest(&cellindexv1.CreateBucketRequest{Account: "large", Bucket: "new"})
 	r.load(len(deleted), func(i int) request { return &cellindexv1.DeleteBucketRequest{Account: "large", Bucket: deleted[i]} })
 	actual, _, err = r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{Account: "large"})
 	require.NoError(t, err)

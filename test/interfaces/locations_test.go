@@ -31,7 +31,7 @@ func (call caller) requireOutcome(t *testing.T, expected cellindexv1.Error_Reaso
 	return actual
 }
 
-func (call caller) execute(t *testing.T, body request) response {
+func (call caller) executeRequest(t *testing.T, body request) response {
 	t.Helper()
 	return call.requireOutcome(t, cellindexv1.Error_REASON_UNSPECIFIED, body)
 }
@@ -40,7 +40,7 @@ func (call caller) execute(t *testing.T, body request) response {
 func (call caller) requireDelivery(t *testing.T, expected ...string) request {
 	var actual []string
 	acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{}
-	for _, record := range call.execute(t, &cellindexv1.FetchGarbageRequest{}).GetFetchGarbage().Records {
+	for _, record := range call.executeRequest(t, &cellindexv1.FetchGarbageRequest{}).GetFetchGarbage().Records {
 		actual = append(actual, string(record.Location))
 		acknowledgement.RecordIds = append(acknowledgement.RecordIds, record.RecordId)
 	}
@@ -56,20 +56,20 @@ func checkLocationLifecycle(t *testing.T, call caller, bucket string) {
 		writeID := &written.GetPutObject().WriteId
 		return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: "k", IfMatchWriteId: writeID}
 	}
-	call.execute(t, &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
-	first, second := call.execute(t, newWrite()), call.execute(t, newWrite())
+	call.executeRequest(t, &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+	first, second := call.executeRequest(t, newWrite()), call.executeRequest(t, newWrite())
 	call.requireOutcome(t, cellindexv1.Error_PRECONDITION_FAILED, newDeletion(first))
-	call.execute(t, newDeletion(second))
-	restored := call.execute(t, newWrite())
+	call.executeRequest(t, newDeletion(second))
+	restored := call.executeRequest(t, newWrite())
 	call.requireDelivery(t)
 
-	call.execute(t, &cellindexv1.UpdateObjectLocationRequest{
+	call.executeRequest(t, &cellindexv1.UpdateObjectLocationRequest{
 		Account: account, Bucket: bucket, Key: "k", ExpectedLocation: []byte("A"), Location: []byte("B"),
 	})
 	call.requireDelivery(t, "A")
 	call.requireOutcome(t, cellindexv1.Error_LOCATION_COLLECTED, newWrite())
-	call.execute(t, newDeletion(restored))
-	call.execute(t, call.requireDelivery(t, "A", "B"))
-	usage := call.execute(t, &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: bucket})
+	call.executeRequest(t, newDeletion(restored))
+	call.executeRequest(t, call.requireDelivery(t, "A", "B"))
+	usage := call.executeRequest(t, &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: bucket})
 	require.Zero(t, usage.GetGetBucketUsage().GarbageRecordCount)
 }

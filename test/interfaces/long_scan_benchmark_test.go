@@ -30,24 +30,24 @@ func BenchmarkNeighborOfLongScans(b *testing.B) {
 	started := benchtest.Start(b, devcluster.Config{Layout: devcluster.Layout{CellCount: 1}})
 	started.PinDataNodes(4)
 	r, neighbor := &region{Region: started.Region, client: started.NewClient()}, started.NewClient()
-	r.execute(&cellindexv1.CreateBucketRequest{Account: neighborAccount, Bucket: neighborAccount})
-	r.execute(newNeighborPut())
-	runScenario := func(name string, disturb func(*testing.B)) {
-		b.Run(name, func(b *testing.B) { measureNeighbor(b, neighbor, disturb) })
+	r.executeRequest(&cellindexv1.CreateBucketRequest{Account: neighborAccount, Bucket: neighborAccount})
+	r.executeRequest(newNeighborPut())
+	runScenario := func(name string, startBackgroundLoad func(*testing.B)) {
+		b.Run(name, func(b *testing.B) { measureNeighbor(b, neighbor, startBackgroundLoad) })
 	}
 	runScenario("idle", func(*testing.B) { time.Sleep(floodDuration) })
 
 	keyCount := 3 * *largeCount
 	bucket := r.declareBucket("emptied", keyCount, newSequentialPut)()
 	for batch := range keyCount / 1000 {
-		r.execute(newBatchDeletion(bucket, batch))
+		r.executeRequest(newBatchDeletion(bucket, batch))
 	}
 	runScenario("32-listings", func(b *testing.B) {
-		r.flood(b, 32, &cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket})
+		r.startReadLoad(b, 32, &cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket})
 	})
-	described := r.execute(&cellindexv1.GetBucketRequest{Account: account, Bucket: bucket}).GetGetBucket().Bucket
+	described := r.executeRequest(&cellindexv1.GetBucketRequest{Account: account, Bucket: bucket}).GetGetBucket().Bucket
 	runScenario("256-resolutions", func(b *testing.B) {
-		r.flood(b, 256, &cellindexv1.ResolveLocationRequest{
+		r.startReadLoad(b, 256, &cellindexv1.ResolveLocationRequest{
 			Account: account, Bucket: bucket, BucketId: described.BucketId,
 			Key: "k", Location: []byte("A"), WriteDeadline: 1,
 		})
@@ -55,7 +55,7 @@ func BenchmarkNeighborOfLongScans(b *testing.B) {
 	purges := r.preparePurgeOldestFirst()
 	runScenario("purge", func(*testing.B) {
 		for _, purge := range purges {
-			r.execute(purge)
+			r.executeRequest(purge)
 		}
 	})
 }
@@ -85,8 +85,8 @@ func (r *region) preparePurgeOldestFirst() (purges []*cellindexv1.DeleteObjectsR
 	return purges
 }
 
-// flood repeats a read from callerCount callers for floodDuration.
-func (r *region) flood(b *testing.B, callerCount int, read request) {
+// startReadLoad repeats a read from callerCount callers for floodDuration.
+func (r *region) startReadLoad(b *testing.B, callerCount int, read request) {
 	ctx, cancel := context.WithTimeout(b.Context(), floodDuration)
 	defer cancel()
 	var answeredCount atomic.Int64
@@ -104,13 +104,13 @@ func (r *region) flood(b *testing.B, callerCount int, read request) {
 	b.ReportMetric(float64(answeredCount.Load())/floodDuration.Seconds(), "flood-calls/s")
 }
 
-func measureNeighbor(b *testing.B, neighbor *client.Client, disturb func(*testing.B)) {
+func measureNeighbor(b *testing.B, neighbor *client.Client, startBackgroundLoad func(*testing.B)) {
 	ctx, cancel := context.WithCancel(b.Context())
 	var gets, puts []time.Duration
 	var probes sync.WaitGroup
 	probes.Go(func() { gets = probeLatencies(ctx, b, neighbor, newNeighborGet) })
 	probes.Go(func() { puts = probeLatencies(ctx, b, neighbor, newNeighborPut) })
-	disturb(b)
+	startBackgroundLoad(b)
 	cancel()
 	probes.Wait()
 	for method, latencies := range map[string][]time.Duration{"get": gets, "put": puts} {

@@ -33,7 +33,7 @@ func startRegion(t testing.TB) *region {
 	return &region{Region: started, client: started.NewClient()}
 }
 
-func (r *region) execute(body request) response {
+func (r *region) executeRequest(body request) response {
 	result, err := r.client.Do(context.Background(), body.Envelope())
 	if err != nil {
 		panic(fmt.Errorf("load data: %w", err))
@@ -48,7 +48,7 @@ func (r *region) load(count int, buildRequest func(i int) request) {
 	for i := range count {
 		body := buildRequest(i)
 		group.Go(func() error {
-			r.execute(body)
+			r.executeRequest(body)
 			return nil
 		})
 	}
@@ -58,7 +58,7 @@ func (r *region) load(count int, buildRequest func(i int) request) {
 // declareBucket returns a function that creates and fills the bucket on its first call.
 func (r *region) declareBucket(name string, count int, buildRequest func(bucket string, i int) request) func() string {
 	return sync.OnceValue(func() string {
-		r.execute(&cellindexv1.CreateBucketRequest{Account: account, Bucket: name})
+		r.executeRequest(&cellindexv1.CreateBucketRequest{Account: account, Bucket: name})
 		r.load(count, func(i int) request { return buildRequest(name, i) })
 		return name
 	})

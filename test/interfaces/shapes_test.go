@@ -57,8 +57,8 @@ func expectReason(expected cellindexv1.Error_Reason) func(response, error) bool 
 	return func(_ response, err error) bool { return cellindexv1.AsError(err).GetReason() == expected }
 }
 
-func newListShape(name string, bucket func() string, delimiter string, maxKeys int32, expectedCount int) shape {
-	return shape{name, func(int) request {
+func newListShape(name string, bucket func() string, delimiter string, maxKeys int32, expectedCount int) callScenario {
+	return callScenario{name, func(int) request {
 		return &cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket(), Delimiter: delimiter, MaxKeys: &maxKeys}
 	}, func(actual response, _ error) bool {
 		return len(actual.GetListObjects().GetObjects())+len(actual.GetListObjects().GetCommonPrefixes()) == expectedCount
@@ -73,7 +73,7 @@ func newBatchDeletion(bucket string, batchNumber int) request {
 	return deletion
 }
 
-func (r *region) listShapes() []shape {
+func (r *region) listShapes() []callScenario {
 	return slices.Concat(r.listObjectShapes(), r.listLargeShapes(), r.listPurgeShapes(), r.listBucketShapes(), r.listMultipartShapes(), r.listGarbageShapes())
 }
 
@@ -83,21 +83,21 @@ func (r *region) declareSmallBucket() func() string {
 	return r.declareBucket("small", listedKeyCount, newSequentialPut)
 }
 
-func newSmallGetShape(bucket func() string) shape {
-	return shape{"GetObject/small", func(i int) request { return newGet(bucket(), formatKey(i%listedKeyCount)) }, hasObject}
+func newSmallGetShape(bucket func() string) callScenario {
+	return callScenario{"GetObject/small", func(i int) request { return newGet(bucket(), formatKey(i%listedKeyCount)) }, hasObject}
 }
 
-func newVersionListShape(name string, bucket func() string) shape {
-	return shape{name, func(int) request {
+func newVersionListShape(name string, bucket func() string) callScenario {
+	return callScenario{name, func(int) request {
 		return &cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket(), MaxKeys: new(int32(1000))}
 	}, func(actual response, _ error) bool { return len(actual.GetListObjectVersions().GetVersions()) == 1000 }}
 }
 
-func (r *region) listObjectShapes() []shape {
+func (r *region) listObjectShapes() []callScenario {
 	written := r.declareBucket("written", 0, nil)
 	small := r.declareSmallBucket()
 	maximal := r.declareBucket("maximal", listedKeyCount, func(bucket string, i int) request { return newMaximalPut(bucket, i) })
-	return []shape{
+	return []callScenario{
 		newSmallGetShape(small),
 		{"GetObject/maximal", func(i int) request { return newGet(maximal(), newMaximalPut("", i%listedKeyCount).Key) }, hasObject},
 		{"GetObject/absent", func(int) request { return newGet(small(), absentKey) }, expectReason(cellindexv1.Error_NO_SUCH_KEY)},
@@ -112,7 +112,7 @@ func (r *region) listObjectShapes() []shape {
 			return err == nil || expectReason(cellindexv1.Error_PRECONDITION_FAILED)(actual, err)
 		}},
 		{"DeleteObject/small", func(i int) request {
-			r.execute(newPut(written(), formatKey(i)))
+			r.executeRequest(newPut(written(), formatKey(i)))
 			return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: written(), Key: formatKey(i)}
 		}, nil},
 		{"DeleteObjects/1000", func(batch int) request {
@@ -132,23 +132,23 @@ func (r *region) listObjectShapes() []shape {
 	}
 }
 
-func (r *region) listLargeShapes() []shape {
+func (r *region) listLargeShapes() []callScenario {
 	large := r.declareBucket("large", *largeCount, newSequentialPut)
 	emptied := sync.OnceValue(func() string {
 		bucket := r.declareBucket("emptied", *largeCount+1, newSequentialPut)()
 		for batch := range *largeCount / 1000 {
-			r.execute(newBatchDeletion(bucket, batch))
+			r.executeRequest(newBatchDeletion(bucket, batch))
 		}
 		return bucket
 	})
 	var oldestVersionID string
 	versioned := sync.OnceValue(func() string {
 		bucket := r.declareVersionedBucket("versioned")()
-		oldestVersionID = r.execute(newPut(bucket, "k")).GetPutObject().VersionId
+		oldestVersionID = r.executeRequest(newPut(bucket, "k")).GetPutObject().VersionId
 		r.load(*largeCount, func(int) request { return newPut(bucket, "k") })
 		return bucket
 	})
-	return []shape{
+	return []callScenario{
 		newListShape("ListObjects/large-delimited", large, "/", 1000, min(*largeCount/1000, 1000)),
 		{"GetBucketUsage/large", func(int) request { return &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: large()} },
 			func(actual response, _ error) bool {
@@ -171,14 +171,14 @@ func (r *region) listLargeShapes() []shape {
 
 func (r *region) declareVersionedBucket(name string) func() string {
 	return sync.OnceValue(func() string {
-		r.execute(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: r.declareBucket(name, 0, nil)(), Enabled: true})
+		r.executeRequest(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: r.declareBucket(name, 0, nil)(), Enabled: true})
 		return name
 	})
 }
 
 // newPurge returns the deletion of the versions that listing returns, and advances listing.
 func (r *region) newPurge(listing *cellindexv1.ListObjectVersionsRequest) *cellindexv1.DeleteObjectsRequest {
-	page := r.execute(listing).GetListObjectVersions()
+	page := r.executeRequest(listing).GetListObjectVersions()
 	listing.KeyMarker, listing.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
 	deletion := &cellindexv1.DeleteObjectsRequest{Account: account, Bucket: listing.Bucket}
 	for _, listed := range page.Versions {
@@ -188,10 +188,10 @@ func (r *region) newPurge(listing *cellindexv1.ListObjectVersionsRequest) *celli
 }
 
 // listPurgeShapes deletes versions by ID, as a tool that empties a versioned bucket does.
-func (r *region) listPurgeShapes() []shape {
+func (r *region) listPurgeShapes() []callScenario {
 	bucket := r.declareVersionedBucket("purged")
-	newPurgeShape := func(name string, keyCount int) shape {
-		return shape{name, func(batch int) request {
+	newPurgeShape := func(name string, keyCount int) callScenario {
+		return callScenario{name, func(batch int) request {
 			r.load(1000, func(i int) request { return newPut(bucket(), fmt.Sprint(batch, "/", i%keyCount)) })
 			return r.newPurge(&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket(), Prefix: fmt.Sprint(batch, "/")})
 		}, func(actual response, _ error) bool { return len(actual.GetDeleteObjects().GetResults()) == 1000 }}
@@ -200,11 +200,11 @@ func (r *region) listPurgeShapes() []shape {
 		r.load(*largeCount, func(int) request { return newPut(bucket(), "k") })
 		listing := &cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket(), Prefix: "k"}
 		for isFirstPage := true; isFirstPage || listing.KeyMarker != ""; isFirstPage = false {
-			r.execute(r.newPurge(listing))
+			r.executeRequest(r.newPurge(listing))
 		}
 		return "k"
 	})
-	return []shape{
+	return []callScenario{
 		newPurgeShape("DeleteObjects/versions-of-1000-keys", 1000),
 		newPurgeShape("DeleteObjects/1000-versions-of-one-key", 1),
 		{"DeleteObject/after-purge-of-many-versions", func(int) request { return r.putAndBuildDeletion(bucket(), purgedKey()) }, nil},
@@ -213,11 +213,11 @@ func (r *region) listPurgeShapes() []shape {
 
 // putAndBuildDeletion returns the deletion by ID of a new version.
 func (r *region) putAndBuildDeletion(bucket, key string) request {
-	versionID := r.execute(newPut(bucket, key)).GetPutObject().VersionId
+	versionID := r.executeRequest(newPut(bucket, key)).GetPutObject().VersionId
 	return &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: key, VersionId: versionID}
 }
 
-func (r *region) listBucketShapes() []shape {
+func (r *region) listBucketShapes() []callScenario {
 	formatBucket := func(i int) string { return fmt.Sprint("bucket-", i) }
 	declareAccount := func(name string, bucketCount int) func() string {
 		return sync.OnceValue(func() string {
@@ -227,14 +227,14 @@ func (r *region) listBucketShapes() []shape {
 	}
 	few, many := declareAccount("few-buckets", 100), declareAccount("many-buckets", *largeCount)
 	hasFullPage := func(actual response, _ error) bool { return len(actual.GetListBuckets().GetBuckets()) == 100 }
-	return []shape{
+	return []callScenario{
 		{"ListBuckets/100", func(int) request { return &cellindexv1.ListBucketsRequest{Account: few()} }, hasFullPage},
 		{"ListBuckets/100-of-many-buckets", func(int) request { return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 100} }, hasFullPage},
 		{"ListBuckets/10000-of-many-buckets", func(i int) request {
 			return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 10_000, ContinuationToken: formatBucket(i % 8)}
 		}, func(actual response, _ error) bool { return len(actual.GetListBuckets().GetBuckets()) == 10_000 }},
 		{"ListBuckets/after-each-creation", func(i int) request {
-			r.execute(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
+			r.executeRequest(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
 			return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 100}
 		}, hasFullPage},
 		{"PutObject/many-buckets", func(i int) request {
@@ -255,7 +255,7 @@ func (r *region) listBucketShapes() []shape {
 			return &cellindexv1.CreateBucketRequest{Account: fmt.Sprint("account-", i), Bucket: formatBucket(0)}
 		}, nil},
 		{"DeleteBucket/many-buckets", func(i int) request {
-			r.execute(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
+			r.executeRequest(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
 			return &cellindexv1.DeleteBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)}
 		}, nil},
 	}
@@ -264,7 +264,7 @@ func (r *region) listBucketShapes() []shape {
 // uploadParts returns the request that completes a new upload.
 func (r *region) uploadParts(bucket string, partCount int) *cellindexv1.CompleteMultipartUploadRequest {
 	key := rand.Text()
-	uploadID := r.execute(&cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: key}).GetCreateMultipartUpload().UploadId
+	uploadID := r.executeRequest(&cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: key}).GetCreateMultipartUpload().UploadId
 	completion := &cellindexv1.CompleteMultipartUploadRequest{Account: account, Bucket: bucket, Key: key, UploadId: uploadID}
 	r.load(partCount, func(i int) request {
 		completion.Parts = append(completion.Parts, &cellindexv1.CompletedPart{PartNumber: int32(i + 1), Etag: etag})
@@ -280,16 +280,16 @@ func newPart(upload *cellindexv1.CompleteMultipartUploadRequest, number int) req
 	}
 }
 
-func (r *region) listMultipartShapes() []shape {
+func (r *region) listMultipartShapes() []callScenario {
 	bucket := r.declareBucket("multipart", 0, nil)
-	shapes := []shape{{"CreateMultipartUpload/small", func(i int) request {
+	shapes := []callScenario{{"CreateMultipartUpload/small", func(i int) request {
 		return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket(), Key: formatKey(i)}
 	}, nil}}
 	for _, uploadCount := range []int{1, 1000} {
 		uploads := r.declareBucket(fmt.Sprint("uploads-", uploadCount), uploadCount, func(bucket string, i int) request {
 			return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: formatKey(i)}
 		})
-		shapes = append(shapes, shape{fmt.Sprint("ListMultipartUploads/", uploadCount), func(int) request {
+		shapes = append(shapes, callScenario{fmt.Sprint("ListMultipartUploads/", uploadCount), func(int) request {
 			return &cellindexv1.ListMultipartUploadsRequest{Account: account, Bucket: uploads()}
 		}, func(actual response, _ error) bool {
 			return len(actual.GetListMultipartUploads().GetUploads()) == uploadCount
@@ -298,15 +298,15 @@ func (r *region) listMultipartShapes() []shape {
 	return slices.Concat(shapes, r.listPartShapes(bucket, 1), r.listPartShapes(bucket, 10_000))
 }
 
-func (r *region) listPartShapes(bucket func() string, partCount int) []shape {
+func (r *region) listPartShapes(bucket func() string, partCount int) []callScenario {
 	upload := func() *cellindexv1.CompleteMultipartUploadRequest { return r.uploadParts(bucket(), partCount) }
 	writeObject := func() string {
 		completion := upload()
-		r.execute(completion)
+		r.executeRequest(completion)
 		return completion.Key
 	}
 	open, completedKey, suffix := sync.OnceValue(upload), sync.OnceValue(writeObject), fmt.Sprintf("/%d-parts", partCount)
-	return []shape{
+	return []callScenario{
 		{"UploadPart" + suffix, func(i int) request { return newPart(open(), 1+i%partCount) }, nil},
 		{"ListParts" + suffix, func(int) request {
 			return &cellindexv1.ListPartsRequest{Account: account, Bucket: bucket(), Key: open().Key, UploadId: open().UploadId}
@@ -331,7 +331,7 @@ func (r *region) listPartShapes(bucket func() string, partCount int) []shape {
 	}
 }
 
-func (r *region) listGarbageShapes() (shapes []shape) {
+func (r *region) listGarbageShapes() (shapes []callScenario) {
 	newFetch := func(bucket string, maxRecords int) request {
 		span := routing.SingleKeySpan(routing.MustParseMap(r.client.Map()).Hasher().Key(account, bucket))
 		return &cellindexv1.FetchGarbageRequest{Span: span.Proto(), MaxRecords: int32(maxRecords)}
@@ -340,18 +340,18 @@ func (r *region) listGarbageShapes() (shapes []shape) {
 	createGarbage := func(bucket string, pageSize int) (records []*cellindexv1.GarbageRecord) {
 		for len(records) < pageSize {
 			r.load(pageSize, func(int) request { return newPut(bucket, "k") })
-			records = r.execute(newFetch(bucket, pageSize)).GetFetchGarbage().Records
+			records = r.executeRequest(newFetch(bucket, pageSize)).GetFetchGarbage().Records
 		}
 		return records
 	}
 	for _, count := range []int{1, 1000} {
 		bucket := r.declareBucket(fmt.Sprint("garbage-", count), 0, nil)
 		createOnce := sync.OnceFunc(func() { createGarbage(bucket(), count) })
-		shapes = append(shapes, shape{fmt.Sprint("FetchGarbage/", count), func(int) request {
+		shapes = append(shapes, callScenario{fmt.Sprint("FetchGarbage/", count), func(int) request {
 			createOnce()
 			return newFetch(bucket(), count)
 		}, func(actual response, _ error) bool { return len(actual.GetFetchGarbage().GetRecords()) == count },
-		}, shape{fmt.Sprint("AcknowledgeGarbage/", count), func(i int) request {
+		}, callScenario{fmt.Sprint("AcknowledgeGarbage/", count), func(i int) request {
 			acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{}
 			for _, record := range createGarbage(r.declareBucket(fmt.Sprint("acknowledged-", i), 0, nil)(), count) {
 				acknowledgement.RecordIds = append(acknowledgement.RecordIds, record.RecordId)
@@ -365,8 +365,8 @@ func (r *region) listGarbageShapes() (shapes []shape) {
 	}
 	for _, count := range []int{1, *largeCount} {
 		name := r.declareBucket(fmt.Sprint("resolve-", count), count, func(bucket string, i int) request { return newPut(bucket, formatKey(i%1000)) })
-		shapes = append(shapes, shape{fmt.Sprintf("ResolveLocation/after-%d-writes", count), func(int) request {
-			bucket := r.execute(&cellindexv1.GetBucketRequest{Account: account, Bucket: name()}).GetGetBucket().Bucket
+		shapes = append(shapes, callScenario{fmt.Sprintf("ResolveLocation/after-%d-writes", count), func(int) request {
+			bucket := r.executeRequest(&cellindexv1.GetBucketRequest{Account: account, Bucket: name()}).GetGetBucket().Bucket
 			return &cellindexv1.ResolveLocationRequest{
 				Account: account, Bucket: bucket.Name, BucketId: bucket.BucketId, Key: formatKey(0), Location: []byte("unknown"), WriteDeadline: 1,
 			}

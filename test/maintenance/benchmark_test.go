@@ -29,7 +29,7 @@ func BenchmarkRepairAndDrain(b *testing.B) {
 	s.RequireCLI("automation", "repair-delay", "1s")
 	rack := s.listRack("rack-4")
 	measure("repair", func() {
-		s.kill(rack...)
+		s.killNodes(rack...)
 		s.waitUntilEvacuated(rack)
 	})
 	s.start(rack...)

@@ -31,7 +31,7 @@ func TestRolloutStopsAtAWaveThatDoesNotReturn(t *testing.T) {
 	s.RequireCLI("maintenance", "end", "--rack", "rack-1")
 
 	s.RequireCLI("maintenance", "begin", "node-2")
-	s.kill("node-2")
+	s.killNodes("node-2")
 	result := s.RunCLI("maintenance", "end", "node-2")
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stderr, "node-2 does not serve: it is down")

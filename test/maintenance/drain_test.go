@@ -23,7 +23,7 @@ func TestThirtyPercentOfNodesCanBeRemovedOnlyAfterDrain(t *testing.T) {
 	s.RequireCLI(append([]string{"node", "drain", "--no-wait"}, nodes...)...)
 	s.waitUntilEvacuated(nodes)
 	s.RequireCLI(append([]string{"node", "remove"}, nodes...)...)
-	s.kill(nodes...)
+	s.killNodes(nodes...)
 	s.requireNoFailedCall()
 }
 
@@ -38,6 +38,6 @@ func TestOnlyOneOfTwoConflictingRequestsIsAccepted(t *testing.T) {
 	commands.Wait()
 	require.ElementsMatch(t, []int{0, exitRefused}, exitCodes)
 
-	s.kill(voters[slices.Index(exitCodes, 0)])
+	s.killNodes(voters[slices.Index(exitCodes, 0)])
 	s.requireNoFailedCall()
 }

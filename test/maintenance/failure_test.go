@@ -37,7 +37,7 @@ func TestLostRackBlocksMaintenanceAndIsRepaired(t *testing.T) {
 func TestLosingEveryNodeOfOneCellStopsNoOtherCell(t *testing.T) {
 	s := startScenario(t)
 	lostCell := s.initial.Cells[0]
-	s.kill(lostCell.Voters...)
+	s.killNodes(lostCell.Voters...)
 	s.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
 		return !slices.ContainsFunc(
 			status.Cells, func(cell *cellindexv1.CellStatus) bool { return cell.Serving == (cell.Id == lostCell.Id) },
@@ -73,7 +73,7 @@ func TestDrainResumesAfterCrashes(t *testing.T) {
 				)
 				time.Sleep(time.Duration(crashIndex) * 150 * time.Millisecond)
 				crashedNodes := chooseCrashedNodes(status)
-				s.kill(crashedNodes...)
+				s.killNodes(crashedNodes...)
 				s.start(crashedNodes...)
 			}
 			s.waitUntilEvacuated(nodes)
@@ -109,7 +109,7 @@ func TestRecoveredControlCellKeepsReservations(t *testing.T) {
 	s.RequireCLI("maintenance", "begin", voters[0])
 	s.requireRefusal("control", "recover")
 
-	s.kill(s.initial.Control.Voters...)
+	s.killNodes(s.initial.Control.Voters...)
 	for _, name := range s.initial.Control.Voters {
 		require.NoError(t, os.RemoveAll(s.FindNode(name).DataDirectory))
 	}

@@ -78,7 +78,7 @@ func (s *scenario) findNodes(names []string) (nodes []*devcluster.Process) {
 	return nodes
 }
 
-func (s *scenario) kill(names ...string) { devcluster.KillAll(s.findNodes(names)...) }
+func (s *scenario) killNodes(names ...string) { devcluster.KillAll(s.findNodes(names)...) }
 
 func (s *scenario) start(names ...string) {
 	assert.NoError(s.t, devcluster.StartAll(s.findNodes(names)...))

@@ -56,7 +56,7 @@ func (r faultyRegion) findVoters(cell routing.CellID) (nodes []*devcluster.Proce
 	return nodes
 }
 
-func (r faultyRegion) terminate(signal os.Signal, nodes []*devcluster.Process) {
+func (r faultyRegion) terminateNodes(signal os.Signal, nodes []*devcluster.Process) {
 	var exits sync.WaitGroup
 	for _, node := range nodes {
 		exits.Go(func() { node.Terminate(signal) })
@@ -64,12 +64,12 @@ func (r faultyRegion) terminate(signal os.Signal, nodes []*devcluster.Process) {
 	exits.Wait()
 }
 
-func (r faultyRegion) partition(first, second []*devcluster.Process) {
+func (r faultyRegion) partitionNodes(first, second []*devcluster.Process) {
 	require.NoError(r.t, faults.SetPartition(r.ruleFile, first, second))
 }
 
-func (r faultyRegion) repair() {
-	r.partition(nil, nil)
+func (r faultyRegion) clearFaults() {
+	r.partitionNodes(nil, nil)
 	for _, node := range r.Nodes {
 		if !node.IsRunning() {
 			require.NoError(r.t, node.Start())
@@ -87,15 +87,15 @@ func (r faultyRegion) startMoveUntil(bucket, step string) (*cellindexv1.Move, fa
 
 func TestEachFaultAtEachStep(t *testing.T) {
 	for name, inject := range map[string]func(faultyRegion){
-		"kill source leader":         func(r faultyRegion) { r.terminate(os.Kill, r.findLeader(sourceCell)) },
-		"cut off source leader":      func(r faultyRegion) { r.partition(r.findLeader(sourceCell), r.Nodes) },
-		"kill destination leader":    func(r faultyRegion) { r.terminate(os.Kill, r.findLeader(destinationCell)) },
-		"cut off destination leader": func(r faultyRegion) { r.partition(r.findLeader(destinationCell), r.Nodes) },
-		"kill destination":           func(r faultyRegion) { r.terminate(os.Kill, r.findVoters(destinationCell)) },
-		"partition the cells":        func(r faultyRegion) { r.partition(r.findVoters(sourceCell), r.findVoters(destinationCell)) },
-		"kill control cell":          func(r faultyRegion) { r.terminate(os.Kill, r.findVoters(routing.ControlCell)) },
-		"cut off control cell":       func(r faultyRegion) { r.partition(r.findVoters(routing.ControlCell), r.Nodes) },
-		"power loss":                 func(r faultyRegion) { r.terminate(faults.PowerLossSignal, r.Nodes) },
+		"kill source leader":         func(r faultyRegion) { r.terminateNodes(os.Kill, r.findLeader(sourceCell)) },
+		"cut off source leader":      func(r faultyRegion) { r.partitionNodes(r.findLeader(sourceCell), r.Nodes) },
+		"kill destination leader":    func(r faultyRegion) { r.terminateNodes(os.Kill, r.findLeader(destinationCell)) },
+		"cut off destination leader": func(r faultyRegion) { r.partitionNodes(r.findLeader(destinationCell), r.Nodes) },
+		"kill destination":           func(r faultyRegion) { r.terminateNodes(os.Kill, r.findVoters(destinationCell)) },
+		"partition the cells":        func(r faultyRegion) { r.partitionNodes(r.findVoters(sourceCell), r.findVoters(destinationCell)) },
+		"kill control cell":          func(r faultyRegion) { r.terminateNodes(os.Kill, r.findVoters(routing.ControlCell)) },
+		"cut off control cell":       func(r faultyRegion) { r.partitionNodes(r.findVoters(routing.ControlCell), r.Nodes) },
+		"power loss":                 func(r faultyRegion) { r.terminateNodes(faults.PowerLossSignal, r.Nodes) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startFaultyRegion(t, 2)
@@ -107,7 +107,7 @@ func TestEachFaultAtEachStep(t *testing.T) {
 				inject(r)
 				require.NoError(t, breakpoint.Resume())
 				time.Sleep(faultDuration)
-				r.repair()
+				r.clearFaults()
 
 				r.waitForState(move.Id, cellindexv1.Move_SUCCEEDED)
 				load.RequireProgress()
@@ -125,7 +125,7 @@ func TestClientWithOldMapFindsBucketAfterItsEarlierCellsAreLost(t *testing.T) {
 	bucket := r.findBucketIn(sourceCell, verifytest.StartLoad(t, r.Region).Buckets())
 	account, name, _ := strings.Cut(bucket, "/")
 	request := &cellindexv1.GetBucketRequest{Account: account, Bucket: name}
-	redirected, stranded := r.NewClient(), r.NewClient()
+	redirected, staleClient := r.NewClient(), r.NewClient()
 	requireOwner := func(connected *client.Client, expected routing.CellID) {
 		ctx, cancel := context.WithTimeout(t.Context(), devtest.Timeout)
 		defer cancel()
@@ -136,14 +136,14 @@ func TestClientWithOldMapFindsBucketAfterItsEarlierCellsAreLost(t *testing.T) {
 		t.Logf("found the bucket in %v after %v", expected, time.Since(startTime))
 	}
 	requireOwner(redirected, sourceCell)
-	requireOwner(stranded, sourceCell)
+	requireOwner(staleClient, sourceCell)
 
 	for _, destination := range []string{"cell-002", "cell-001", "cell-002", "cell-003"} {
 		r.RequireCLI("bucket", "move", bucket, "--to", destination)
 	}
 	requireOwner(redirected, 3)
-	r.terminate(os.Kill, append(r.findVoters(1), r.findVoters(2)...))
-	requireOwner(stranded, 3)
+	r.terminateNodes(os.Kill, append(r.findVoters(1), r.findVoters(2)...))
+	requireOwner(staleClient, 3)
 }
 
 func TestRecoveredControlCellFinishesTheMove(t *testing.T) {
@@ -155,12 +155,12 @@ func TestRecoveredControlCellFinishesTheMove(t *testing.T) {
 		node.Kill()
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
 	}
-	r.repair()
+	r.clearFaults()
 	r.RequireCLI("control", "recover")
 
 	r.waitForState(move.Id, cellindexv1.Move_COPYING)
 	require.NoError(t, breakpoint.Resume())
-	r.waitUntil("the map names the destination", func() bool { return r.locate(bucket) == destinationCell })
+	r.waitUntil("the map names the destination", func() bool { return r.locateBucket(bucket) == destinationCell })
 	require.Zero(t, load.RequireValidHistory().Total.FailedCallCount)
 }
 

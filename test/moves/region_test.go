@@ -24,8 +24,8 @@ type region struct {
 	t testing.TB
 }
 
-// locate returns the cell of ACCOUNT/BUCKET in the map of a new client.
-func (r region) locate(bucket string) routing.CellID {
+// locateBucket returns the cell of ACCOUNT/BUCKET in the map of a new client.
+func (r region) locateBucket(bucket string) routing.CellID {
 	connected := r.NewClient()
 	defer connected.Close()
 	account, name, _ := strings.Cut(bucket, "/")
@@ -33,7 +33,7 @@ func (r region) locate(bucket string) routing.CellID {
 }
 
 func (r region) findBucketIn(cell routing.CellID, buckets []string) string {
-	return buckets[slices.IndexFunc(buckets, func(bucket string) bool { return r.locate(bucket) == cell })]
+	return buckets[slices.IndexFunc(buckets, func(bucket string) bool { return r.locateBucket(bucket) == cell })]
 }
 
 func (r region) startMove(bucket string, flags ...string) *cellindexv1.Move {

@@ -132,13 +132,13 @@ func (r *secureRegion) fetchPage(t *testing.T, node *devcluster.Process, role se
 }
 
 func (r *secureRegion) testHTTPRoles(t *testing.T) {
-	everyone := append([]security.Role{""}, security.Roles...)
+	allRoles := append([]security.Role{""}, security.Roles...)
 	observers := []security.Role{security.RoleNode, security.RoleOperator, security.RoleViewer}
 	for path, expectedRoles := range map[string][]security.Role{
-		"/healthz": everyone, "/readyz": everyone, "/metrics": observers, "/": observers, "/debug/pprof/heap": {security.RoleOperator},
+		"/healthz": allRoles, "/readyz": allRoles, "/metrics": observers, "/": observers, "/debug/pprof/heap": {security.RoleOperator},
 		"/region/metrics": observers, "/region/targets": observers, "/?lookup=acme": observers,
 	} {
-		for _, role := range everyone {
+		for _, role := range allRoles {
 			statusCode, _ := r.fetchPage(t, r.node, role, path)
 			require.Equal(t, slices.Contains(expectedRoles, role), statusCode != http.StatusForbidden, "%s as %q", path, role)
 			require.NotEqual(t, http.StatusNotFound, statusCode, path)

@@ -22,12 +22,12 @@ func (m *Map[Key, Value]) All() iter.Seq2[Key, Value] { return maps.All(m.loadEn
 
 // Store sets the value of key.
 func (m *Map[Key, Value]) Store(key Key, value Value) {
-	m.update(func(entries map[Key]Value) { entries[key] = value })
+	m.updateCopy(func(entries map[Key]Value) { entries[key] = value })
 }
 
 // Delete removes key.
 func (m *Map[Key, Value]) Delete(key Key) {
-	m.update(func(entries map[Key]Value) { delete(entries, key) })
+	m.updateCopy(func(entries map[Key]Value) { delete(entries, key) })
 }
 
 func (m *Map[Key, Value]) loadEntries() map[Key]Value {
@@ -37,7 +37,7 @@ func (m *Map[Key, Value]) loadEntries() map[Key]Value {
 	return nil
 }
 
-func (m *Map[Key, Value]) update(change func(map[Key]Value)) {
+func (m *Map[Key, Value]) updateCopy(change func(map[Key]Value)) {
 	m.writeMutex.Lock()
 	defer m.writeMutex.Unlock()
 	entries := maps.Collect(m.All())

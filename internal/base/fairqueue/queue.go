@@ -79,7 +79,7 @@ func (q *Queue[T]) Push(key string, item T) {
 	}
 	flow.items = append(flow.items, item)
 	q.waitingCount++
-	q.update(flow)
+	q.updateFlow(flow)
 }
 
 // Peek returns the number of waiting items of the flow of key, and the first of them.
@@ -106,21 +106,21 @@ func (q *Queue[T]) Pop() (T, *Flow[T]) {
 	flow.activeCount++
 	q.waitingCount--
 	q.ready = flow.next
-	q.update(flow)
+	q.updateFlow(flow)
 	return item, flow
 }
 
 // Release ends one active item of flow.
 func (q *Queue[T]) Release(flow *Flow[T]) {
 	flow.activeCount--
-	q.update(flow)
+	q.updateFlow(flow)
 }
 
 // SetLimit changes the limit of the flow of key for as long as that flow exists.
 func (q *Queue[T]) SetLimit(key string, limit int) {
 	if flow := q.flows[key]; flow != nil {
 		flow.limit = limit
-		q.update(flow)
+		q.updateFlow(flow)
 	}
 }
 
@@ -132,7 +132,7 @@ func (q *Queue[T]) Remove(key string, item T) {
 	copy(waiting[1:], waiting[:slices.Index(waiting, item)])
 	flow.takeFirst()
 	q.waitingCount--
-	q.update(flow)
+	q.updateFlow(flow)
 }
 
 // RemoveFunc removes the waiting items for which remove returns true. It visits
@@ -142,16 +142,16 @@ func (q *Queue[T]) RemoveFunc(remove func(T) bool) {
 		keptCount := len(slices.DeleteFunc(flow.items[flow.head:], remove))
 		q.waitingCount -= flow.Len() - keptCount
 		flow.items = flow.items[:flow.head+keptCount]
-		q.update(flow)
+		q.updateFlow(flow)
 	}
 }
 
-func (q *Queue[T]) update(flow *Flow[T]) {
+func (q *Queue[T]) updateFlow(flow *Flow[T]) {
 	isReady := flow.Len() > 0 && flow.activeCount < flow.limit
 	if isLinked := flow.next != nil; isReady && !isLinked {
-		q.link(flow)
+		q.linkFlow(flow)
 	} else if !isReady && isLinked {
-		q.unlink(flow)
+		q.unlinkFlow(flow)
 	}
 	if flow.Len() == 0 && flow.activeCount == 0 {
 		delete(q.flows, flow.key)
@@ -161,8 +161,8 @@ func (q *Queue[T]) update(flow *Flow[T]) {
 	}
 }
 
-// link makes flow the last of the ring.
-func (q *Queue[T]) link(flow *Flow[T]) {
+// linkFlow makes flow the last of the ring.
+func (q *Queue[T]) linkFlow(flow *Flow[T]) {
 	if q.ready == nil {
 		flow.next, flow.previous, q.ready = flow, flow, flow
 		return
@@ -171,7 +171,7 @@ func (q *Queue[T]) link(flow *Flow[T]) {
 	flow.previous.next, flow.next.previous = flow, flow
 }
 
-func (q *Queue[T]) unlink(flow *Flow[T]) {
+func (q *Queue[T]) unlinkFlow(flow *Flow[T]) {
 	if flow.next == flow {
 		q.ready = nil
 	} else if q.ready == flow {

@@ -15,8 +15,8 @@ func pushRepeatedly(queue *Queue[string], key string, count int) {
 	}
 }
 
-// drain returns the items in the order in which they are served. costs defaults to 1.
-func drain(queue *Queue[string], costs map[string]int) (order string) {
+// drainQueue returns the items in the order in which they are served. costs defaults to 1.
+func drainQueue(queue *Queue[string], costs map[string]int) (order string) {
 	for queue.Ready() {
 		item, flow := queue.Pop()
 		flow.SkipTurns(max(costs[item]-1, 0))
@@ -31,14 +31,14 @@ func TestQueue_AlternatesBetweenFlows(t *testing.T) {
 	pushRepeatedly(queue, "a", 5)
 	pushRepeatedly(queue, "b", 2)
 	pushRepeatedly(queue, "c", 1)
-	require.Equal(t, "abcabaaa", drain(queue, nil))
+	require.Equal(t, "abcabaaa", drainQueue(queue, nil))
 }
 
 func TestQueue_ServesExpensiveItemsLessOften(t *testing.T) {
 	queue := New[string](8)
 	pushRepeatedly(queue, "a", 4)
 	pushRepeatedly(queue, "b", 6)
-	require.Equal(t, "abbbabbbaa", drain(queue, map[string]int{"a": 3}))
+	require.Equal(t, "abbbabbbaa", drainQueue(queue, map[string]int{"a": 3}))
 }
 
 func TestQueue_MatchesModel(t *testing.T) {

@@ -41,7 +41,7 @@ func (m *Map) applyChange(version Version, change Change) (*Map, error) {
 		next.controlBackup = slices.Clone(change.ControlBackup)
 	}
 	var err error
-	if next.table, err = m.table.overlay(change.SetRoutes); err == nil {
+	if next.table, err = m.table.overlayRoutes(change.SetRoutes); err == nil {
 		err = next.validate()
 	}
 	if err != nil {
@@ -53,7 +53,7 @@ func (m *Map) applyChange(version Version, change Change) (*Map, error) {
 
 // Diff returns the change that turns base into m.
 func (m *Map) Diff(base *Map) Change {
-	change := Change{SetRoutes: m.table.diff(base.table)}
+	change := Change{SetRoutes: m.table.diffRoutes(base.table)}
 	for _, node := range m.Nodes() {
 		if base.nodes[node.Name] != node {
 			change.SetNodes = append(change.SetNodes, node)

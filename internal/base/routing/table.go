@@ -96,8 +96,8 @@ func (t table) routesIn(span Span) iter.Seq[Route] {
 	}
 }
 
-// overlay returns a copy of t in which disjoint routes replace what they cover.
-func (t table) overlay(routes []Route) (table, error) {
+// overlayRoutes returns a copy of t in which disjoint routes replace what they cover.
+func (t table) overlayRoutes(routes []Route) (table, error) {
 	if len(routes) == 0 {
 		return t, nil
 	}
@@ -125,8 +125,8 @@ func (t table) overlay(routes []Route) (table, error) {
 	return result, nil
 }
 
-// diff returns the routes that overlay needs to turn base into t.
-func (t table) diff(base table) []Route {
+// diffRoutes returns the routes that overlayRoutes needs to turn base into t.
+func (t table) diffRoutes(base table) []Route {
 	var changed []Route
 	for i, j := 0, 0; i < len(t); {
 		route, baseRoute := t.routeAt(i), base.routeAt(j)

@@ -12,8 +12,8 @@ type DutyCycleLimiter struct {
 	burst time.Duration
 
 	mutex sync.Mutex
-	// earnedTime is when the activity so far will be within its share.
-	earnedTime time.Time
+	// nextAllowedTime is the time at which the charged durations equal share of the elapsed time.
+	nextAllowedTime time.Time
 }
 
 // NewDutyCycleLimiter returns a limiter for an activity that may take share of the time,
@@ -26,19 +26,19 @@ func NewDutyCycleLimiter(share float64, burst time.Duration) *DutyCycleLimiter {
 func (l *DutyCycleLimiter) Allows(now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.earnedTime.Before(now.Add(l.getEarningDuration(l.burst)))
+	return l.nextAllowedTime.Before(now.Add(l.computeRefillDuration(l.burst)))
 }
 
 // Charge accounts for one run of the activity.
 func (l *DutyCycleLimiter) Charge(startTime, endTime time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.earnedTime.Before(startTime) {
-		l.earnedTime = startTime
+	if l.nextAllowedTime.Before(startTime) {
+		l.nextAllowedTime = startTime
 	}
-	l.earnedTime = l.earnedTime.Add(l.getEarningDuration(endTime.Sub(startTime)))
+	l.nextAllowedTime = l.nextAllowedTime.Add(l.computeRefillDuration(endTime.Sub(startTime)))
 }
 
-func (l *DutyCycleLimiter) getEarningDuration(activity time.Duration) time.Duration {
+func (l *DutyCycleLimiter) computeRefillDuration(activity time.Duration) time.Duration {
 	return time.Duration(float64(activity) / l.share)
 }

@@ -74,7 +74,7 @@ func TestExpiryKeepsTheWindowAndTheUploadsOfALaterLeader(t *testing.T) {
 	a.addSnapshot(t, 6)
 	a.addSegment(t, 1, 2, 3)
 	a.addSegment(t, 1, 4, 7)
-	require.NoError(t, a.expire(t.Context(), 5, position{1, 5}))
+	require.NoError(t, a.deleteExpired(t.Context(), 5, position{1, 5}))
 
 	require.Equal(t, []byte{5, 6, 7}, a.readEntriesFrom(t, 5))
 	files, err := a.files.listNames(t.Context(), "")

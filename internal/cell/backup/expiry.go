@@ -17,9 +17,9 @@ func getExpiryTime(settings *cellindexv1.RetentionSettings, end time.Time) wallT
 	return newWallTime(end.Add(-window - min(window, maxExpiryDelay)))
 }
 
-// expire deletes what only a restore to a time before expiryTime needs. It keeps the files
+// deleteExpired deletes what only a restore to a time before expiryTime needs. It keeps the files
 // of terms after ownTerm, whose leader may not have written their snapshot yet.
-func (a archive) expire(ctx context.Context, expiryTime wallTime, ownTerm position) error {
+func (a archive) deleteExpired(ctx context.Context, expiryTime wallTime, ownTerm position) error {
 	snapshots, err := listParsedNames(ctx, a.snapshots, "", parseSnapshotName)
 	if err != nil || len(snapshots) == 0 {
 		return err

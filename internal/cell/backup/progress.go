@@ -38,7 +38,7 @@ func (p *progress) getState() progressState {
 	return p.state
 }
 
-func (p *progress) update(change func(*progressState)) {
+func (p *progress) updateState(change func(*progressState)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change(&p.state)

@@ -38,7 +38,7 @@ func (s *Service) runShippers(t *term) {
 		}
 		tracker := &progress{leader: t.leader, url: url}
 		region, err := OpenRegion(url, s.config.GetRegionID())
-		tracker.update(func(state *progressState) { state.logFailure = err })
+		tracker.updateState(func(state *progressState) { state.logFailure = err })
 		if err != nil {
 			continue
 		}
@@ -86,7 +86,7 @@ func (s *shipper) run(ctx context.Context) {
 		if s.progress.getState().logFailure == nil {
 			s.service.config.Logger.Warn("backup is interrupted", "cell", s.archive.cell, "error", err)
 		}
-		s.progress.update(func(state *progressState) { state.logFailure = err })
+		s.progress.updateState(func(state *progressState) { state.logFailure = err })
 		if time.Since(s.lastSuccessTime) > maxRetentionWithoutProgress || s.service.IsDiskFull() {
 			s.replica.RetainLog(0)
 		}
@@ -135,7 +135,7 @@ func (s *shipper) resumeLog(ctx context.Context) error {
 		return err
 	}
 	if newest.snapshot.incarnation == s.leadership.incarnation {
-		s.progress.update(func(state *progressState) {
+		s.progress.updateState(func(state *progressState) {
 			state.snapshot, state.lastIndex, state.logSize = &newest.snapshot, newest.lastIndex, newest.logSize
 			state.lastTime = cell.EntryTime{Wall: newest.lastTime.toTime()}
 		})
@@ -144,7 +144,7 @@ func (s *shipper) resumeLog(ctx context.Context) error {
 		}
 	}
 	s.replica.RetainLog(startIndex + 1)
-	s.progress.update(func(state *progressState) { state.snapshot, state.lastIndex = nil, startIndex })
+	s.progress.updateState(func(state *progressState) { state.snapshot, state.lastIndex = nil, startIndex })
 	// A store that refuses writes fails here, before a checkpoint has cost a flush.
 	return s.shipLog(ctx)
 }
@@ -168,7 +168,7 @@ func (s *shipper) shipLog(ctx context.Context) error {
 			return err
 		}
 		s.replica.RetainLog(next.name.index + 1)
-		s.progress.update(func(state *progressState) {
+		s.progress.updateState(func(state *progressState) {
 			state.lastIndex, state.lastTime, state.logFailure = next.name.index, next.lastTime, nil
 			state.logSize += next.name.size
 		})

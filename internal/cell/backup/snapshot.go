@@ -47,7 +47,7 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		s.progress.update(func(state *progressState) { state.snapshotFailure = err })
+		s.progress.updateState(func(state *progressState) { state.snapshotFailure = err })
 		if err != nil {
 			s.service.config.Logger.Warn("backup snapshot failed", "cell", s.archive.cell, "error", err)
 			concurrent.Sleep(ctx, snapshotRetryDelay)
@@ -61,7 +61,7 @@ func (s *shipper) checkSnapshotPresence(ctx context.Context) error {
 	if err != nil || expected == nil || slices.Contains(stored, *expected) {
 		return err
 	}
-	s.progress.update(func(state *progressState) { state.snapshot = nil })
+	s.progress.updateState(func(state *progressState) { state.snapshot = nil })
 	return fmt.Errorf("the store has lost snapshot %v", expected)
 }
 
@@ -101,11 +101,11 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 	if err := s.archive.snapshots.writeMessage(ctx, name.String(), snapshot); err != nil {
 		return err
 	}
-	s.progress.update(func(state *progressState) {
+	s.progress.updateState(func(state *progressState) {
 		state.snapshot = &name
 		state.logSize -= coveredLogSize
 	})
-	return s.archive.expire(ctx, getExpiryTime(s.leader.Retention(), name.time.toTime()), s.leadership)
+	return s.archive.deleteExpired(ctx, getExpiryTime(s.leader.Retention(), name.time.toTime()), s.leadership)
 }
 
 // uploadCheckpoint writes the files of a new checkpoint that the store lacks.

@@ -35,8 +35,8 @@ type Options struct {
 	Lead func(context.Context, *replicatest.Node, *cell.Leader)
 }
 
-// Cell is the three replicas of a data cell.
-type Cell struct {
+// ReplicatedCell is the three replicas of a data cell.
+type ReplicatedCell struct {
 	*replicatest.Group
 	IsDiskFull atomic.Bool
 
@@ -45,16 +45,16 @@ type Cell struct {
 }
 
 // Start bootstraps a cell, waits for its leader, and stops it when the test ends.
-func Start(t testing.TB, options Options) *Cell {
+func Start(t testing.TB, options Options) *ReplicatedCell {
 	effects, err := cell.InitialEffects(options.ID, GarbageGracePeriod, options.Spans...)
 	require.NoError(t, err)
-	c := &Cell{replicas: map[*replicatest.Node]*cell.Cell{}}
+	c := &ReplicatedCell{replicas: map[*replicatest.Node]*cell.Cell{}}
 	c.Group = replicatest.NewGroup(t, replicatest.Options{
 		CellID:          options.ID,
 		InitialEffects:  append(effects, options.ExtraEffects...),
 		NewStateMachine: func(node *replicatest.Node) replica.StateMachine { return c.newReplica(node, options) },
 		Serve: func(ctx context.Context, node *replicatest.Node, running *replica.Replica) {
-			c.On(node).Serve(ctx, running)
+			c.GetReplica(node).Serve(ctx, running)
 		},
 	})
 	getNodeVersion := func(string) uint32 { return peerpb.CurrentProtocol }
@@ -62,7 +62,7 @@ func Start(t testing.TB, options Options) *Cell {
 	return c
 }
 
-func (c *Cell) newReplica(node *replicatest.Node, options Options) *cell.Cell {
+func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *cell.Cell {
 	config := cell.Config{
 		ID:            options.ID,
 		Store:         node.Store(),
@@ -80,15 +80,15 @@ func (c *Cell) newReplica(node *replicatest.Node, options Options) *cell.Cell {
 	return c.replicas[node]
 }
 
-// On returns the latest state machine of node.
-func (c *Cell) On(node *replicatest.Node) *cell.Cell {
+// GetReplica returns the latest state machine of node.
+func (c *ReplicatedCell) GetReplica(node *replicatest.Node) *cell.Cell {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.replicas[node]
 }
 
 // FindLeader returns the replica that serves in the latest term, or nil. Any goroutine may call it.
-func (c *Cell) FindLeader() (leader *cell.Cell) {
+func (c *ReplicatedCell) FindLeader() (leader *cell.Cell) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, candidate := range c.replicas {
@@ -100,7 +100,7 @@ func (c *Cell) FindLeader() (leader *cell.Cell) {
 }
 
 // Do makes one attempt of call on the leader.
-func (c *Cell) Do(call cell.Call) cell.Result {
+func (c *ReplicatedCell) Do(call cell.Call) cell.Result {
 	leader := c.FindLeader()
 	if leader == nil {
 		return cell.Result{Error: cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "no replica leads")}

@@ -13,7 +13,7 @@ import (
 
 func TestBusyAccountIsRefusedBeforeAnyOther(t *testing.T) {
 	const capacity, window = 100, 10 * time.Minute
-	busy, quiet := routing.Key{1}, routing.Key{2}
+	busy, lowRate := routing.Key{1}, routing.Key{2}
 	store := kvtest.NewStore()
 	results := mustLoad(t, store, 0)
 	results.quota.capacity = capacity
@@ -28,7 +28,7 @@ func TestBusyAccountIsRefusedBeforeAnyOther(t *testing.T) {
 	afterFailover := mustLoad(t, store, window)
 	afterFailover.quota.capacity = capacity
 	require.ErrorIs(t, afterFailover.CheckCapacity(busy), cellindexv1.Error_OVERLOADED)
-	require.Nil(t, afterFailover.CheckCapacity(quiet))
+	require.Nil(t, afterFailover.CheckCapacity(lowRate))
 	afterFailover.BeginEntry(2, window+slotDuration)
 	require.Nil(t, afterFailover.CheckCapacity(busy))
 	require.Empty(t, afterFailover.quota.shardCounts)

@@ -50,7 +50,7 @@ func Load(reader kv.Reader, now time.Duration) (*Results, error) {
 		if err != nil {
 			return err
 		}
-		return r.indexPage(id, page, r.table.stage)
+		return r.indexPage(id, page, r.table.stageInsert)
 	})
 	r.table.indexStaged()
 	return r, err

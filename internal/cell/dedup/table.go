@@ -38,23 +38,23 @@ type tableEntry struct {
 	page pageID
 }
 
-func (t *table) locate(requestHash [2]uint64) (_ *shard, tag uint64) {
+func (t *table) locateShard(requestHash [2]uint64) (_ *shard, tag uint64) {
 	hash := maphash.Comparable(t.seed, requestHash)
 	return &t.shards[hash%shardCount], hash | 1
 }
 
 func (t *table) insert(requestHash [2]uint64, page pageID) {
-	s, tag := t.locate(requestHash)
+	s, tag := t.locateShard(requestHash)
 	if s.usedCount*4 >= len(s.entries)*3 {
 		s.rebuild(t.firstSlot)
 	}
 	s.insert(tableEntry{tag, page})
 }
 
-// stage adds an entry to a new table, which is unusable until indexStaged.
+// stageInsert adds an entry to a new table, which is unusable until indexStaged.
 // Indexing one shard at a time stays within the processor's cache.
-func (t *table) stage(requestHash [2]uint64, page pageID) {
-	s, tag := t.locate(requestHash)
+func (t *table) stageInsert(requestHash [2]uint64, page pageID) {
+	s, tag := t.locateShard(requestHash)
 	if len(s.entries) == cap(s.entries) {
 		s.entries = slices.Grow(s.entries, 2*len(s.entries))
 	}
@@ -70,7 +70,7 @@ func (t *table) indexStaged() {
 // findPages yields each unexpired page that may hold requestHash.
 func (t *table) findPages(requestHash [2]uint64) iter.Seq[pageID] {
 	return func(yield func(pageID) bool) {
-		s, tag := t.locate(requestHash)
+		s, tag := t.locateShard(requestHash)
 		if s.usedCount == 0 {
 			return
 		}

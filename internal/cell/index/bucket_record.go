@@ -26,23 +26,23 @@ type bucketRecord struct {
 	delivered deliveredRange
 }
 
-// tally counts items and their total size.
-type tally struct {
+// totals counts items and their total size.
+type totals struct {
 	count, bytes int64
 }
 
-func (t *tally) add(other tally)      { t.count, t.bytes = t.count+other.count, t.bytes+other.bytes }
-func (t *tally) subtract(other tally) { t.add(tally{-other.count, -other.bytes}) }
+func (t *totals) add(other totals)      { t.count, t.bytes = t.count+other.count, t.bytes+other.bytes }
+func (t *totals) subtract(other totals) { t.add(totals{-other.count, -other.bytes}) }
 
-func (t tally) encode(buffer []byte) []byte {
+func (t totals) encode(buffer []byte) []byte {
 	return appendInteger(appendInteger(buffer, t.count), t.bytes)
 }
 
-func (d *decoder) readTally() tally { return tally{d.readInteger(), d.readInteger()} }
+func (d *decoder) readTotals() totals { return totals{d.readInteger(), d.readInteger()} }
 
 // usage counts what is stored under a routing key.
 type usage struct {
-	current, noncurrent, parts, garbage             tally
+	current, noncurrent, parts, garbage             totals
 	deleteMarkerCount, uploadCount, completionCount int64
 }
 
@@ -52,7 +52,7 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	buffer = appendInteger(buffer, r.generation)
 	buffer = appendInteger(buffer, r.creationTimeMs)
 	buffer = appendInteger(buffer, r.lastSequence)
-	for _, counted := range [...]tally{r.usage.current, r.usage.noncurrent, r.usage.parts, r.usage.garbage} {
+	for _, counted := range [...]totals{r.usage.current, r.usage.noncurrent, r.usage.parts, r.usage.garbage} {
 		buffer = counted.encode(buffer)
 	}
 	buffer = appendInteger(buffer, r.usage.deleteMarkerCount)
@@ -70,7 +70,7 @@ func (r *bucketRecord) decode(encoded []byte) error {
 	r.readHeader(&d)
 	r.lastSequence = d.readSequence()
 	r.usage = usage{
-		current: d.readTally(), noncurrent: d.readTally(), parts: d.readTally(), garbage: d.readTally(),
+		current: d.readTotals(), noncurrent: d.readTotals(), parts: d.readTotals(), garbage: d.readTotals(),
 		deleteMarkerCount: d.readInteger(), uploadCount: d.readInteger(), completionCount: d.readInteger(),
 	}
 	r.delivered = deliveredRange{}

@@ -16,7 +16,7 @@ func TestBucketNameIsUniqueWithinItsAccount(t *testing.T) {
 	f.requireRejection(pb.Error_BUCKET_ALREADY_OWNED_BY_YOU, &pb.CreateBucketRequest{})
 	require.Equal(t, "k", f.listPages(&pb.ListObjectsRequest{}))
 
-	other := f.execute(&pb.CreateBucketRequest{Account: "other"}).GetCreateBucket()
+	other := f.executeRequest(&pb.CreateBucketRequest{Account: "other"}).GetCreateBucket()
 	require.NotEqual(t, f.bucketID, other.BucketId)
 	require.Empty(t, f.listPages(&pb.ListObjectsRequest{Account: "other"}))
 }
@@ -38,7 +38,7 @@ func listBucketRequests() []pb.RequestBody {
 func TestEveryCallOnMissingBucketIsNoSuchBucket(t *testing.T) {
 	deleted := newFixture(t)
 	deleted.requireRejection(pb.Error_NO_SUCH_KEY, &pb.GetObjectRequest{Key: "k"}) // Caches the names.
-	deleted.execute(&pb.DeleteBucketRequest{})
+	deleted.executeRequest(&pb.DeleteBucketRequest{})
 	for _, f := range []*fixture{newEmptyFixture(t), deleted} {
 		for _, request := range listBucketRequests() {
 			f.requireRejection(pb.Error_NO_SUCH_BUCKET, request)
@@ -48,10 +48,10 @@ func TestEveryCallOnMissingBucketIsNoSuchBucket(t *testing.T) {
 
 func TestRoutingKeyCollisionNeverExposesAnotherBucket(t *testing.T) {
 	f := newEmptyFixture(t)
-	f.execute(&pb.CreateBucketRequest{Account: "other"})
-	f.execute(&pb.PutObjectRequest{Account: "other", Key: "k"})
+	f.executeRequest(&pb.CreateBucketRequest{Account: "other"})
+	f.executeRequest(&pb.PutObjectRequest{Account: "other", Key: "k"})
 	read := &pb.GetObjectRequest{Account: "other", Key: "k"}
-	f.execute(read)
+	f.executeRequest(read)
 	for _, body := range append(listBucketRequests(), &pb.CreateBucketRequest{}) {
 		_, err := f.tryInScope(f.buildScope(read.Envelope()), addressRequest(body))
 		require.ErrorIs(t, err, pb.Error_ROUTING_KEY_COLLISION)
@@ -70,7 +70,7 @@ func TestDeleteBucketRequiresNoVersionAndNoMarker(t *testing.T) {
 	f.requireRejection(pb.Error_BUCKET_NOT_EMPTY, &pb.DeleteBucketRequest{})
 
 	f.deleteObject("k", markerID)
-	f.execute(&pb.DeleteBucketRequest{})
+	f.executeRequest(&pb.DeleteBucketRequest{})
 	f.requireRejection(pb.Error_NO_SUCH_BUCKET, newPut("k", "B"))
 }
 
@@ -81,10 +81,10 @@ func TestDeleteBucketAbortsUploads(t *testing.T) {
 		for range emptyUploadCount {
 			f.createUpload("k")
 		}
-		f.execute(&pb.DeleteBucketRequest{})
+		f.executeRequest(&pb.DeleteBucketRequest{})
 		require.Equal(t, []string{"A"}, f.listGarbageLocations())
-		f.execute(&pb.CreateBucketRequest{})
-		require.Empty(t, f.execute(&pb.ListMultipartUploadsRequest{}).GetListMultipartUploads().Uploads)
+		f.executeRequest(&pb.CreateBucketRequest{})
+		require.Empty(t, f.executeRequest(&pb.ListMultipartUploadsRequest{}).GetListMultipartUploads().Uploads)
 	}
 }
 
@@ -93,25 +93,25 @@ func TestRecreatedBucketInheritsNothing(t *testing.T) {
 	f.enableVersioning()
 	parts := map[int32]string{1: "A"}
 	completion := newCompletion(f.uploadParts(parts), parts)
-	oldVersionID := f.execute(completion).GetCompleteMultipartUpload().VersionId
+	oldVersionID := f.executeRequest(completion).GetCompleteMultipartUpload().VersionId
 	f.deleteObject("k", oldVersionID)
-	f.execute(&pb.DeleteBucketRequest{})
-	f.execute(&pb.CreateBucketRequest{})
+	f.executeRequest(&pb.DeleteBucketRequest{})
+	f.executeRequest(&pb.CreateBucketRequest{})
 
-	bucket := f.execute(&pb.GetBucketRequest{}).GetGetBucket().Bucket
+	bucket := f.executeRequest(&pb.GetBucketRequest{}).GetGetBucket().Bucket
 	require.Equal(t, pb.Bucket_UNVERSIONED, bucket.Versioning)
 	require.NotEqual(t, f.bucketID, bucket.BucketId)
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, completion)
 	f.requireRejection(pb.Error_NO_SUCH_BUCKET, &pb.PutObjectRequest{Key: "k", BucketId: f.bucketID, Location: []byte("B")})
 	require.Equal(t, f.bucketID, f.fetchGarbage(0)[1].BucketId)
-	f.execute(&pb.PutObjectRequest{Key: "k", BucketId: bucket.BucketId})
+	f.executeRequest(&pb.PutObjectRequest{Key: "k", BucketId: bucket.BucketId})
 	f.enableVersioning()
 	require.Greater(t, f.putObject("k", "C"), oldVersionID)
 }
 
 func (f *fixture) listBucketPages(request *pb.ListBucketsRequest) (pages [][]string) {
 	for {
-		page := f.execute(request).GetListBuckets()
+		page := f.executeRequest(request).GetListBuckets()
 		var names []string
 		for _, bucket := range page.Buckets {
 			names = append(names, bucket.Name)
@@ -128,10 +128,10 @@ func TestListBucketsSortsFiltersAndPaginates(t *testing.T) {
 	var expected []string
 	for i := range 25 {
 		expected = append(expected, fmt.Sprintf("logs-%02d", i))
-		f.execute(&pb.CreateBucketRequest{Bucket: expected[i]})
+		f.executeRequest(&pb.CreateBucketRequest{Bucket: expected[i]})
 	}
-	f.execute(&pb.CreateBucketRequest{Account: "other", Bucket: "logs-other"})
-	f.execute(&pb.DeleteBucketRequest{Bucket: "logs-24"})
+	f.executeRequest(&pb.CreateBucketRequest{Account: "other", Bucket: "logs-other"})
+	f.executeRequest(&pb.DeleteBucketRequest{Bucket: "logs-24"})
 	actual := f.listBucketPages(&pb.ListBucketsRequest{Prefix: "logs-", MaxBuckets: 8})
 	require.Equal(t, [][]string{expected[:8], expected[8:16], expected[16:24]}, actual)
 }
@@ -139,6 +139,6 @@ func TestListBucketsSortsFiltersAndPaginates(t *testing.T) {
 func TestListBucketsCoversOnlyTheOwnedSpan(t *testing.T) {
 	f := newFixture(t)
 	f.scope.Span = routing.Span{Last: testHasher.Key(testAccount, testBucket).Previous()}
-	actual := f.execute(&pb.ListBucketsRequest{Span: routing.FullSpan.Proto()}).GetListBuckets()
+	actual := f.executeRequest(&pb.ListBucketsRequest{Span: routing.FullSpan.Proto()}).GetListBuckets()
 	requireEqualMessages(t, &pb.ListBucketsResponse{Span: f.scope.Span.Proto()}, actual)
 }

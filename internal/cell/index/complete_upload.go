@@ -75,12 +75,12 @@ func assembleParts(stored partSet, listed []*cellindexv1.CompletedPart) (assembl
 	var tooSmall error
 	digests := md5.New()
 	remaining := listed
-	err := stored.scan(1, func(part *partRecord) error {
+	err := stored.scanParts(1, func(part *partRecord) error {
 		if len(remaining) == 0 || part.number < remaining[0].PartNumber {
 			result.unlisted = append(result.unlisted, partRecord{number: part.number, size: part.size, location: bytes.Clone(part.location)})
 			return nil
 		}
-		if part.number != remaining[0].PartNumber || !part.etag.matches(remaining[0].Etag) {
+		if part.number != remaining[0].PartNumber || !part.etag.matchesString(remaining[0].Etag) {
 			return kv.ErrStopScan
 		}
 		if remaining = remaining[1:]; len(remaining) > 0 && part.size < minPartSize && tooSmall == nil {

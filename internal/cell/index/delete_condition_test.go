@@ -12,17 +12,17 @@ import (
 
 func TestEachDeleteConditionProtectsANewerUpload(t *testing.T) {
 	f := newFixture(t)
-	f.execute(&pb.PutObjectRequest{Key: "k", Etag: "same"})
-	expired := f.execute(&pb.ListObjectsRequest{}).GetListObjects().Objects[0]
+	f.executeRequest(&pb.PutObjectRequest{Key: "k", Etag: "same"})
+	expired := f.executeRequest(&pb.ListObjectsRequest{}).GetListObjects().Objects[0]
 	f.scope.WallTime = f.scope.WallTime.Add(time.Millisecond)
-	newer := f.execute(&pb.PutObjectRequest{Key: "k", Etag: "same", Size: 1}).GetPutObject()
+	newer := f.executeRequest(&pb.PutObjectRequest{Key: "k", Etag: "same", Size: 1}).GetPutObject()
 
 	batch := &pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{
 		{Key: "k", IfMatchSize: &expired.Size},
 		{Key: "k", IfMatchLastModifiedMs: &expired.LastModifiedMs},
 		{Key: "k", IfMatchWriteId: &expired.WriteId, IfMatch: "same"},
 	}}
-	for _, result := range f.execute(batch).GetDeleteObjects().Results {
+	for _, result := range f.executeRequest(batch).GetDeleteObjects().Results {
 		require.ErrorIs(t, result.Error, pb.Error_PRECONDITION_FAILED)
 	}
 	matching := &pb.DeleteObjectRequest{
@@ -31,7 +31,7 @@ func TestEachDeleteConditionProtectsANewerUpload(t *testing.T) {
 		IfMatchLastModifiedMs: &newer.LastModifiedMs,
 		IfMatchWriteId:        &newer.WriteId,
 	}
-	f.execute(matching)
+	f.executeRequest(matching)
 	f.requireRejection(pb.Error_NO_SUCH_KEY, matching)
 }
 
@@ -40,7 +40,7 @@ func TestWriteIDsOfAKeyIncreaseWhateverTheClockDoes(t *testing.T) {
 		f, previousID := newFixture(t), int64(0)
 		t.Repeat(map[string]func(*rapid.T){
 			"put": func(t *rapid.T) {
-				actualID := f.execute(newPut("k", "")).GetPutObject().WriteId
+				actualID := f.executeRequest(newPut("k", "")).GetPutObject().WriteId
 				require.Greater(t, actualID, previousID)
 				require.Equal(t, actualID, f.getObject("k", "").WriteId)
 				previousID = actualID

@@ -173,7 +173,7 @@ func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer) error {
 		return err
 	}
 	states := locationStates{}
-	state := states.track(offered.location)
+	state := states.trackLocation(offered.location)
 	state.addRelease(keylessRecord)
 	if err := bucket.findReleases(offered.key, states); err != nil || !bucket.delivered.contains(state.lastRelease) {
 		return err

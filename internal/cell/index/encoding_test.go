@@ -76,10 +76,10 @@ func newReencoder[T any](decode func([]byte) (T, error), encode func(*T, []byte)
 func FuzzDecoders(f *testing.F) {
 	seed := newFixture(f)
 	parts := map[int32]string{1: "A"}
-	seed.execute(&pb.PutObjectRequest{Key: "k", Location: []byte("B"), UserMetadata: map[string]string{"x": "1"}, Tags: buildTags(1)})
+	seed.executeRequest(&pb.PutObjectRequest{Key: "k", Location: []byte("B"), UserMetadata: map[string]string{"x": "1"}, Tags: buildTags(1)})
 	seed.requireRejection(pb.Error_NO_SUCH_UPLOAD, newPart("unknown", 1, "C"))
 	seed.enableVersioning()
-	seed.execute(newCompletion(seed.uploadParts(parts), parts))
+	seed.executeRequest(newCompletion(seed.uploadParts(parts), parts))
 	seed.createUpload("k")
 	seed.evaluator.Flush(seed.store)
 	for _, space := range Keyspaces() {
@@ -140,7 +140,7 @@ func FuzzIdentifiers(f *testing.F) {
 		}
 		etag := parseETag(input)
 		require.Equal(t, input, etag.String())
-		require.True(t, etag.matches(input))
+		require.True(t, etag.matchesString(input))
 	})
 }
 
@@ -165,7 +165,7 @@ func FuzzRequest(f *testing.F) {
 			require.Equal(t, pb.Error_REJECTED, pb.AsError(err).Outcome, err)
 			require.True(t, utf8.ValidString(err.Error()))
 		}
-		for _, message := range []*pb.Response{response, h.execute(&pb.ListObjectVersionsRequest{})} {
+		for _, message := range []*pb.Response{response, h.executeRequest(&pb.ListObjectVersionsRequest{})} {
 			_, err = proto.Marshal(message)
 			require.NoError(t, err)
 		}

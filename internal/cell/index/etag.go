@@ -65,8 +65,8 @@ func parseETag(etag string) storedETag {
 	return stored
 }
 
-// matches compares e with etag, ignoring the quotes of both.
-func (e *storedETag) matches(etag string) bool {
+// matchesString compares e with etag, ignoring the quotes of both.
+func (e *storedETag) matchesString(etag string) bool {
 	other := parseETag(etag)
 	if e.format == etagVerbatim || other.format == etagVerbatim {
 		return e.format == other.format && trimQuotes(e.verbatim) == trimQuotes(etag)

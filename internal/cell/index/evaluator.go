@@ -47,7 +47,7 @@ func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *c
 	scope.Offers.addOffer(scope.Key, offered.location, scope.Revision)
 	bucket.setScope(scope)
 	previousGarbageSize := len(bucket.pendingGarbage)
-	response, err := bucket.evaluate(request)
+	response, err := bucket.evaluateRequest(request)
 	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
 		bucket.discardOffer(offered, request.BucketID())
 	}
@@ -140,7 +140,7 @@ func (b *bucketWriter) allocateSequence() sequence {
 	return b.lastSequence
 }
 
-func (b *bucketWriter) evaluate(request *cellindexv1.Request) (*cellindexv1.Response, error) {
+func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if err := b.checkBucket(request); err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (e *BucketExport) describeVersion(key string, source *version) (*cellindexv
 	if err != nil || source.partCount == 0 {
 		return exported, err
 	}
-	return exported, e.bucket.openParts(source.upload).scan(1, func(part *partRecord) error {
+	return exported, e.bucket.openParts(source.upload).scanParts(1, func(part *partRecord) error {
 		exported.Parts = append(exported.Parts, part.describe())
 		return nil
 	})

@@ -54,7 +54,7 @@ func newEmptyFixture(t require.TestingT) *fixture {
 // newFixture returns a fixture in which testBucket exists.
 func newFixture(t require.TestingT) *fixture {
 	f := newEmptyFixture(t)
-	f.bucketID = f.execute(&pb.CreateBucketRequest{}).GetCreateBucket().BucketId
+	f.bucketID = f.executeRequest(&pb.CreateBucketRequest{}).GetCreateBucket().BucketId
 	return f
 }
 
@@ -103,19 +103,19 @@ func (f *fixture) read(view kv.Reader, scope Scope, request *pb.Request) (*pb.Re
 	return f.evaluator.DeliverGarbage(f.store, scope, page)
 }
 
-func (f *fixture) try(body pb.RequestBody) (*pb.Response, error) {
+func (f *fixture) tryRequest(body pb.RequestBody) (*pb.Response, error) {
 	request := addressRequest(body)
 	return f.tryInScope(f.buildScope(request), request)
 }
 
-func (f *fixture) execute(body pb.RequestBody) *pb.Response {
-	response, err := f.try(body)
+func (f *fixture) executeRequest(body pb.RequestBody) *pb.Response {
+	response, err := f.tryRequest(body)
 	require.NoError(f.t, err)
 	return response
 }
 
 func (f *fixture) getRejection(body pb.RequestBody) *pb.Error {
-	_, err := f.try(body)
+	_, err := f.tryRequest(body)
 	require.Equal(f.t, pb.Error_REJECTED, pb.AsError(err).GetOutcome(), "%v: %v", body, err)
 	return pb.AsError(err)
 }
@@ -132,7 +132,7 @@ func newPut(key, location string) *pb.PutObjectRequest {
 }
 
 func (f *fixture) putObject(key, location string) (versionID string) {
-	return f.execute(newPut(key, location)).GetPutObject().VersionId
+	return f.executeRequest(newPut(key, location)).GetPutObject().VersionId
 }
 
 func (f *fixture) putKeys(keys ...string) {
@@ -142,24 +142,24 @@ func (f *fixture) putKeys(keys ...string) {
 }
 
 func (f *fixture) getObject(key, versionID string) *pb.Object {
-	return f.execute(&pb.GetObjectRequest{Key: key, VersionId: versionID}).GetGetObject().Object
+	return f.executeRequest(&pb.GetObjectRequest{Key: key, VersionId: versionID}).GetGetObject().Object
 }
 
 func (f *fixture) deleteObject(key, versionID string) *pb.DeleteObjectResponse {
-	return f.execute(&pb.DeleteObjectRequest{Key: key, VersionId: versionID}).GetDeleteObject()
+	return f.executeRequest(&pb.DeleteObjectRequest{Key: key, VersionId: versionID}).GetDeleteObject()
 }
 
-func (f *fixture) enableVersioning()  { f.execute(&pb.PutBucketVersioningRequest{Enabled: true}) }
-func (f *fixture) suspendVersioning() { f.execute(&pb.PutBucketVersioningRequest{}) }
+func (f *fixture) enableVersioning()  { f.executeRequest(&pb.PutBucketVersioningRequest{Enabled: true}) }
+func (f *fixture) suspendVersioning() { f.executeRequest(&pb.PutBucketVersioningRequest{}) }
 
 func (f *fixture) getUsage() *pb.GetBucketUsageResponse {
-	return f.execute(&pb.GetBucketUsageRequest{}).GetGetBucketUsage()
+	return f.executeRequest(&pb.GetBucketUsageRequest{}).GetGetBucketUsage()
 }
 
 // fetchGarbage scans all garbage in pages of pageSize.
 func (f *fixture) fetchGarbage(pageSize int32) (records []*pb.GarbageRecord) {
 	for request := (&pb.FetchGarbageRequest{MaxRecords: pageSize}); ; {
-		page := f.execute(request).GetFetchGarbage()
+		page := f.executeRequest(request).GetFetchGarbage()
 		records = append(records, page.Records...)
 		if request.Cursor = page.NextCursor; request.Cursor == nil {
 			return records
@@ -181,7 +181,7 @@ func (f *fixture) acknowledgeGarbage(records ...*pb.GarbageRecord) {
 		for _, record := range chunk {
 			request.RecordIds = append(request.RecordIds, record.RecordId)
 		}
-		require.EqualValues(f.t, len(chunk), f.execute(request).GetAcknowledgeGarbage().ProcessedCount)
+		require.EqualValues(f.t, len(chunk), f.executeRequest(request).GetAcknowledgeGarbage().ProcessedCount)
 	}
 }
 
@@ -217,7 +217,7 @@ func formatEntries(objects []*pb.ObjectSummary, commonPrefixes []string) string 
 func (f *fixture) listPages(request *pb.ListObjectsRequest) string {
 	var pages []string
 	for {
-		page := f.execute(request).GetListObjects()
+		page := f.executeRequest(request).GetListObjects()
 		pages = append(pages, formatEntries(page.Objects, page.CommonPrefixes))
 		require.Equal(f.t, page.IsTruncated, page.NextContinuationToken != "")
 		if request.ContinuationToken = page.NextContinuationToken; !page.IsTruncated {

@@ -32,7 +32,7 @@ type garbageItem struct {
 	// ordinal identifies the item in its chunk, also after others are removed.
 	ordinal    byte
 	generation uint64
-	records    tally
+	records    totals
 	upload     sequence
 	location   []byte
 	// key is the object key that held the reference. It is empty in format version 1.
@@ -138,7 +138,7 @@ func (b *bucketWriter) discardOffer(rejected offer, requestedID string) {
 	if len(rejected.location) == 0 {
 		return
 	}
-	item := garbageItem{generation: b.generation, records: tally{1, rejected.size}, location: rejected.location}
+	item := garbageItem{generation: b.generation, records: totals{1, rejected.size}, location: rejected.location}
 	if id, err := parseBucketID(requestedID); err == nil && id.routingKey == b.routingKey {
 		item.generation = id.generation
 	}
@@ -151,16 +151,16 @@ func (b *bucketWriter) discardVersion(key string, removed *version) {
 		return
 	}
 	b.writer.Delete(encodePartKey(b.routingKey, removed.upload, manifestPartNumber))
-	b.discardParts(key, removed.upload, tally{removed.partCount, removed.size})
+	b.discardParts(key, removed.upload, totals{removed.partCount, removed.size})
 }
 
 func (b *bucketWriter) discardLocation(key string, location []byte, size int64) {
 	if len(location) > 0 {
-		b.addGarbage(key, garbageItem{generation: b.generation, records: tally{1, size}, location: location})
+		b.addGarbage(key, garbageItem{generation: b.generation, records: totals{1, size}, location: location})
 	}
 }
 
-func (b *bucketWriter) discardParts(key string, upload sequence, parts tally) {
+func (b *bucketWriter) discardParts(key string, upload sequence, parts totals) {
 	if parts.count > 0 {
 		b.addGarbage(key, garbageItem{generation: b.generation, records: parts, upload: upload})
 	}

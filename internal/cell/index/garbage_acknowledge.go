@@ -145,12 +145,12 @@ func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *
 	removed, location := item.records, item.location
 	if item.upload != 0 {
 		parts := b.openParts(item.upload)
-		part, found, err := parts.find(id.partNumber)
+		part, found, err := parts.findPart(id.partNumber)
 		if err != nil || !found {
 			return err
 		}
 		b.writer.Delete(parts.encodeKey(id.partNumber))
-		removed, location = tally{1, part.size}, part.location
+		removed, location = totals{1, part.size}, part.location
 	}
 	item.records.subtract(removed)
 	if item.records.count == 0 && item.hasKey() {

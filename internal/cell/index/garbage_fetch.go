@@ -130,7 +130,7 @@ func (f *garbageFetch) markObsoleteRecords(scope Scope, isOverdue func() bool) e
 func (b *bucketReader) markObsoleteRecords(key string, records []*dueRecord) error {
 	states := locationStates{}
 	for _, record := range records {
-		states.track(record.message.Location)
+		states.trackLocation(record.message.Location)
 	}
 	err := cmp.Or(b.findReferences(key, states), b.findReleases(key, states))
 	for _, record := range records {
@@ -217,7 +217,7 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 		if item.ordinal == first.ordinal {
 			firstPart = max(firstPart, first.partNumber)
 		}
-		err := partSet{f.view, first.routingKey, item.upload}.scan(firstPart, func(part *partRecord) error {
+		err := partSet{f.view, first.routingKey, item.upload}.scanParts(firstPart, func(part *partRecord) error {
 			addRecord(part.number, part.location, part.size)
 			if f.hasEnded() {
 				return kv.ErrStopScan

@@ -44,7 +44,7 @@ func TestRecordIsWithheldDuringTheGracePeriod(t *testing.T) {
 
 func TestOnlyAcknowledgementRemovesARecord(t *testing.T) {
 	h := buildHistory(t, "put:A put:B put:C delete")
-	h.execute(&pb.DeleteBucketRequest{})
+	h.executeRequest(&pb.DeleteBucketRequest{})
 	records := h.fetchGarbage(1)
 	h.moveToNewStore()
 	require.Equal(t, []string{"A", "B", "C"}, h.listGarbageLocations())
@@ -52,7 +52,7 @@ func TestOnlyAcknowledgementRemovesARecord(t *testing.T) {
 	require.Equal(t, []string{"A", "C"}, h.listGarbageLocations())
 	h.acknowledgeGarbage(records...)
 
-	h.execute(&pb.CreateBucketRequest{})
+	h.executeRequest(&pb.CreateBucketRequest{})
 	h.applySteps("put:D delete")
 	require.EqualValues(t, 1, h.getUsage().GarbageRecordCount)
 	h.acknowledgeGarbage(records...)
@@ -84,13 +84,13 @@ func TestGarbageCallsStayInsideTheOwnedSpan(t *testing.T) {
 	records := f.fetchGarbage(0)
 	f.scope.Span = routing.Span{Last: routing.Key(records[1].RecordId)}
 
-	page := f.execute(&pb.FetchGarbageRequest{}).GetFetchGarbage()
+	page := f.executeRequest(&pb.FetchGarbageRequest{}).GetFetchGarbage()
 	require.Len(t, page.Records, 2)
 	require.Equal(t, f.scope.Span.Last.Next(), routing.Key(page.NextCursor))
-	require.Empty(t, f.execute(&pb.FetchGarbageRequest{Span: f.scope.Span.Proto()}).GetFetchGarbage().NextCursor)
+	require.Empty(t, f.executeRequest(&pb.FetchGarbageRequest{Span: f.scope.Span.Proto()}).GetFetchGarbage().NextCursor)
 
 	acknowledgement := &pb.AcknowledgeGarbageRequest{RecordIds: [][]byte{records[0].RecordId, records[2].RecordId, records[1].RecordId}}
-	require.EqualValues(t, 1, f.execute(acknowledgement).GetAcknowledgeGarbage().ProcessedCount)
+	require.EqualValues(t, 1, f.executeRequest(acknowledgement).GetAcknowledgeGarbage().ProcessedCount)
 	f.scope.Span = routing.FullSpan
 	require.Len(t, f.fetchGarbage(0), 2)
 }
@@ -99,10 +99,10 @@ func TestFetchBoundsItsWorkWhenNoRecordIsDue(t *testing.T) {
 	f := newEmptyFixture(t)
 	f.scope.GarbageGracePeriod = time.Hour
 	f.discardInBuckets(maxSkippedBucketCount + 1)
-	first := f.execute(&pb.FetchGarbageRequest{}).GetFetchGarbage()
+	first := f.executeRequest(&pb.FetchGarbageRequest{}).GetFetchGarbage()
 	require.Empty(t, first.Records)
 	require.NotEmpty(t, first.NextCursor)
-	requireEqualMessages(t, &pb.FetchGarbageResponse{}, f.execute(&pb.FetchGarbageRequest{Cursor: first.NextCursor}).GetFetchGarbage())
+	requireEqualMessages(t, &pb.FetchGarbageResponse{}, f.executeRequest(&pb.FetchGarbageRequest{Cursor: first.NextCursor}).GetFetchGarbage())
 }
 
 func TestSummarizeGarbage(t *testing.T) {
@@ -121,14 +121,14 @@ func TestSummarizeGarbage(t *testing.T) {
 func TestResolveLocation(t *testing.T) {
 	h := buildHistory(t, "put:overwritten put:noncurrent enable")
 	completed := map[int32]string{1: "completed-part"}
-	h.execute(newCompletion(h.uploadParts(completed), completed))
+	h.executeRequest(newCompletion(h.uploadParts(completed), completed))
 	h.applySteps("delete put:current")
 	h.uploadParts(map[int32]string{1: "open-part"})
-	h.execute(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: h.uploadParts(map[int32]string{1: "aborted-part"})})
+	h.executeRequest(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: h.uploadParts(map[int32]string{1: "aborted-part"})})
 	deadline := int64(h.scope.Time)
 	resolve := func(location string) string {
 		request := &pb.ResolveLocationRequest{BucketId: h.bucketID, Key: "k", Location: []byte(location), WriteDeadline: deadline}
-		return h.execute(request).GetResolveLocation().State.String()
+		return h.executeRequest(request).GetResolveLocation().State.String()
 	}
 
 	require.Equal(t, "PENDING", resolve("never-offered"))
@@ -143,9 +143,9 @@ func TestResolveLocation(t *testing.T) {
 
 func TestResolveLocationRequiresARecordOfTheBucketID(t *testing.T) {
 	f := newFixture(t)
-	f.execute(&pb.DeleteBucketRequest{})
+	f.executeRequest(&pb.DeleteBucketRequest{})
 	request := &pb.ResolveLocationRequest{BucketId: f.bucketID, Key: "k", Location: []byte("A"), WriteDeadline: 1}
-	require.Equal(t, pb.ResolveLocationResponse_UNREFERENCED, f.execute(request).GetResolveLocation().State)
+	require.Equal(t, pb.ResolveLocationResponse_UNREFERENCED, f.executeRequest(request).GetResolveLocation().State)
 	newEmptyFixture(t).requireRejection(pb.Error_NO_SUCH_BUCKET, request)
 	request.BucketId += "0"
 	f.requireRejection(pb.Error_NO_SUCH_BUCKET, request)
@@ -180,7 +180,7 @@ func TestAcknowledgementInAnyOrderRewritesEachChunkOnce(t *testing.T) {
 	ids := f.createFullChunks(3)
 	store := &sizeCountingStore{Transaction: f.store}
 	f.store = store
-	actual := f.execute(&pb.AcknowledgeGarbageRequest{RecordIds: ids[1:]}).GetAcknowledgeGarbage()
+	actual := f.executeRequest(&pb.AcknowledgeGarbageRequest{RecordIds: ids[1:]}).GetAcknowledgeGarbage()
 	require.EqualValues(t, len(ids)-1, actual.ProcessedCount)
 	require.Less(t, store.writtenSize, 2*maxLocationSize)
 	require.Len(t, f.fetchGarbage(0), 1)
@@ -192,7 +192,7 @@ func TestAcknowledgementLeavesIDsBeyondItsSizeLimitToTheNextCall(t *testing.T) {
 	ids := f.createFullChunks(chunkCount)[:2*chunkCount]
 	callCount := 0
 	for ; len(ids) > 0; callCount++ {
-		ids = ids[f.execute(&pb.AcknowledgeGarbageRequest{RecordIds: ids}).GetAcknowledgeGarbage().ProcessedCount:]
+		ids = ids[f.executeRequest(&pb.AcknowledgeGarbageRequest{RecordIds: ids}).GetAcknowledgeGarbage().ProcessedCount:]
 	}
 	require.Equal(t, 2, callCount)
 	require.Len(t, f.fetchGarbage(0), chunkCount*(maxChunkItemCount-2))

@@ -24,7 +24,7 @@ func (r *Reader) getObject(view kv.Reader, routingKey routing.Key, request *cell
 	}
 	reply := new(getObjectReply)
 	reply.envelope.Body, reply.body.GetObject, reply.response.Object = &reply.body, &reply.response, &reply.object
-	if err := target.describe(request.Key, &reply.object); err != nil {
+	if err := target.describeObject(request.Key, &reply.object); err != nil {
 		return nil, err
 	}
 	if request.PartNumber != 0 || request.Range != nil {
@@ -74,8 +74,8 @@ func (e *entry) checkReadConditions(request *cellindexv1.GetObjectRequest) error
 	return e.checkIfNoneMatch(request.Key, request.IfNoneMatch, cellindexv1.Error_NOT_MODIFIED)
 }
 
-// describe fills object from v.
-func (v *version) describe(key string, object *cellindexv1.Object) error {
+// describeObject fills object from v.
+func (v *version) describeObject(key string, object *cellindexv1.Object) error {
 	decoded, err := decodeAttributes(v.attributes)
 	object.Key = key
 	object.VersionId = v.formatID()

@@ -117,9 +117,9 @@ func (u *usage) countEntry(target *entry, sign int64) {
 	case target.isDeleteMarker:
 		u.deleteMarkerCount += sign
 	case target.isLatest:
-		u.current.add(tally{sign, sign * target.size})
+		u.current.add(totals{sign, sign * target.size})
 	default:
-		u.noncurrent.add(tally{sign, sign * target.size})
+		u.noncurrent.add(totals{sign, sign * target.size})
 	}
 }
 

@@ -56,7 +56,7 @@ func (h *history) nameVersion(prefix, id string) {
 func (h *history) format() string {
 	var entries []string
 	expectedListing := ""
-	for i, listed := range h.execute(&pb.ListObjectVersionsRequest{}).GetListObjectVersions().Versions {
+	for i, listed := range h.executeRequest(&pb.ListObjectVersionsRequest{}).GetListObjectVersions().Versions {
 		require.Equal(h.t, i == 0, listed.IsLatest)
 		name := cmp.Or(h.names[listed.VersionId], listed.VersionId)
 		if !listed.DeleteMarker {

@@ -48,7 +48,7 @@ func (b *bucketReader) readImport() (importRecord, error) {
 		isComplete:     d.readByte() != 0,
 		hidesBucket:    d.readByte() != 0,
 		versioning:     cellindexv1.Bucket_Versioning(d.readByte()),
-		usage:          usage{current: d.readTally(), noncurrent: d.readTally(), deleteMarkerCount: d.readInteger()},
+		usage:          usage{current: d.readTotals(), noncurrent: d.readTotals(), deleteMarkerCount: d.readInteger()},
 		baseSequence:   d.readSequence(),
 		lastSequence:   d.readSequence(),
 		cursorKey:      d.readString(),

@@ -152,7 +152,7 @@ func TestImportedVersionsBehaveLikeWrittenOnes(t *testing.T) {
 		}
 		expectedLocations = slices.DeleteFunc(expectedLocations, func(location string) bool { return location == "" })
 		require.ElementsMatch(t, expectedLocations, f.listGarbageLocations())
-		f.execute(&pb.DeleteBucketRequest{})
+		f.executeRequest(&pb.DeleteBucketRequest{})
 	})
 }
 
@@ -164,7 +164,7 @@ func (f *fixture) requireListedAfter(marker *pb.ObjectVersion, expected []*pb.Ob
 		MaxKeys:         new(int32(1)),
 	}
 	for _, next := range expected {
-		page := f.execute(request).GetListObjectVersions()
+		page := f.executeRequest(request).GetListObjectVersions()
 		require.Equal(f.t, next.Key+"/"+next.VersionId, page.Versions[0].Key+"/"+page.Versions[0].VersionId)
 		request.KeyMarker, request.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
 		if !next.DeleteMarker {
@@ -223,7 +223,7 @@ func TestIncompleteImportExcludesOtherCreations(t *testing.T) {
 
 func TestBatchIsRejectedIfItsBucketIsCreatedMeanwhile(t *testing.T) {
 	f := newEmptyFixture(t)
-	createBucket := func() { f.execute(&pb.CreateBucketRequest{}) }
+	createBucket := func() { f.executeRequest(&pb.CreateBucketRequest{}) }
 	require.ErrorContains(t, f.importSegment(newLastSegment(0, &pb.ObjectVersion{Key: "a"}), createBucket), "changed")
 	require.Empty(t, f.exportVersions())
 }
@@ -235,7 +235,7 @@ func TestCancelRestoresAnEmptyBucketAndKeepsItsGarbage(t *testing.T) {
 	require.NoError(t, f.importSegment(newSegment(0, newMultipartVersion("b", "v1"))))
 	require.True(t, f.cancelImport())
 
-	require.Equal(t, f.bucketID, f.execute(&pb.GetBucketRequest{}).GetGetBucket().Bucket.BucketId)
+	require.Equal(t, f.bucketID, f.executeRequest(&pb.GetBucketRequest{}).GetGetBucket().Bucket.BucketId)
 	require.Equal(t, []string{"av1-2", "av1-9"}, f.listGarbageLocations())
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
 	require.Equal(t, 1, f.moveToNewStore(), "only the bucket record remains")

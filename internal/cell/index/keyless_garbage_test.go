@@ -32,7 +32,7 @@ func TestKeylessSearchFindsEachKindOfReference(t *testing.T) {
 		f.putObject("z", "current")
 	}
 	part := newPart(f.createUpload("k"), 1, "part")
-	f.execute(part)
+	f.executeRequest(part)
 	require.Equal(t, []string{"unreferenced"}, f.listGarbageLocations())
 	require.EqualValues(t, 1, f.getUsage().GarbageRecordCount)
 }
@@ -44,7 +44,7 @@ func TestKeylessSearchSeesWritesBetweenItsCalls(t *testing.T) {
 		f.putObject("y", "promoted")
 		promotingID, releasedID := f.putObject("y", ""), f.putObject("z", "released")
 		for range callCount {
-			require.Empty(t, f.execute(&pb.FetchGarbageRequest{}).GetFetchGarbage().Records)
+			require.Empty(t, f.executeRequest(&pb.FetchGarbageRequest{}).GetFetchGarbage().Records)
 		}
 		f.putObject("a", "offered")
 		f.deleteObject("y", promotingID)
@@ -58,7 +58,7 @@ func TestKeylessSearchScansABucketOnceForManyPages(t *testing.T) {
 	request := &pb.FetchGarbageRequest{MaxRecords: 1}
 	var pageSizes []int
 	for len(pageSizes) == 0 || request.Cursor != nil {
-		page := f.execute(request).GetFetchGarbage()
+		page := f.executeRequest(request).GetFetchGarbage()
 		pageSizes, request.Cursor = append(pageSizes, len(page.Records)), page.NextCursor
 	}
 	require.Equal(t, []int{0, 0, 1, 1, 1}, pageSizes)

@@ -26,13 +26,13 @@ func newCachedFixture(t require.TestingT, bucketCount int) cachedFixture {
 	f := cachedFixture{newEmptyFixture(t)}
 	f.scope.BucketCache = &BucketCache{}
 	for i := range bucketCount {
-		f.mutate(&pb.CreateBucketRequest{Bucket: formatBucketName(i)})
+		f.executeMutation(&pb.CreateBucketRequest{Bucket: formatBucketName(i)})
 	}
 	return f
 }
 
-// mutate evaluates body in a batch of its own, and accepts a rejection.
-func (f cachedFixture) mutate(body pb.RequestBody) {
+// executeMutation evaluates body in a batch of its own, and accepts a rejection.
+func (f cachedFixture) executeMutation(body pb.RequestBody) {
 	request := addressRequest(body)
 	f.scope.Revision++
 	scope := f.buildScope(request)
@@ -90,7 +90,7 @@ func TestBucketCacheAnswersAsAScanOfTheSameView(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"mutate": func(t *rapid.T) {
 				account, name := accounts.Draw(t, "account"), names.Draw(t, "name")
-				f.mutate(rapid.SampledFrom([]pb.RequestBody{
+				f.executeMutation(rapid.SampledFrom([]pb.RequestBody{
 					&pb.CreateBucketRequest{Account: account, Bucket: name},
 					&pb.DeleteBucketRequest{Account: account, Bucket: name},
 					&pb.PutBucketVersioningRequest{Account: account, Bucket: name, Enabled: true},
@@ -112,9 +112,9 @@ func TestBucketCacheReadsOnlyChangedRecords(t *testing.T) {
 	f := newCachedFixture(t, minCachedScanCost)
 	request := &pb.ListBucketsRequest{Account: testAccount}
 	f.takeSnapshot().requireSameAsScan(t, request)
-	f.mutate(&pb.DeleteBucketRequest{Bucket: formatBucketName(0)})
-	f.mutate(&pb.CreateBucketRequest{Bucket: formatBucketName(0)})
-	f.mutate(&pb.PutObjectRequest{Bucket: formatBucketName(1), Key: "k"})
+	f.executeMutation(&pb.DeleteBucketRequest{Bucket: formatBucketName(0)})
+	f.executeMutation(&pb.CreateBucketRequest{Bucket: formatBucketName(0)})
+	f.executeMutation(&pb.PutObjectRequest{Bucket: formatBucketName(1), Key: "k"})
 
 	snapshot := f.takeSnapshot()
 	snapshot.requireSameAsScan(t, request)
@@ -138,7 +138,7 @@ func TestBucketCacheScansWhenChangesAreUnknown(t *testing.T) {
 			request := &pb.ListBucketsRequest{Account: testAccount}
 			before := f.takeSnapshot()
 			before.requireSameAsScan(t, request)
-			f.mutate(&pb.CreateBucketRequest{})
+			f.executeMutation(&pb.CreateBucketRequest{})
 			discardChanges(f)
 			after := f.takeSnapshot()
 			for _, snapshot := range []*bucketSnapshot{after, before, after} {

@@ -47,7 +47,7 @@ func TestListObjects(t *testing.T) {
 func TestNextMarkerIsTheLastEntry(t *testing.T) {
 	f := newListingFixture(t)
 	for maxKeys, expected := range map[int32]string{3: "a/", 4: "a0", 7: ""} {
-		require.Equal(t, expected, f.execute(&pb.ListObjectsRequest{Delimiter: "/", MaxKeys: &maxKeys}).GetListObjects().NextMarker)
+		require.Equal(t, expected, f.executeRequest(&pb.ListObjectsRequest{Delimiter: "/", MaxKeys: &maxKeys}).GetListObjects().NextMarker)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestPageSizeDefaultsToAndIsClampedAtTheMaximum(t *testing.T) {
 		f.putKeys(fmt.Sprintf("%04d%s", i, strings.Repeat("x", i)))
 	}
 	for _, maxKeys := range []*int32{nil, new(int32(5000))} {
-		page := f.execute(&pb.ListObjectsRequest{MaxKeys: maxKeys}).GetListObjects()
+		page := f.executeRequest(&pb.ListObjectsRequest{MaxKeys: maxKeys}).GetListObjects()
 		require.True(t, page.IsTruncated)
 		require.Len(t, page.Objects, 1000)
 		for i, actual := range page.Objects {
@@ -69,7 +69,7 @@ func TestPageSizeDefaultsToAndIsClampedAtTheMaximum(t *testing.T) {
 func TestContinuationTokenIsOnlyAPosition(t *testing.T) {
 	f := newFixture(t)
 	f.putKeys("m", "n")
-	token := f.execute(&pb.ListObjectsRequest{MaxKeys: new(int32(1))}).GetListObjects().NextContinuationToken
+	token := f.executeRequest(&pb.ListObjectsRequest{MaxKeys: new(int32(1))}).GetListObjects().NextContinuationToken
 	f.deleteObject("m", "")
 	f.putKeys("c", "x")
 	f.moveToNewStore()
@@ -83,13 +83,13 @@ func TestCommonPrefixRequiresACurrentObject(t *testing.T) {
 	f.deleteObject("t/1", "")
 	f.createUpload("u/1")
 	require.Empty(t, f.listPages(&pb.ListObjectsRequest{Delimiter: "/"}))
-	require.Equal(t, []string{"t/"}, f.execute(&pb.ListObjectVersionsRequest{Delimiter: "/"}).GetListObjectVersions().CommonPrefixes)
+	require.Equal(t, []string{"t/"}, f.executeRequest(&pb.ListObjectVersionsRequest{Delimiter: "/"}).GetListObjectVersions().CommonPrefixes)
 }
 
 // listVersionPage marks latest entries with "*" and appends the next markers after "->".
 func (h *history) listVersionPage(request *pb.ListObjectVersionsRequest) string {
 	request.VersionIdMarker = cmp.Or(h.ids[request.VersionIdMarker], request.VersionIdMarker)
-	page := h.execute(request).GetListObjectVersions()
+	page := h.executeRequest(request).GetListObjectVersions()
 	for _, listed := range page.Versions {
 		listed.Key += ":" + cmp.Or(h.names[listed.VersionId], listed.VersionId)
 		if listed.IsLatest {

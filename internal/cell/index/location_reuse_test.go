@@ -155,7 +155,7 @@ func TestGarbageOfFormatVersion1IsResolvedAndDelivered(t *testing.T) {
 	h.scope.UsesFormatVersion1 = false
 	h.applySteps("delete")
 	for _, location := range []string{"A", "B"} {
-		actual := h.execute(h.newResolution(location)).GetResolveLocation()
+		actual := h.executeRequest(h.newResolution(location)).GetResolveLocation()
 		require.Equal(t, pb.ResolveLocationResponse_GARBAGE, actual.State)
 	}
 	require.Equal(t, []string{"A", "B"}, h.listGarbageLocations())

@@ -29,7 +29,7 @@ func (s *locationState) addRelease(record recordPosition) {
 // locationStates holds the locations that a search looks for.
 type locationStates map[string]*locationState
 
-func (s locationStates) track(location []byte) *locationState {
+func (s locationStates) trackLocation(location []byte) *locationState {
 	state := new(locationState)
 	s[string(location)] = state
 	return state
@@ -58,7 +58,7 @@ func (b *bucketReader) visitLocations(location []byte, upload sequence, visit lo
 		visit(location, 0)
 		return nil
 	}
-	return b.openParts(upload).scan(1, func(part *partRecord) error {
+	return b.openParts(upload).scanParts(1, func(part *partRecord) error {
 		visit(part.location, part.number)
 		return nil
 	})

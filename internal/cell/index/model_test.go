@@ -125,9 +125,9 @@ type modelPage struct {
 	last [2]string
 }
 
-// paginate is the reference procedure for every listing. sorted is in listing
+// selectPage is the reference procedure for every listing. sorted is in listing
 // order. followsMarker selects among the entries whose key is the marker.
-func paginate(sorted []*modelEntry, query listing, followsMarker func(*modelEntry) bool) (result modelPage) {
+func selectPage(sorted []*modelEntry, query listing, followsMarker func(*modelEntry) bool) (result modelPage) {
 	var positions [][2]string
 	for _, candidate := range sorted {
 		remainder, matches := strings.CutPrefix(candidate.key, query.prefix)

@@ -17,7 +17,7 @@ func TestKeysAreNotNormalizedAndSortByBytes(t *testing.T) {
 	f.putKeys(expected...)
 	f.putKeys(expected...)
 	require.Equal(t, strings.Join(expected, " "), f.listPages(&pb.ListObjectsRequest{}))
-	versions := f.execute(&pb.ListObjectVersionsRequest{}).GetListObjectVersions().Versions
+	versions := f.executeRequest(&pb.ListObjectVersionsRequest{}).GetListObjectVersions().Versions
 	require.Len(t, versions, 2*len(expected))
 	for i, actual := range versions {
 		require.Equal(t, expected[i/2], actual.Key)
@@ -31,7 +31,7 @@ func TestVersionKeepsEveryAttributeAndInheritsNone(t *testing.T) {
 		Expires: "0", Checksum: "crc32:AAAA", StorageClass: "COLD", Owner: "alice",
 	}
 	tags := []*pb.Tag{{Key: "z", Value: "1"}, {Key: "a"}}
-	writeID := f.execute(&pb.PutObjectRequest{
+	writeID := f.executeRequest(&pb.PutObjectRequest{
 		Key: "k", Size: 7, Etag: "e", Location: []byte{0, 1}, ContentType: "application/x-rare",
 		SystemMetadata: system, UserMetadata: map[string]string{"Color": "Red", "empty": ""}, Tags: tags,
 	}).GetPutObject().WriteId
@@ -44,9 +44,9 @@ func TestVersionKeepsEveryAttributeAndInheritsNone(t *testing.T) {
 	requireEqualMessages(t, &pb.ObjectSummary{
 		Key: "k", VersionId: "null", Size: 7, Etag: "e", LastModifiedMs: now, StorageClass: "COLD", Owner: "alice",
 		WriteId: writeID,
-	}, f.execute(&pb.ListObjectsRequest{}).GetListObjects().Objects[0])
+	}, f.executeRequest(&pb.ListObjectsRequest{}).GetListObjects().Objects[0])
 
-	f.execute(&pb.PutObjectRequest{Key: "k"})
+	f.executeRequest(&pb.PutObjectRequest{Key: "k"})
 	expected := &pb.Object{Key: "k", VersionId: "null", LastModifiedMs: now, WriteId: writeID + 1}
 	requireEqualMessages(t, expected, f.getObject("k", ""))
 }
@@ -56,9 +56,9 @@ func TestETagIsReturnedAsWrittenAndComparedWithoutQuotes(t *testing.T) {
 	for _, etag := range []string{computeETag("a"), strings.ToUpper(computeETag("a")), computeETag("a") + "-2", "e"} {
 		spellings := []string{etag, `"` + etag + `"`}
 		for _, written := range spellings {
-			f.execute(&pb.PutObjectRequest{Key: "k", Etag: written})
+			f.executeRequest(&pb.PutObjectRequest{Key: "k", Etag: written})
 			for _, condition := range spellings {
-				require.Equal(t, written, f.execute(&pb.GetObjectRequest{Key: "k", IfMatch: condition}).GetGetObject().Object.Etag)
+				require.Equal(t, written, f.executeRequest(&pb.GetObjectRequest{Key: "k", IfMatch: condition}).GetGetObject().Object.Etag)
 			}
 		}
 	}
@@ -84,12 +84,12 @@ func TestTaggingReplacesTheTagsOfOneVersion(t *testing.T) {
 	}
 	expected := h.getObject("k", h.ids["v1"])
 	expected.Tags = buildTags(1)
-	h.execute(setTags(h.ids["v1"], buildTags(3)))
-	h.execute(setTags(h.ids["v1"], expected.Tags))
+	h.executeRequest(setTags(h.ids["v1"], buildTags(3)))
+	h.executeRequest(setTags(h.ids["v1"], expected.Tags))
 	h.requireRejection(pb.Error_INVALID_TAG, setTags(h.ids["v1"], buildTags(11)))
 	requireEqualMessages(t, expected, h.getObject("k", h.ids["v1"]))
 	require.Equal(t, "v2(B) v1(A)", h.format())
-	requireEqualMessages(t, &pb.GetObjectTaggingResponse{VersionId: h.ids["v2"]}, h.execute(&pb.GetObjectTaggingRequest{Key: "k"}).GetGetObjectTagging())
+	requireEqualMessages(t, &pb.GetObjectTaggingResponse{VersionId: h.ids["v2"]}, h.executeRequest(&pb.GetObjectTaggingRequest{Key: "k"}).GetGetObjectTagging())
 
 	h.applySteps("delete")
 	for _, versionID := range []string{"", h.ids["d1"]} {
@@ -104,7 +104,7 @@ func TestDeleteObjectsReportsEachEntry(t *testing.T) {
 		f.putKeys("x", "z")
 		entries := []*pb.ObjectIdentifier{{Key: "x"}, {Key: "y"}, {Key: "z", IfMatch: "other"}, {Key: "z", VersionId: "malformed"}}
 		var actual []string
-		for _, result := range f.execute(&pb.DeleteObjectsRequest{Objects: entries, Quiet: quiet}).GetDeleteObjects().Results {
+		for _, result := range f.executeRequest(&pb.DeleteObjectsRequest{Objects: entries, Quiet: quiet}).GetDeleteObjects().Results {
 			actual = append(actual, result.Key+":"+result.Error.GetReason().String())
 		}
 		expected := []string{"x:REASON_UNSPECIFIED", "y:REASON_UNSPECIFIED", "z:PRECONDITION_FAILED", "z:INVALID_ARGUMENT"}
@@ -119,12 +119,12 @@ func TestDeleteObjectsReportsEachEntry(t *testing.T) {
 func TestDeleteObjectsAppliesEntriesInOrderAndReportsMarkers(t *testing.T) {
 	f := newFixture(t)
 	f.enableVersioning()
-	added := f.execute(&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "x"}, {Key: "x"}}}).GetDeleteObjects().Results
+	added := f.executeRequest(&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "x"}, {Key: "x"}}}).GetDeleteObjects().Results
 	markerID := added[0].DeleteMarkerVersionId
 	requireEqualMessages(t, &pb.DeleteResult{Key: "x", DeleteMarker: true, DeleteMarkerVersionId: markerID}, added[0])
 	require.Equal(t, added[1].DeleteMarkerVersionId, f.getRejection(&pb.GetObjectRequest{Key: "x"}).VersionId)
 	require.EqualValues(t, 2, f.getUsage().DeleteMarkerCount)
 
-	removed := f.execute(&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "x", VersionId: markerID}}}).GetDeleteObjects().Results
+	removed := f.executeRequest(&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "x", VersionId: markerID}}}).GetDeleteObjects().Results
 	requireEqualMessages(t, &pb.DeleteResult{Key: "x", VersionId: markerID, DeleteMarker: true, DeleteMarkerVersionId: markerID}, removed[0])
 }

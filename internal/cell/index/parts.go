@@ -64,7 +64,7 @@ func (b *bucketReader) openParts(upload sequence) partSet {
 
 func (s partSet) encodeKey(number int32) []byte { return encodePartKey(s.routingKey, s.upload, number) }
 
-func (s partSet) find(number int32) (part partRecord, found bool, err error) {
+func (s partSet) findPart(number int32) (part partRecord, found bool, err error) {
 	encoded, found, err := s.reader.Get(s.encodeKey(number))
 	if err != nil || !found {
 		return partRecord{}, false, err
@@ -73,8 +73,8 @@ func (s partSet) find(number int32) (part partRecord, found bool, err error) {
 	return part, true, err
 }
 
-// scan visits the parts from number first, which is between 1 and maxPartNumber.
-func (s partSet) scan(first int32, visit func(*partRecord) error) error {
+// scanParts visits the parts from number first, which is between 1 and maxPartNumber.
+func (s partSet) scanParts(first int32, visit func(*partRecord) error) error {
 	var part partRecord
 	return kv.Scan(s.reader, kv.Range{Start: s.encodeKey(first), End: s.encodeKey(maxPartNumber + 1)}, func(storageKey, value []byte) error {
 		number, err := decodePartKey(storageKey)
@@ -147,7 +147,7 @@ func selectParts(parts partSet, partCount int64, request *cellindexv1.GetObjectR
 	}
 	selected := make([]*cellindexv1.Part, 0, min(interval.count, maxPageSize))
 	offset := interval.firstOffset
-	err = parts.scan(interval.firstNumber, func(part *partRecord) error {
+	err = parts.scanParts(interval.firstNumber, func(part *partRecord) error {
 		described := part.describe()
 		described.Offset = offset
 		offset += part.size

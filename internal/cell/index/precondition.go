@@ -9,7 +9,7 @@ import (
 // matchesCondition reports whether e is an object that has the ETag condition,
 // which may be the wildcard.
 func (e *entry) matchesCondition(condition string) bool {
-	return e.isObject() && condition != "" && (condition == "*" || e.etag.matches(condition))
+	return e.isObject() && condition != "" && (condition == "*" || e.etag.matchesString(condition))
 }
 
 // checkIsObject rejects a missing entry and a delete marker. versionID is the ID

@@ -53,7 +53,7 @@ func TestPreconditions(t *testing.T) {
 			for _, setup := range setups {
 				h := buildHistory(t, setup)
 				before := h.format()
-				_, err := h.try(h.buildConditionalRequest(method, test.ifMatch, test.ifNoneMatch))
+				_, err := h.tryRequest(h.buildConditionalRequest(method, test.ifMatch, test.ifNoneMatch))
 				actual = append(actual, describeOutcome(err))
 				require.Equal(t, err == nil && method != "get", h.format() != before, "whether the history changed")
 			}
@@ -66,7 +66,7 @@ func TestOneOfManyConditionalWritesInOneBatchSucceeds(t *testing.T) {
 	f := newFixture(t)
 	outcomeCounts := map[string]int{}
 	for i := range 32 {
-		_, err := f.try(&pb.PutObjectRequest{Key: "k", IfNoneMatch: "*", Location: []byte{byte(i)}})
+		_, err := f.tryRequest(&pb.PutObjectRequest{Key: "k", IfNoneMatch: "*", Location: []byte{byte(i)}})
 		outcomeCounts[describeOutcome(err)]++
 	}
 	require.Equal(t, map[string]int{"ok": 1, "412": 31}, outcomeCounts)
@@ -75,7 +75,7 @@ func TestOneOfManyConditionalWritesInOneBatchSucceeds(t *testing.T) {
 
 func TestETagIdentifiesContentAndNotAWrite(t *testing.T) {
 	h := buildHistory(t, "put:X put:Y put:X")
-	h.execute(&pb.PutObjectRequest{Key: "k", IfMatch: computeETag("X"), Location: []byte("Z")})
+	h.executeRequest(&pb.PutObjectRequest{Key: "k", IfMatch: computeETag("X"), Location: []byte("Z")})
 	require.Equal(t, "null(Z)", h.format())
 }
 
@@ -84,7 +84,7 @@ func TestConditionalDeleteOfVersionComparesThatVersion(t *testing.T) {
 	request := &pb.DeleteObjectRequest{Key: "k", VersionId: h.ids["v1"], IfMatch: computeETag("B")}
 	h.requireRejection(pb.Error_PRECONDITION_FAILED, request)
 	request.IfMatch = computeETag("A")
-	h.execute(request)
+	h.executeRequest(request)
 	h.requireRejection(pb.Error_NO_SUCH_VERSION, request)
 	require.Equal(t, "v2(B)", h.format())
 }

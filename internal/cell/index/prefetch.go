@@ -56,14 +56,14 @@ func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request 
 		_, _, _ = bucket.findExpectedLocation(body.UpdateObjectLocation)
 	case *cellindexv1.Request_UploadPart:
 		if upload, err := bucket.findUpload(body.UploadPart.Key, body.UploadPart.UploadId); err == nil {
-			_, _, _ = bucket.openParts(upload.sequence).find(body.UploadPart.PartNumber)
+			_, _, _ = bucket.openParts(upload.sequence).findPart(body.UploadPart.PartNumber)
 		}
 	case *cellindexv1.Request_AbortMultipartUpload:
 		_, _ = bucket.findUpload(body.AbortMultipartUpload.Key, body.AbortMultipartUpload.UploadId)
 	case *cellindexv1.Request_CompleteMultipartUpload:
 		bucket.prefetchEntry(body.CompleteMultipartUpload.Key, "")
 		if upload, err := bucket.findUpload(body.CompleteMultipartUpload.Key, body.CompleteMultipartUpload.UploadId); err == nil {
-			_ = bucket.openParts(upload.sequence).scan(1, func(*partRecord) error { return nil })
+			_ = bucket.openParts(upload.sequence).scanParts(1, func(*partRecord) error { return nil })
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (c *comparison) drawExtent(t *rapid.T, key string) extent {
 
 // requireOutcome returns nil if the request was rejected, as expected.
 func (c *comparison) requireOutcome(expected pb.Error_Reason, request pb.RequestBody) *pb.Response {
-	response, err := c.try(request)
+	response, err := c.tryRequest(request)
 	require.Equal(c.t, expected, pb.AsError(err).GetReason(), "%v: %v", request, err)
 	return response
 }
@@ -106,7 +106,7 @@ func (c *comparison) recordEntry(added *modelEntry) {
 
 func (c *comparison) changeVersioning(t *rapid.T) {
 	c.versioning = rapid.SampledFrom([]pb.Bucket_Versioning{pb.Bucket_ENABLED, pb.Bucket_SUSPENDED}).Draw(t, "versioning")
-	c.execute(&pb.PutBucketVersioningRequest{Enabled: c.versioning == pb.Bucket_ENABLED})
+	c.executeRequest(&pb.PutBucketVersioningRequest{Enabled: c.versioning == pb.Bucket_ENABLED})
 }
 
 func (c *comparison) comparePut(t *rapid.T) {
@@ -175,7 +175,7 @@ func (c *comparison) compareUploadPart(t *rapid.T) {
 	offered := c.drawExtent(t, upload.key)
 	request := newPart(upload.id, number, offered.location)
 	request.Key, request.Size = upload.key, offered.size
-	c.execute(request)
+	c.executeRequest(request)
 	if replaced, found := upload.extents[number]; found {
 		c.garbage[replaced.location] = replaced.size
 	}
@@ -184,7 +184,7 @@ func (c *comparison) compareUploadPart(t *rapid.T) {
 
 func (c *comparison) compareAbort(t *rapid.T) {
 	upload := c.drawUpload(t)
-	c.execute(&pb.AbortMultipartUploadRequest{Key: upload.key, UploadId: upload.id})
+	c.executeRequest(&pb.AbortMultipartUploadRequest{Key: upload.key, UploadId: upload.id})
 	c.closeUpload(upload)
 	c.discardExtents(upload.extents)
 }
@@ -256,9 +256,9 @@ func describePage(entries []*pb.ObjectSummary, commonPrefixes []string, isTrunca
 func (c *comparison) compareListObjects(t *rapid.T) {
 	query := c.drawListing(t)
 	objects := slices.DeleteFunc(c.listVersions(), func(e *modelEntry) bool { return e.isDeleteMarker || !c.isLatest(e) })
-	expected := paginate(objects, query, func(*modelEntry) bool { return false })
+	expected := selectPage(objects, query, func(*modelEntry) bool { return false })
 	expected.last[1] = ""
-	actual := c.execute(&pb.ListObjectsRequest{
+	actual := c.executeRequest(&pb.ListObjectsRequest{
 		Prefix: query.prefix, Delimiter: query.delimiter, StartAfter: query.marker, MaxKeys: new(int32(query.limit)),
 	}).GetListObjects()
 	require.Equal(t, expected, describePage(actual.Objects, actual.CommonPrefixes, actual.IsTruncated, [2]string{actual.NextMarker}))
@@ -278,8 +278,8 @@ func (c *comparison) compareListVersions(t *rapid.T) {
 	default:
 		markerOrdinal = c.ordinals[id]
 	}
-	expected := paginate(c.listVersions(), query, func(e *modelEntry) bool { return e.ordinal < markerOrdinal })
-	actual := c.execute(&pb.ListObjectVersionsRequest{
+	expected := selectPage(c.listVersions(), query, func(e *modelEntry) bool { return e.ordinal < markerOrdinal })
+	actual := c.executeRequest(&pb.ListObjectVersionsRequest{
 		Prefix: query.prefix, Delimiter: query.delimiter, KeyMarker: query.marker, VersionIdMarker: id, MaxKeys: new(int32(query.limit)),
 	}).GetListObjectVersions()
 	last := [2]string{actual.NextKeyMarker, actual.NextVersionIdMarker}
@@ -302,8 +302,8 @@ func (c *comparison) compareListUploads(t *rapid.T) {
 	sorted := slices.SortedFunc(slices.Values(c.uploads), func(a, b *modelEntry) int {
 		return cmp.Or(strings.Compare(a.key, b.key), a.ordinal-b.ordinal)
 	})
-	expected := paginate(sorted, query, func(e *modelEntry) bool { return marker.id != "" && e.ordinal > marker.ordinal })
-	actual := c.execute(&pb.ListMultipartUploadsRequest{
+	expected := selectPage(sorted, query, func(e *modelEntry) bool { return marker.id != "" && e.ordinal > marker.ordinal })
+	actual := c.executeRequest(&pb.ListMultipartUploadsRequest{
 		Prefix: query.prefix, Delimiter: query.delimiter, KeyMarker: query.marker, UploadIdMarker: marker.id, MaxUploads: new(int32(query.limit)),
 	}).GetListMultipartUploads()
 	var entries []*pb.ObjectSummary
@@ -339,7 +339,7 @@ func (c *comparison) requireNoLeak(t *rapid.T) {
 	for _, upload := range c.uploads {
 		c.discardExtents(upload.extents)
 	}
-	c.execute(&pb.DeleteBucketRequest{})
+	c.executeRequest(&pb.DeleteBucketRequest{})
 	c.compareGarbage(t)
 	c.acknowledgeGarbage(c.fetchGarbage(0)...)
 	require.Equal(t, 1, c.moveToNewStore())

@@ -43,7 +43,7 @@ func resolveLocation(
 // findLocationState stops after the first search that finds location.
 func (b *bucketReader) findLocationState(key string, location []byte) (*locationState, error) {
 	states := locationStates{}
-	state := states.track(location)
+	state := states.trackLocation(location)
 	if err := b.findReferences(key, states); err != nil || state.isReferenced || b.usage.garbage.count == 0 {
 		return state, err
 	}

@@ -25,13 +25,13 @@ func (f *fixture) copyState() *fixture {
 
 // readVersions returns the listing of all versions, and each version with its parts.
 func (f *fixture) readVersions() (responses []*pb.Response, locations []string) {
-	responses = append(responses, f.execute(&pb.ListObjectVersionsRequest{}))
+	responses = append(responses, f.executeRequest(&pb.ListObjectVersionsRequest{}))
 	for _, listed := range responses[0].GetListObjectVersions().Versions {
 		if listed.DeleteMarker {
 			continue
 		}
 		request := &pb.GetObjectRequest{Key: listed.Key, VersionId: listed.VersionId, Range: &pb.ByteRange{}}
-		response := f.execute(request)
+		response := f.executeRequest(request)
 		responses = append(responses, response)
 		locations = append(locations, string(response.GetGetObject().Object.Location))
 		for _, part := range response.GetGetObject().Parts {
@@ -78,8 +78,8 @@ func TestRestoreReproducesAnyEarlierStateAndFreesTheRest(t *testing.T) {
 			}
 		}
 
-		for _, upload := range c.execute(&pb.ListMultipartUploadsRequest{}).GetListMultipartUploads().Uploads {
-			c.execute(&pb.AbortMultipartUploadRequest{Key: upload.Key, UploadId: upload.UploadId})
+		for _, upload := range c.executeRequest(&pb.ListMultipartUploadsRequest{}).GetListMultipartUploads().Uploads {
+			c.executeRequest(&pb.AbortMultipartUploadRequest{Key: upload.Key, UploadId: upload.UploadId})
 		}
 		var unreferenced, delivered []string
 		for number := 1; number <= c.locationCount; number++ {
@@ -87,7 +87,7 @@ func TestRestoreReproducesAnyEarlierStateAndFreesTheRest(t *testing.T) {
 				unreferenced = append(unreferenced, location)
 			}
 		}
-		for _, record := range c.execute(&pb.FetchGarbageRequest{}).GetFetchGarbage().Records {
+		for _, record := range c.executeRequest(&pb.FetchGarbageRequest{}).GetFetchGarbage().Records {
 			delivered = append(delivered, string(record.Location))
 		}
 		require.ElementsMatch(t, unreferenced, delivered)

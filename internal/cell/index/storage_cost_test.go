@@ -104,7 +104,7 @@ func TestStorageCostOfCommonCalls(t *testing.T) {
 	require.Equal(t, storageCost{getCount: 2, writeCount: 3}, f.measureCost(newPut("new", "D")))
 
 	parts := map[int32]string{1: "E"}
-	f.execute(newCompletion(f.uploadParts(parts), parts))
+	f.executeRequest(newCompletion(f.uploadParts(parts), parts))
 	require.Equal(t, storageCost{getCount: 1}, f.measureCost(&pb.GetObjectRequest{Key: "k"}))
 }
 
@@ -128,7 +128,7 @@ func TestReadErrorIsNeverAResult(t *testing.T) {
 	prepare := func() *history {
 		h := buildHistory(t, "")
 		h.uploadParts(map[int32]string{1: "A"})
-		h.execute(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: h.uploadParts(map[int32]string{1: "B"})})
+		h.executeRequest(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: h.uploadParts(map[int32]string{1: "B"})})
 		h.applySteps("put:C put:D enable put:E delete put:F suspend")
 		return h
 	}

@@ -56,7 +56,7 @@ func (b *bucketReader) findExpectedLocation(
 // findByLocation returns the first part that has location, or nil. It considers
 // only the part with the given number, unless that is 0.
 func (s partSet) findByLocation(location []byte, number int32) (found *partRecord, err error) {
-	err = s.scan(max(number, 1), func(part *partRecord) error {
+	err = s.scanParts(max(number, 1), func(part *partRecord) error {
 		if number != 0 && part.number != number {
 			return kv.ErrStopScan
 		}

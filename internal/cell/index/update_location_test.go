@@ -20,11 +20,11 @@ func TestUpdateChangesOnlyLocationAndStorageClass(t *testing.T) {
 	for versionID, location := range map[string]string{"null": "A", h.ids["v1"]: "B", "": "C"} {
 		expected, update := h.getObject("k", versionID), newUpdate(location, "cold-"+location)
 		update.VersionId, update.StorageClass = versionID, "GLACIER"
-		require.Equal(t, expected.VersionId, h.execute(update).GetUpdateObjectLocation().VersionId)
+		require.Equal(t, expected.VersionId, h.executeRequest(update).GetUpdateObjectLocation().VersionId)
 		expected.Location, expected.SystemMetadata = update.Location, &pb.SystemMetadata{StorageClass: "GLACIER"}
 		requireEqualMessages(t, expected, h.getObject("k", versionID))
 	}
-	h.execute(newUpdate("cold-C", "cold-C"))
+	h.executeRequest(newUpdate("cold-C", "cold-C"))
 	require.Equal(t, "GLACIER", h.getObject("k", "").SystemMetadata.StorageClass)
 	require.EqualValues(t, 3, h.getUsage().GarbageBytes)
 	require.Equal(t, []string{"A", "B", "C"}, h.listGarbageLocations())
@@ -33,8 +33,8 @@ func TestUpdateChangesOnlyLocationAndStorageClass(t *testing.T) {
 func TestRejectedUpdateDiscardsOnlyAnUnreferencedLocation(t *testing.T) {
 	h := buildHistory(t, "")
 	h.requireRejection(pb.Error_NO_SUCH_KEY, newUpdate("A", "X"))
-	h.execute(&pb.PutObjectRequest{Key: "k", Location: []byte("A"), ContentType: "text/plain"})
-	h.execute(newUpdate("A", "B"))
+	h.executeRequest(&pb.PutObjectRequest{Key: "k", Location: []byte("A"), ContentType: "text/plain"})
+	h.executeRequest(newUpdate("A", "B"))
 	h.requireRejection(pb.Error_PRECONDITION_FAILED, newUpdate("A", "B"))
 	h.requireRejection(pb.Error_PRECONDITION_FAILED, newUpdate("A", "Y"))
 	h.requireRejection(pb.Error_INVALID_ARGUMENT, newUpdate("", "never-offered"))
@@ -47,16 +47,16 @@ func TestRejectedUpdateDiscardsOnlyAnUnreferencedLocation(t *testing.T) {
 func TestUpdateReplacesOnePart(t *testing.T) {
 	f := newFixture(t)
 	parts := map[int32]string{1: "A", 3: "B", 7: "C"}
-	f.execute(newCompletion(f.uploadParts(parts), parts))
+	f.executeRequest(newCompletion(f.uploadParts(parts), parts))
 	expected := f.getObject("k", "")
-	f.execute(newUpdate("B", "D"))
+	f.executeRequest(newUpdate("B", "D"))
 	numbered := newUpdate("C", "E")
 	numbered.PartNumber = 5
 	f.requireRejection(pb.Error_PRECONDITION_FAILED, numbered)
 	numbered.PartNumber = 7
-	f.execute(numbered)
+	f.executeRequest(numbered)
 
-	actual := f.execute(&pb.GetObjectRequest{Key: "k", Range: &pb.ByteRange{}}).GetGetObject()
+	actual := f.executeRequest(&pb.GetObjectRequest{Key: "k", Range: &pb.ByteRange{}}).GetGetObject()
 	requireEqualMessages(t, expected, actual.Object)
 	require.Equal(t, "A D E", formatLocations(actual.Parts))
 	require.Equal(t, []string{"B", "C"}, f.listGarbageLocations())

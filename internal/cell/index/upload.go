@@ -13,7 +13,7 @@ import (
 type uploadRecord struct {
 	sequence    sequence
 	initiatedMs int64
-	parts       tally
+	parts       totals
 	attributes  []byte
 }
 
@@ -24,7 +24,7 @@ func (u *uploadRecord) encode(buffer []byte) []byte {
 
 func decodeUpload(encoded []byte) (uploadRecord, error) {
 	d := decoder{remaining: encoded}
-	upload := uploadRecord{sequence: d.readSequence(), initiatedMs: d.readInteger(), parts: d.readTally(), attributes: d.readRemainder()}
+	upload := uploadRecord{sequence: d.readSequence(), initiatedMs: d.readInteger(), parts: d.readTotals(), attributes: d.readRemainder()}
 	return upload, d.finish("upload", encoded)
 }
 
@@ -67,13 +67,13 @@ func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cell
 	if err != nil {
 		return nil, err
 	}
-	replaced, found, err := b.openParts(upload.sequence).find(request.PartNumber)
+	replaced, found, err := b.openParts(upload.sequence).findPart(request.PartNumber)
 	if err != nil {
 		return nil, err
 	}
-	growth := tally{1, request.Size}
+	growth := totals{1, request.Size}
 	if found {
-		growth.subtract(tally{1, replaced.size})
+		growth.subtract(totals{1, replaced.size})
 	}
 	if !bytes.Equal(replaced.location, request.Location) {
 		b.discardLocation(request.Key, replaced.location, replaced.size)
@@ -125,7 +125,7 @@ func (b *bucketWriter) abortAllUploads() error {
 	for _, aborted := range uploads {
 		b.discardParts(string(aborted.key), aborted.upload, aborted.records)
 	}
-	b.usage.uploadCount, b.usage.parts = 0, tally{}
+	b.usage.uploadCount, b.usage.parts = 0, totals{}
 	return b.clearKeyspace(uploadKeyspace, int64(len(uploads)))
 }
 
@@ -139,7 +139,7 @@ func (b *bucketReader) listParts(request *cellindexv1.ListPartsRequest) (*cellin
 	if limit == 0 || request.PartNumberMarker >= maxPartNumber {
 		return response.Envelope(), nil
 	}
-	err = b.openParts(upload.sequence).scan(request.PartNumberMarker+1, func(part *partRecord) error {
+	err = b.openParts(upload.sequence).scanParts(request.PartNumberMarker+1, func(part *partRecord) error {
 		if len(response.Parts) == limit {
 			response.IsTruncated, response.NextPartNumberMarker = true, response.Parts[limit-1].PartNumber
 			return kv.ErrStopScan

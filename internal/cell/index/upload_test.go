@@ -28,14 +28,14 @@ func newCompletion(uploadID string, locations map[int32]string) *pb.CompleteMult
 }
 
 func (f *fixture) createUpload(key string) string {
-	return f.execute(&pb.CreateMultipartUploadRequest{Key: key}).GetCreateMultipartUpload().UploadId
+	return f.executeRequest(&pb.CreateMultipartUploadRequest{Key: key}).GetCreateMultipartUpload().UploadId
 }
 
 // uploadParts opens an upload of the key "k".
 func (f *fixture) uploadParts(locations map[int32]string) (uploadID string) {
 	uploadID = f.createUpload("k")
 	for number, location := range locations {
-		f.execute(newPart(uploadID, number, location))
+		f.executeRequest(newPart(uploadID, number, location))
 	}
 	return uploadID
 }
@@ -49,21 +49,21 @@ func formatLocations(parts []*pb.Part) string {
 }
 
 func (f *fixture) readRange(offset, length int64) []*pb.Part {
-	return f.execute(&pb.GetObjectRequest{Key: "k", Range: &pb.ByteRange{Offset: offset, Length: length}}).GetGetObject().Parts
+	return f.executeRequest(&pb.GetObjectRequest{Key: "k", Range: &pb.ByteRange{Offset: offset, Length: length}}).GetGetObject().Parts
 }
 
 func TestUploadFixesAttributesAndIsOrderedByItsCompletion(t *testing.T) {
 	f := newFixture(t)
 	creation := &pb.CreateMultipartUploadRequest{Key: "k", ContentType: "video/mp4", UserMetadata: map[string]string{"x": "1"}, Tags: buildTags(1)}
-	uploadID := f.execute(creation).GetCreateMultipartUpload().UploadId
-	f.execute(newPart(uploadID, 1, "b"))
+	uploadID := f.executeRequest(creation).GetCreateMultipartUpload().UploadId
+	f.executeRequest(newPart(uploadID, 1, "b"))
 	f.requireRejection(pb.Error_NO_SUCH_KEY, &pb.GetObjectRequest{Key: "k"})
-	require.Empty(t, f.execute(&pb.ListObjectVersionsRequest{}).GetListObjectVersions().Versions)
+	require.Empty(t, f.executeRequest(&pb.ListObjectVersionsRequest{}).GetListObjectVersions().Versions)
 
-	replaced := f.execute(newPut("k", "B")).GetPutObject()
+	replaced := f.executeRequest(newPut("k", "B")).GetPutObject()
 	completion := newCompletion(uploadID, map[int32]string{1: "b"})
 	completion.Checksum = "sum"
-	f.execute(completion)
+	f.executeRequest(completion)
 	requireEqualMessages(t, &pb.Object{
 		Key: "k", VersionId: "null", Size: minPartSize, Etag: "ecaff4cba345cf6ede5325370fefe713-1", PartCount: 1,
 		LastModifiedMs: f.scope.WallTime.UnixMilli(), ContentType: "video/mp4", WriteId: replaced.WriteId + 1,
@@ -78,14 +78,14 @@ func TestCompletedObjectHasMultipartETagAndManifest(t *testing.T) {
 	first, last := newPart(uploadID, 2, "A"), newPart(uploadID, 7, "B")
 	first.Etag = computeETag(strings.Repeat("a", minPartSize))
 	last.Etag, last.Size, last.Checksum = computeETag("b"), 1, "sum"
-	f.execute(last)
-	f.execute(first)
-	actual := f.execute(&pb.CompleteMultipartUploadRequest{
+	f.executeRequest(last)
+	f.executeRequest(first)
+	actual := f.executeRequest(&pb.CompleteMultipartUploadRequest{
 		Key: "k", UploadId: uploadID, Parts: []*pb.CompletedPart{{PartNumber: 2, Etag: `"` + first.Etag + `"`}, {PartNumber: 7, Etag: last.Etag}},
 	}).GetCompleteMultipartUpload()
 	requireEqualMessages(t, &pb.CompleteMultipartUploadResponse{VersionId: "null", Etag: "e5a8c5272b26fc10581a21089559b006-2", Size: 5_242_881}, actual)
 
-	second := f.execute(&pb.GetObjectRequest{Key: "k", PartNumber: 2}).GetGetObject()
+	second := f.executeRequest(&pb.GetObjectRequest{Key: "k", PartNumber: 2}).GetGetObject()
 	require.EqualValues(t, 2, second.Object.PartCount)
 	require.Len(t, second.Parts, 1)
 	requireEqualMessages(t, &pb.Part{
@@ -103,10 +103,10 @@ func TestCompletedObjectHasMultipartETagAndManifest(t *testing.T) {
 func TestRejectedCompletionLeavesTheUploadIntact(t *testing.T) {
 	f := newFixture(t)
 	uploadID := f.uploadParts(map[int32]string{1: "replaced", 3: "C"})
-	f.execute(newPart(uploadID, 1, "A"))
+	f.executeRequest(newPart(uploadID, 1, "A"))
 	small := newPart(uploadID, 2, "B")
 	small.Size--
-	f.execute(small)
+	f.executeRequest(small)
 	f.requireRejection(pb.Error_INVALID_PART, newCompletion(uploadID, map[int32]string{1: "replaced"}))
 	f.requireRejection(pb.Error_INVALID_PART, newCompletion(uploadID, map[int32]string{1: "A", 4: "D"}))
 	f.requireRejection(pb.Error_ENTITY_TOO_SMALL, newCompletion(uploadID, map[int32]string{2: "B", 3: "C"}))
@@ -116,7 +116,7 @@ func TestRejectedCompletionLeavesTheUploadIntact(t *testing.T) {
 	require.Equal(t, []string{"replaced"}, f.listGarbageLocations())
 
 	completion.IfMatch = ""
-	f.execute(completion)
+	f.executeRequest(completion)
 	require.Equal(t, "A C", formatLocations(f.readRange(0, 0)))
 	require.Equal(t, []string{"B", "replaced"}, f.listGarbageLocations())
 }
@@ -125,10 +125,10 @@ func TestCompletionCanBeRepeatedDuringItsRetention(t *testing.T) {
 	f := newFixture(t)
 	parts := map[int32]string{1: "A"}
 	completion := newCompletion(f.uploadParts(parts), parts)
-	expected := f.execute(completion)
+	expected := f.executeRequest(completion)
 	f.putObject("k", "B")
 	f.scope.Time += completionRetention
-	requireEqualMessages(t, expected, f.execute(completion))
+	requireEqualMessages(t, expected, f.executeRequest(completion))
 	require.Equal(t, "B", string(f.getObject("k", "").Location))
 	require.Equal(t, []string{"A"}, f.listGarbageLocations())
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, newCompletion(completion.UploadId, map[int32]string{1: "other"}))
@@ -137,7 +137,7 @@ func TestCompletionCanBeRepeatedDuringItsRetention(t *testing.T) {
 	f.scope.Time += time.Nanosecond
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, completion)
 	parts[1] = "C"
-	f.execute(newCompletion(f.uploadParts(parts), parts))
+	f.executeRequest(newCompletion(f.uploadParts(parts), parts))
 	f.deleteObject("k", "")
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
 	require.Equal(t, 2, f.moveToNewStore(), "expected only the bucket record and the newer completion record")
@@ -149,7 +149,7 @@ func TestAbortClosesTheUpload(t *testing.T) {
 	uploadID := f.uploadParts(parts)
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, &pb.AbortMultipartUploadRequest{Key: "other", UploadId: uploadID})
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, &pb.AbortMultipartUploadRequest{Key: "k", UploadId: "unknown"})
-	f.execute(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: uploadID})
+	f.executeRequest(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: uploadID})
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, newCompletion(uploadID, parts))
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, newPart(uploadID, 3, "late"))
 	require.Equal(t, []string{"A", "B", "late"}, f.listGarbageLocations())
@@ -162,7 +162,7 @@ func TestListParts(t *testing.T) {
 		marker, maxParts, expectedMarker int32
 		expected                         string
 	}{{0, 3, 0, "A B C"}, {2, 1, 9, "B"}, {9, 1, 0, "C"}, {0, 0, 0, ""}, {65536, 1, 0, ""}} {
-		page := f.execute(&pb.ListPartsRequest{Key: "k", UploadId: uploadID, PartNumberMarker: test.marker, MaxParts: &test.maxParts}).GetListParts()
+		page := f.executeRequest(&pb.ListPartsRequest{Key: "k", UploadId: uploadID, PartNumberMarker: test.marker, MaxParts: &test.maxParts}).GetListParts()
 		require.Equal(t, test.expected, formatLocations(page.Parts))
 		require.Equal(t, test.expectedMarker, page.NextPartNumberMarker)
 		require.Equal(t, test.expectedMarker != 0, page.IsTruncated)
@@ -175,7 +175,7 @@ func TestListMultipartUploadsMarkers(t *testing.T) {
 	require.IsIncreasing(t, ids)
 	for markers, expected := range map[[2]string][]string{{"", ids[1]}: ids, {"j", ids[0]}: ids[1:], {"j", ""}: ids[2:]} {
 		var actual []string
-		for _, upload := range f.execute(&pb.ListMultipartUploadsRequest{KeyMarker: markers[0], UploadIdMarker: markers[1]}).GetListMultipartUploads().Uploads {
+		for _, upload := range f.executeRequest(&pb.ListMultipartUploadsRequest{KeyMarker: markers[0], UploadIdMarker: markers[1]}).GetListMultipartUploads().Uploads {
 			actual = append(actual, upload.UploadId)
 		}
 		require.Equal(t, expected, actual)
@@ -188,7 +188,7 @@ func TestObjectWithTheMaximumPartCount(t *testing.T) {
 	for number := range int32(maxPartNumber) {
 		parts[number+1] = fmt.Sprint(number + 1)
 	}
-	f.execute(newCompletion(f.uploadParts(parts), parts))
+	f.executeRequest(newCompletion(f.uploadParts(parts), parts))
 	require.Len(t, f.readRange(0, 0), maxPageSize)
 	require.Equal(t, "9999 10000", formatLocations(f.readRange(9998*minPartSize, 0)))
 

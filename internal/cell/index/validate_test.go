@@ -13,7 +13,7 @@ import (
 func TestBucketNames(t *testing.T) {
 	f := newEmptyFixture(t)
 	for _, name := range []string{"a1b", "logs.eu-2", "1.2.3", "1.2.3.a", strings.Repeat("a", 63)} {
-		f.execute(&pb.CreateBucketRequest{Bucket: name})
+		f.executeRequest(&pb.CreateBucketRequest{Bucket: name})
 	}
 	for _, name := range []string{
 		"ab", "Logs", "a_b", "-ab", "ab.", "a..b", "192.0.2.7", strings.Repeat("a", 64), "bücket",
@@ -42,7 +42,7 @@ func TestRequestsAtTheirLimitsAreValid(t *testing.T) {
 		&pb.PutObjectRequest{Key: "k", Tags: []*pb.Tag{{Key: strings.Repeat("é", 128), Value: strings.Repeat("é", 256)}, {Key: "env"}, {Key: "Env"}}},
 		&pb.ListMultipartUploadsRequest{UploadIdMarker: "ignored without key_marker"},
 	} {
-		f.execute(request)
+		f.executeRequest(request)
 	}
 }
 

@@ -47,7 +47,7 @@ func (w *worker) followDecision(ctx context.Context) error {
 
 // AcceptMove implements peerpb.TransferServiceServer.
 func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb.MoveProgress, error) {
-	return handle(
+	return handleRequest(
 		ctx,
 		s,
 		request.Destination,
@@ -72,7 +72,7 @@ func (s *Service) ActivateMove(
 	ctx context.Context,
 	request *peerpb.ActivateMoveRequest,
 ) (*peerpb.ActivateMoveResponse, error) {
-	return handle(
+	return handleRequest(
 		ctx,
 		s,
 		request.Move.GetDestination(),
@@ -93,7 +93,7 @@ func (s *Service) Transfer(stream peerpb.TransferService_TransferServer) error {
 	if err != nil {
 		return err
 	}
-	_, err = handle(
+	_, err = handleRequest(
 		stream.Context(),
 		s,
 		first.Move.GetDestination(),

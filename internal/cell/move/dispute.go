@@ -146,7 +146,7 @@ func (s *Service) RevokeMove(
 	ctx context.Context,
 	request *peerpb.RevokeMoveRequest,
 ) (*peerpb.RevokeMoveResponse, error) {
-	return handle(
+	return handleRequest(
 		ctx,
 		s,
 		request.Cell,

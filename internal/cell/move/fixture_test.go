@@ -31,7 +31,7 @@ import (
 type region struct {
 	t      *testing.T
 	config Config
-	cells  map[routing.CellID]*celltest.Cell
+	cells  map[routing.CellID]*celltest.ReplicatedCell
 	nodes  map[string]*fakeNode
 	lead   func(context.Context, *replicatest.Node, *cell.Leader)
 
@@ -55,7 +55,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 
 func startRegion(t *testing.T) *region {
 	nodeNames := []string{"node-1", "node-2", "node-3"}
-	r := &region{t: t, cells: map[routing.CellID]*celltest.Cell{}, nodes: map[string]*fakeNode{}}
+	r := &region{t: t, cells: map[routing.CellID]*celltest.ReplicatedCell{}, nodes: map[string]*fakeNode{}}
 	network, routingMap := transporttest.NewNetwork(), celltest.NewRoutingMap(t)
 	pool := transport.NewPool(transport.Dialer{Network: network})
 	t.Cleanup(func() { pool.Close() })
@@ -96,8 +96,8 @@ func newMove(span routing.Span, source routing.CellID, epoch routing.Epoch) owne
 	}
 }
 
-// reconcile does what the control cell does for a move.
-func (r *region) reconcile(move ownership.Move, cancelReason string) *peerpb.TransferStatus {
+// reconcileMove does what the control cell does for a move.
+func (r *region) reconcileMove(move ownership.Move, cancelReason string) *peerpb.TransferStatus {
 	request := &peerpb.ReconcileMoveRequest{Move: move.Proto(), CancelReason: cancelReason}
 	actual, err := callLeader(
 		r.t.Context(),
@@ -114,10 +114,10 @@ func (r *region) reconcile(move ownership.Move, cancelReason string) *peerpb.Tra
 // requireOutcome waits until both cells have ended move, and returns the cancellation reason.
 func (r *region) requireOutcome(move ownership.Move, expected peerpb.TransferStatus_State) string {
 	r.t.Helper()
-	actual := r.reconcile(move, "")
+	actual := r.reconcileMove(move, "")
 	for deadline := time.Now().Add(time.Minute); actual.State == peerpb.TransferStatus_RUNNING && time.Now().Before(deadline); {
 		time.Sleep(100 * time.Millisecond)
-		actual = r.reconcile(move, "")
+		actual = r.reconcileMove(move, "")
 	}
 	require.Equal(r.t, expected, actual.State, "status: %v", actual)
 	return actual.CancelReason
@@ -126,7 +126,7 @@ func (r *region) requireOutcome(move ownership.Move, expected peerpb.TransferSta
 func (r *region) waitUntilNoMoveRemains() {
 	for _, c := range r.cells {
 		c.WaitUntil("the cell has no moves", func() bool {
-			report := c.On(c.WaitForLeader()).Report()
+			report := c.GetReplica(c.WaitForLeader()).Report()
 			return len(report.IncomingMoves)+len(report.OutgoingMoves) == 0
 		})
 	}
@@ -136,7 +136,7 @@ func (r *region) waitUntilNoMoveRemains() {
 func (r *region) startUntil(move ownership.Move, message string) (resume func()) {
 	stop := &breakpoint{message, make(chan struct{}), make(chan struct{})}
 	r.breakpoint.Store(stop)
-	r.reconcile(move, "")
+	r.reconcileMove(move, "")
 	<-stop.reached
 	return sync.OnceFunc(func() { close(stop.resumed) })
 }

@@ -39,7 +39,7 @@ func TestSourceSendsNothingToACellWithAnotherFormat(t *testing.T) {
 		r.forbidBatches()
 		r.nodes["node-2"].isUnreachable.Store(true)
 		r.nodes["node-3"].isUnreachable.Store(true)
-		r.reconcile(bucketMove, "")
+		r.reconcileMove(bucketMove, "")
 		time.Sleep(2 * retryInterval)
 
 		r.nodes["node-3"].isOutdated.Store(true)

@@ -17,14 +17,14 @@ import (
 
 const listedAccount = "listed"
 
-func listBuckets(t *testing.T, owner *celltest.Cell) cell.Result {
+func listBuckets(t *testing.T, owner *celltest.ReplicatedCell) cell.Result {
 	request := &cellindexv1.ListBucketsRequest{Account: listedAccount, Span: routing.FullSpan.Proto()}
 	result := owner.Do(cell.Call{Request: request.Envelope()})
 	require.Nil(t, result.Error)
 	return result
 }
 
-func createListedBucket(t *testing.T, owner *celltest.Cell, number int, deadline time.Duration) {
+func createListedBucket(t *testing.T, owner *celltest.ReplicatedCell, number int, deadline time.Duration) {
 	request := &cellindexv1.CreateBucketRequest{
 		Account:        listedAccount,
 		Bucket:         fmt.Sprint("bucket-", number),

@@ -93,8 +93,8 @@ func TestInterruptedCopyResumes(t *testing.T) {
 			}
 		}))
 		w, move := r.startWriter(bucketKey), withSlowCopy(bucketMove)
-		r.cells[1].WaitUntil("some keys are copied", func() bool { return r.reconcile(move, "").CopiedKeyCount > 3 })
-		require.Equal(t, ownership.Copying, r.reconcile(move, "").Phase)
+		r.cells[1].WaitUntil("some keys are copied", func() bool { return r.reconcileMove(move, "").CopiedKeyCount > 3 })
+		require.Equal(t, ownership.Copying, r.reconcileMove(move, "").Phase)
 		crashNodes(append(r.cells[1].Nodes(), r.cells[2].Nodes()...)...)()
 
 		r.requireOutcome(move, peerpb.TransferStatus_FINISHED)
@@ -111,7 +111,7 @@ func TestConcurrentMovesThenOneWideMoveBack(t *testing.T) {
 			writers = append(writers, r.startWriter(span.Last))
 		}
 		for _, span := range spans {
-			r.reconcile(newMove(span, 1, 2), "")
+			r.reconcileMove(newMove(span, 1, 2), "")
 		}
 		for _, span := range spans {
 			r.requireOutcome(newMove(span, 1, 2), peerpb.TransferStatus_FINISHED)
@@ -158,7 +158,7 @@ func TestCanceledMoveLeavesTheSourceServingAndCanBeRepeated(t *testing.T) {
 	for expectedReason, cause := range map[string]func(*region){
 		"by operator": func(r *region) {
 			resume := r.startUntil(bucketMove, "move is prepared")
-			r.reconcile(bucketMove, "by operator")
+			r.reconcileMove(bucketMove, "by operator")
 			resume()
 		},
 		"disk of cell-002 is full": func(r *region) { r.cells[2].IsDiskFull.Store(true) },
@@ -249,7 +249,7 @@ func TestDamagedJournaledWriteCancelsTheCutover(t *testing.T) {
 					rewrite(write, output)
 					r.isPartitioned.Store(true)
 				})
-				_, err := (&writer{region: r, key: bucketKey, cell: 1}).call(newPutRequest("written once"))
+				_, err := (&writer{region: r, key: bucketKey, cell: 1}).sendRequest(newPutRequest("written once"))
 				require.NoError(t, err)
 				resume()
 				time.Sleep(2 * fenceTimeout)
@@ -274,10 +274,10 @@ func TestDamagedJournaledWriteCancelsTheCutover(t *testing.T) {
 func TestCancelAfterHandoffHasNoEffect(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		resume := r.startUntil(bucketMove, "move is handed off")
-		require.Equal(t, ownership.HandedOff, r.reconcile(bucketMove, "too late").Phase)
+		require.Equal(t, ownership.HandedOff, r.reconcileMove(bucketMove, "too late").Phase)
 		resume()
 		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
-		require.Equal(t, peerpb.TransferStatus_FINISHED, r.reconcile(bucketMove, "too late").State)
+		require.Equal(t, peerpb.TransferStatus_FINISHED, r.reconcileMove(bucketMove, "too late").State)
 	})
 }
 

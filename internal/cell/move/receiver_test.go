@@ -39,7 +39,7 @@ func TestMoveWaitsForADegradedDestination(t *testing.T) {
 				restart := crashNodes(follower)
 				resume()
 				time.Sleep(10 * time.Second)
-				status := r.reconcile(bucketMove, "")
+				status := r.reconcileMove(bucketMove, "")
 				require.Equal(t, peerpb.TransferStatus_RUNNING, status.State)
 				require.Equal(t, ownership.Copying, status.Phase)
 				require.Contains(t, status.WaitReason, follower.Name)

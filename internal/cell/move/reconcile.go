@@ -12,7 +12,7 @@ import (
 
 // MeasureSpan implements peerpb.TransferServiceServer.
 func (s *Service) MeasureSpan(ctx context.Context, request *peerpb.Move) (*peerpb.SpanSize, error) {
-	return handle(
+	return handleRequest(
 		ctx,
 		s,
 		request.Source,
@@ -37,7 +37,7 @@ func (s *Service) ReconcileMove(
 	ctx context.Context,
 	request *peerpb.ReconcileMoveRequest,
 ) (*peerpb.TransferStatus, error) {
-	return handle(
+	return handleRequest(
 		ctx,
 		s,
 		request.Move.GetSource(),
@@ -61,7 +61,7 @@ func (s *Service) ReconcileMove(
 
 // GetMoveDecision implements peerpb.TransferServiceServer.
 func (s *Service) GetMoveDecision(ctx context.Context, request *peerpb.Move) (*peerpb.MoveDecision, error) {
-	return handle(
+	return handleRequest(
 		ctx,
 		s,
 		request.Source,

@@ -47,8 +47,8 @@ type sender struct {
 	checkpointTime time.Time
 }
 
-// transfer returns nil once the handoff is applied. It can fail with the span fenced.
-func (s *source) transfer(ctx context.Context) error {
+// transferSpan returns nil once the handoff is applied. It can fail with the span fenced.
+func (s *source) transferSpan(ctx context.Context) error {
 	if err := s.checkDestinationFormats(ctx); err != nil {
 		return err
 	}

@@ -70,8 +70,8 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	t.tasks.Wait()
 }
 
-// handle runs an RPC about a move on the leader of cellID.
-func handle[Response any](
+// handleRequest runs an RPC about a move on the leader of cellID.
+func handleRequest[Response any](
 	ctx context.Context, s *Service, cellID uint32, message *peerpb.Move,
 	handler func(context.Context, *term, ownership.Move) (*Response, error),
 ) (*Response, error) {

@@ -74,7 +74,7 @@ func (s *source) removeFence(ctx context.Context) error {
 
 func (s *source) runAttempt(ctx context.Context) error {
 	if s.getOutgoing().Phase == ownership.Copying {
-		if err := s.transfer(ctx); err != nil {
+		if err := s.transferSpan(ctx); err != nil {
 			return s.cancelIfPermanent(ctx, err)
 		}
 	}

@@ -32,7 +32,7 @@ func TestMoveSurvivesCrashesWithinATable(t *testing.T) {
 				}))
 				w, move := r.startWriter(bucketKey), newMove(routing.FullSpan, 1, 2)
 				move.BytesPerSecond = 3 * maxBatchSize
-				r.reconcile(move, "")
+				r.reconcileMove(move, "")
 				r.cells[2].WaitUntil("a table is incomplete", isWithinTable.Load)
 				time.Sleep(250 * time.Millisecond)
 				crashed := listCrashed(r)
@@ -52,9 +52,9 @@ func TestMoveSurvivesCrashesWithinATable(t *testing.T) {
 func (r *region) createLargeBucket(key routing.Key) {
 	const keySize = 1000
 	w := &writer{region: r, key: key, cell: 1}
-	_, err := w.call((&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope())
+	_, err := w.sendRequest((&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope())
 	for i := 0; err == nil && i < 3*maxBatchSize/keySize; i++ {
-		_, err = w.call(newPutRequest(fmt.Sprintf("%0*d", keySize, i)))
+		_, err = w.sendRequest(newPutRequest(fmt.Sprintf("%0*d", keySize, i)))
 	}
 	require.NoError(r.t, err)
 }

@@ -42,13 +42,13 @@ func TestJournalIsTrimmedWhileRetryResultsAreCopied(t *testing.T) {
 		// The writer adds retry results faster than this rate.
 		w, move := r.startWriter(bucketKey), bucketMove
 		move.BytesPerSecond = 500
-		r.reconcile(move, "")
+		r.reconcileMove(move, "")
 		time.Sleep(time.Second)
 		firstKey := readOldestJournalKey()
 		require.NotEmpty(t, firstKey)
 
 		time.Sleep(2 * checkpointInterval)
-		status := r.reconcile(move, "")
+		status := r.reconcileMove(move, "")
 		require.Equal(t, peerpb.TransferStatus_RUNNING, status.State)
 		require.Zero(t, status.CopiedKeyCount)
 		require.Greater(t, readOldestJournalKey(), firstKey)

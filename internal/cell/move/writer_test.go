@@ -39,7 +39,7 @@ func (r *region) startWriter(key routing.Key) *writer {
 		(&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope(),
 		(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: bucket, Enabled: true}).Envelope(),
 	} {
-		_, err := w.call(request)
+		_, err := w.sendRequest(request)
 		require.NoError(r.t, err)
 	}
 	var ctx context.Context
@@ -57,9 +57,9 @@ func (w *writer) run(ctx context.Context) error {
 	var previous *cellindexv1.Request
 	for concurrent.Sleep(ctx, 50*time.Millisecond) {
 		put := newPutRequest(rand.Text()[:1])
-		response, err := w.call(put)
+		response, err := w.sendRequest(put)
 		if err == nil && previous != nil {
-			_, err = w.call(previous)
+			_, err = w.sendRequest(previous)
 		}
 		if err != nil {
 			return err
@@ -69,8 +69,8 @@ func (w *writer) run(ctx context.Context) error {
 	return nil
 }
 
-// call retries and follows redirects, as the client library does.
-func (w *writer) call(request *cellindexv1.Request) (*cellindexv1.Response, error) {
+// sendRequest retries and follows redirects, as the client library does.
+func (w *writer) sendRequest(request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if request.IsMutation() && request.RequestID() == "" {
 		request.SetRequestID(rand.Text())
 	}
@@ -100,7 +100,7 @@ func (w *writer) finish(owner routing.CellID) {
 	time.Sleep(200 * time.Millisecond)
 	w.stop()
 	require.NoError(t, <-w.result)
-	response, err := w.call((&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket}).Envelope())
+	response, err := w.sendRequest((&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket}).Envelope())
 	require.NoError(t, err)
 	require.Equal(t, owner, w.cell)
 	var actual []string

@@ -28,22 +28,22 @@ func (s *State) ListOpenMoves(recovered routing.CellID, dispute Dispute) []Move 
 
 func (d Dispute) isOpenMove(recovered routing.CellID, move Move) bool {
 	isOpen := move.Epoch > d.Epoch || (move.Epoch == d.Epoch && move.Destination == recovered)
-	return isOpen && move.involves(recovered) && move.Span.Overlaps(d.Span)
+	return isOpen && move.involvesCell(recovered) && move.Span.Overlaps(d.Span)
 }
 
 // Revoke ends an open move at the request of the recovered cell, which has
 // forgotten the move and so can never activate it. A source that has handed the
 // span off takes it back. A destination compares receipt with rivals, the disputes
 // of the recovered cell. Revoke changes nothing if move is not running.
-func (s *State) Revoke(move Move, receipt Receipt, rivals ...Dispute) (*State, error) {
+func (s *State) Revoke(move Move, receipt Receipt, competitors ...Dispute) (*State, error) {
 	if s.CheckIncoming(move) == nil {
-		return s.revokeIncoming(move, receipt, rivals)
+		return s.revokeIncoming(move, receipt, competitors)
 	}
 	outgoing, found := s.FindOutgoing(move)
 	if !found {
 		return s, nil
 	}
-	records, err := outgoing.listSurrenderedRecords()
+	records, err := outgoing.listHandoffRecords()
 	if err != nil {
 		return nil, err
 	}
@@ -57,25 +57,25 @@ func (s *State) Revoke(move Move, receipt Receipt, rivals ...Dispute) (*State, e
 }
 
 // revokeIncoming disputes the keys of which the source has lost writes that the copy has.
-func (s *State) revokeIncoming(move Move, receipt Receipt, rivals []Dispute) (*State, error) {
+func (s *State) revokeIncoming(move Move, receipt Receipt, competitors []Dispute) (*State, error) {
 	next, err := s.Discard(move)
 	if err != nil {
 		return nil, err
 	}
 	imported := receipt.describeCopy(move)
-	for _, rival := range clipDisputes(rivals, move.Span) {
-		if rival.Cell != move.Source || !imported.isNewerThan(rival.Copy, rival.Epoch) {
+	for _, competitor := range clipDisputes(competitors, move.Span) {
+		if competitor.Cell != move.Source || !imported.isNewerThan(competitor.Copy, competitor.Epoch) {
 			continue
 		}
-		spans := []routing.Span{rival.Span}
+		spans := []routing.Span{competitor.Span}
 		for _, record := range s.Records {
-			if record.Epoch > rival.Epoch {
+			if record.Epoch > competitor.Epoch {
 				spans = subtractSpan(spans, record.Span)
 			}
 		}
-		rival.TimeOffset += receipt.TimeOffset
-		for _, rival.Span = range spans {
-			next.addDispute(Dispute{Record: rival.Record, Peer: move.Source, Copy: imported})
+		competitor.TimeOffset += receipt.TimeOffset
+		for _, competitor.Span = range spans {
+			next.addDispute(Dispute{Record: competitor.Record, Peer: move.Source, Copy: imported})
 		}
 	}
 	return next, nil
@@ -108,11 +108,11 @@ func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished
 			next.setRecord(dispute.merge(record))
 		}
 	}
-	for _, rival := range clipDisputes(peer.Disputes, dispute.Span) {
-		switch record := dispute.merge(rival.Record); {
+	for _, competitor := range clipDisputes(peer.Disputes, dispute.Span) {
+		switch record := dispute.merge(competitor.Record); {
 		case record.Cell == peer.Cell:
-			return nil, nil, newRefusal("%v must first resolve its dispute of span %v", peer.Cell, rival.Span)
-		case record.Cell == s.Cell && rival.Peer == s.Cell && dispute.prefersCopy(rival.Copy, record.Epoch):
+			return nil, nil, newRefusal("%v must first resolve its dispute of span %v", peer.Cell, competitor.Span)
+		case record.Cell == s.Cell && competitor.Peer == s.Cell && dispute.prefersCopy(competitor.Copy, record.Epoch):
 			next.addDispute(
 				Dispute{Record: record.passTo(peer.Cell), Peer: peer.Cell, Copy: dispute.Copy, IsOffer: true},
 			)

@@ -40,8 +40,8 @@ type fragmentTable struct {
 // listFragments returns sorted fragments that cover every key.
 func (t *fragmentTable) listFragments() (fragments []fragment) {
 	for _, row := range t.listRows() {
-		row.facts.Span = row.span
-		fragments = append(fragments, row.facts)
+		row.value.Span = row.span
+		fragments = append(fragments, row.value)
 	}
 	return fragments
 }

@@ -31,15 +31,15 @@ type explorer struct {
 	extraSteps []step
 }
 
-func explore(initial world, extraSteps ...step) (stateCount int, err error) {
+func exploreStates(initial modelState, extraSteps ...step) (stateCount int, err error) {
 	e := explorer{maphash.MakeSeed(), map[uint64]bool{}, extraSteps}
-	err = e.visit(initial)
+	err = e.visitState(initial)
 	return len(e.visited), err
 }
 
-func (e *explorer) visit(current world) error {
+func (e *explorer) visitState(current modelState) error {
 	current.sendAll()
-	hash := e.hashWorld(current)
+	hash := e.hashState(current)
 	if e.visited[hash] {
 		return nil
 	}
@@ -52,14 +52,14 @@ func (e *explorer) visit(current world) error {
 		if step.run(&next); next.cells == current.cells && len(next.network) == len(current.network) {
 			continue
 		}
-		if err := e.visit(next); err != nil {
+		if err := e.visitState(next); err != nil {
 			return fmt.Errorf("%s, %w", step.name, err)
 		}
 	}
 	return nil
 }
 
-func (e *explorer) hashWorld(w world) uint64 {
+func (e *explorer) hashState(w modelState) uint64 {
 	type summary struct {
 		cells           [2]modelCell
 		states          [2]string
@@ -79,11 +79,11 @@ func (e *explorer) hashWorld(w world) uint64 {
 	return hash
 }
 
-func runExplorations(t *testing.T, worlds map[string]world) {
+func runExplorations(t *testing.T, worlds map[string]modelState) {
 	for name, initial := range worlds {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			stateCount, err := explore(initial)
+			stateCount, err := exploreStates(initial)
 			require.NoError(t, err)
 			t.Logf("explored %d states", stateCount)
 		})
@@ -91,34 +91,34 @@ func runExplorations(t *testing.T, worlds map[string]world) {
 }
 
 func TestEveryInterleavingIsSafeAndRecoverable(t *testing.T) {
-	runExplorations(t, map[string]world{
-		"one move":             newWorld(1, 2, firstMove),
-		"canceled and retried": newWorld(0, 1, firstMove, retriedMove),
-		"there and back":       newWorld(0, 2, firstMove, returnMove),
+	runExplorations(t, map[string]modelState{
+		"one move":             newModelState(1, 2, firstMove),
+		"canceled and retried": newModelState(0, 1, firstMove, retriedMove),
+		"there and back":       newModelState(0, 2, firstMove, returnMove),
 	})
 }
 
 func TestExplorationFindsPlantedBugs(t *testing.T) {
 	for name, test := range map[string]struct {
-		bug      func(*world)
+		bug      func(*modelState)
 		expected string
 	}{
-		"handoff accepts a prepare of an earlier fence": {func(w *world) {
+		"handoff accepts a prepare of an earlier fence": {func(w *modelState) {
 			if destination := w.getDestination(firstMove); destination.receipt.Cursor == EndCursor {
 				destination.receipt.Sequence = w.getSource(firstMove).sequence
 			}
 		}, "lost write"},
-		"destination discards after a timeout": {func(w *world) {
-			w.deliver(message{kind: canceledMessage})
+		"destination discards after a timeout": {func(w *modelState) {
+			w.deliverMessage(message{kind: canceledMessage})
 		}, "no recovery"},
-		"source takes the span back after a timeout": {func(w *world) {
+		"source takes the span back after a timeout": {func(w *modelState) {
 			if w.getDestination(firstMove).acceptsWrites() && w.getSource(firstMove).objects == w.acknowledged {
 				w.getSource(firstMove).state = NewState(1, routing.FullSpan)
 			}
 		}, "two owners"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, err := explore(newWorld(1, 1, firstMove), step{"bug", test.bug})
+			_, err := exploreStates(newModelState(1, 1, firstMove), step{"bug", test.bug})
 			require.ErrorContains(t, err, test.expected)
 		})
 	}

@@ -51,7 +51,7 @@ type message struct {
 	proof     string
 }
 
-type world struct {
+type modelState struct {
 	moves []Move
 	// cells is indexed by routing.CellID minus 1.
 	cells   [2]modelCell
@@ -63,15 +63,15 @@ type world struct {
 	isWriteRepeated bool
 }
 
-func newWorld(writeCount, fenceCount int, moves ...Move) world {
-	w := world{moves: moves, remainingWrites: writeCount, remainingFences: fenceCount}
+func newModelState(writeCount, fenceCount int, moves ...Move) modelState {
+	w := modelState{moves: moves, remainingWrites: writeCount, remainingFences: fenceCount}
 	w.cells[0].state, w.cells[1].state = NewState(1, routing.FullSpan), NewState(2)
 	w.cells[0].objects, w.acknowledged = objects{1, 1}, objects{1, 1}
 	return w
 }
 
-func (w *world) getSource(move Move) *modelCell      { return &w.cells[move.Source-1] }
-func (w *world) getDestination(move Move) *modelCell { return &w.cells[move.Destination-1] }
+func (w *modelState) getSource(move Move) *modelCell      { return &w.cells[move.Source-1] }
+func (w *modelState) getDestination(move Move) *modelCell { return &w.cells[move.Destination-1] }
 
 func (c *modelCell) commit(next *State, err error) bool {
 	if err == nil {
@@ -97,7 +97,7 @@ func (c *modelCell) acceptsWrites() bool {
 	return c.state.FindOwned(modelKey) != nil && !c.state.IsFenced(routing.SingleKeySpan(modelKey))
 }
 
-func (w *world) write(c *modelCell, objectIndex int) {
+func (w *modelState) write(c *modelCell, objectIndex int) {
 	if w.remainingWrites == 0 || !c.acceptsWrites() {
 		return
 	}
@@ -111,7 +111,7 @@ func (w *world) write(c *modelCell, objectIndex int) {
 	}
 }
 
-func (w *world) startNextMove() {
+func (w *modelState) startNextMove() {
 	if w.nextIndex == len(w.moves) {
 		return
 	}
@@ -121,22 +121,24 @@ func (w *world) startNextMove() {
 	}
 }
 
-func (w *world) fence(move Move) {
+func (w *modelState) fenceSource(move Move) {
 	if source := w.getSource(move); w.remainingFences > 0 && source.commit(source.state.Fence(move, source.sequence+1)) {
 		source.sequence++
 		w.remainingFences--
 	}
 }
 
-func (w *world) unfence(move Move) { w.getSource(move).commit(w.getSource(move).state.Unfence(move)) }
+func (w *modelState) unfenceSource(move Move) {
+	w.getSource(move).commit(w.getSource(move).state.Unfence(move))
+}
 
-func (w *world) cancel(move Move) {
+func (w *modelState) cancelMove(move Move) {
 	if source := w.getSource(move); source.state.CheckRunning(move) == nil {
 		source.endMove(source.state.Cancel(move.ID, ""))
 	}
 }
 
-func (w *world) deliver(m message) {
+func (w *modelState) deliverMessage(m message) {
 	move := w.moves[m.moveIndex]
 	source, destination := w.getSource(move), w.getDestination(move)
 	switch m.kind {
@@ -166,14 +168,14 @@ func (w *world) deliver(m message) {
 	}
 }
 
-func (w *world) send(m message) {
+func (w *modelState) send(m message) {
 	if !slices.Contains(w.network, m) {
 		w.network = append(slices.Clip(w.network), m)
 	}
 }
 
 // sendAll adds every message that the current state justifies.
-func (w *world) sendAll() {
+func (w *modelState) sendAll() {
 	for i, move := range w.moves[:w.nextIndex] {
 		source, destination := w.getSource(move), w.getDestination(move)
 		w.send(message{kind: acceptMessage, moveIndex: i})
@@ -190,15 +192,15 @@ func (w *world) sendAll() {
 		default:
 			for _, known := range w.network {
 				if known.kind == progressMessage && known.moveIndex == i {
-					w.send(source.export(i, known.to))
+					w.send(source.exportBatch(i, known.to))
 				}
 			}
 		}
 	}
 }
 
-// export mirrors cell.MoveView.Export, and copies one object.
-func (c *modelCell) export(moveIndex int, from Progress) message {
+// exportBatch mirrors cell.MoveView.Export, and copies one object.
+func (c *modelCell) exportBatch(moveIndex int, from Progress) message {
 	copiedCount := slices.Index(cursors, from.Cursor)
 	batch := message{kind: batchMessage, moveIndex: moveIndex, from: from, to: Progress{Cursor: EndCursor, Sequence: c.sequence}}
 	for _, writes := range c.journal[from.Sequence+1:] {
@@ -214,30 +216,30 @@ func (c *modelCell) export(moveIndex int, from Progress) message {
 
 type step struct {
 	name string
-	run  func(*world)
+	run  func(*modelState)
 }
 
-func (w *world) listSteps() []step {
-	steps := []step{{"start", (*world).startNextMove}}
+func (w *modelState) listSteps() []step {
+	steps := []step{{"start", (*modelState).startNextMove}}
 	for cellIndex := range w.cells {
 		for objectIndex := range w.acknowledged {
-			steps = append(steps, step{"write", func(w *world) { w.write(&w.cells[cellIndex], objectIndex) }})
+			steps = append(steps, step{"write", func(w *modelState) { w.write(&w.cells[cellIndex], objectIndex) }})
 		}
 		for _, outgoing := range w.cells[cellIndex].state.Outgoing {
 			steps = append(steps,
-				step{"fence", func(w *world) { w.fence(outgoing.Move) }},
-				step{"unfence", func(w *world) { w.unfence(outgoing.Move) }},
-				step{"cancel", func(w *world) { w.cancel(outgoing.Move) }})
+				step{"fence", func(w *modelState) { w.fenceSource(outgoing.Move) }},
+				step{"unfence", func(w *modelState) { w.unfenceSource(outgoing.Move) }},
+				step{"cancel", func(w *modelState) { w.cancelMove(outgoing.Move) }})
 		}
 	}
 	names := [...]string{"accept", "batch", "progress", "proof", "canceled", "activated"}
 	for _, m := range w.network {
-		steps = append(steps, step{names[m.kind], func(w *world) { w.deliver(m) }})
+		steps = append(steps, step{names[m.kind], func(w *modelState) { w.deliverMessage(m) }})
 	}
 	return steps
 }
 
-func (w *world) checkSafety() error {
+func (w *modelState) checkSafety() error {
 	ownerCount := 0
 	for _, c := range w.cells {
 		if c.state.FindOwned(modelKey) == nil {
@@ -258,9 +260,9 @@ func (w *world) checkSafety() error {
 
 // checkRecovery checks that each source can remove its fence alone, and that
 // afterwards the messages of the cutover end all moves with one serving owner.
-func (w world) checkRecovery() error {
+func (w modelState) checkRecovery() error {
 	for _, move := range w.moves {
-		w.unfence(move)
+		w.unfenceSource(move)
 	}
 	for _, c := range w.cells {
 		if c.state.IsFenced(routing.FullSpan) {
@@ -268,13 +270,13 @@ func (w world) checkRecovery() error {
 		}
 	}
 	for _, move := range w.moves {
-		w.cancel(move)
+		w.cancelMove(move)
 	}
 	for _, kind := range []messageKind{proofMessage, activatedMessage, canceledMessage} {
 		w.sendAll()
 		for _, m := range w.network {
 			if m.kind == kind {
-				w.deliver(m)
+				w.deliverMessage(m)
 			}
 		}
 	}

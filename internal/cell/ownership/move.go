@@ -29,7 +29,9 @@ func (m Move) String() string {
 	return fmt.Sprintf("%s of span %v from %v to %v", m.ID, m.Span, m.Source, m.Destination)
 }
 
-func (m Move) involves(cell routing.CellID) bool { return m.Source == cell || m.Destination == cell }
+func (m Move) involvesCell(cell routing.CellID) bool {
+	return m.Source == cell || m.Destination == cell
+}
 
 // getPeer returns the other cell of a move that involves cell.
 func (m Move) getPeer(cell routing.CellID) routing.CellID {

@@ -25,7 +25,7 @@ func CheckProof(move Move, proof []byte) error {
 	return nil
 }
 
-func (h handoff) sign(move Move) ([]byte, error) {
+func (h handoff) signMove(move Move) ([]byte, error) {
 	encoded, err := (&peerpb.Handoff{
 		FenceSequence: uint64(h.fenceSequence),
 		SourceTime:    int64(h.sourceTime),

@@ -160,7 +160,7 @@ func (f fragment) predictOutcome(self routing.CellID) cellindexv1.SpanRecovery_O
 func (s *State) listActivatedRecords() ([]Record, error) {
 	reverted := s.clone()
 	for _, outgoing := range s.Outgoing {
-		records, err := outgoing.listSurrenderedRecords()
+		records, err := outgoing.listHandoffRecords()
 		if err != nil {
 			return nil, err
 		}
@@ -186,7 +186,7 @@ func (e Evidence) listMoves(survivor *State) (moves []Move) {
 		moves = append(moves, state.ListMoves()...)
 	}
 	return slices.DeleteFunc(append(moves, survivor.ListMoves()...), func(move Move) bool {
-		return !move.involves(survivor.Cell) || !e.hasCell(move.getPeer(survivor.Cell))
+		return !move.involvesCell(survivor.Cell) || !e.hasCell(move.getPeer(survivor.Cell))
 	})
 }
 

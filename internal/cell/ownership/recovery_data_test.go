@@ -74,12 +74,12 @@ func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
 	for i := range c.copies {
 		key, stored := getModelKey(i), &c.copies[i]
 		if move, found := next.FindIncoming(key); found && !slices.Contains(c.Incoming, move) {
-			m.expect(*stored == keyCopy{}, "%v imports key %d over an earlier copy", c, i)
+			m.checkInvariant(*stored == keyCopy{}, "%v imports key %d over an earlier copy", c, i)
 			*stored = keyCopy{isPartial: true}
 		}
 		if next.FindOwned(key) != nil && !next.IsFenced(routing.SingleKeySpan(key)) {
-			m.expect(!stored.isPartial, "%v serves a partial copy of key %d", c, i)
-			m.expect(stored.latest != nil || c.isPlannedEmpty(key) || m.isExempt[i], "%v serves key %d empty, which its plan did not show", c, i)
+			m.checkInvariant(!stored.isPartial, "%v serves a partial copy of key %d", c, i)
+			m.checkInvariant(stored.latest != nil || c.isPlannedEmpty(key) || m.isExempt[i], "%v serves key %d empty, which its plan did not show", c, i)
 			stored.latest = &acknowledgedWrite{previous: stored.latest}
 		}
 	}
@@ -100,7 +100,7 @@ func (m *regionModel) deleteCopies(c *recoverableCell, spans ...routing.Span) {
 	}
 	for i := range deleted {
 		for _, write := range m.listMissingWrites(deleted[i], func(other *recoverableCell) keyCopy { return other.copies[i] }) {
-			m.expect(write.isLost || m.isExempt[i], "%v deletes the last copy of a write to key %d", c, i)
+			m.checkInvariant(write.isLost || m.isExempt[i], "%v deletes the last copy of a write to key %d", c, i)
 		}
 	}
 }
@@ -130,7 +130,7 @@ func (m *regionModel) listMissingWrites(removed keyCopy, selectCopy func(*recove
 func (m *regionModel) checkSettledCopies() {
 	for _, c := range m.cells {
 		for i, stored := range c.copies {
-			m.expect(stored == keyCopy{} || c.FindOwned(getModelKey(i)) != nil, "%v stores key %d without owning it", c, i)
+			m.checkInvariant(stored == keyCopy{} || c.FindOwned(getModelKey(i)) != nil, "%v stores key %d without owning it", c, i)
 		}
 	}
 }
@@ -143,8 +143,8 @@ func (m *regionModel) exemptKeys(span routing.Span) {
 	}
 }
 
-// expect records the first violation. format takes a cell and a key index.
-func (m *regionModel) expect(condition bool, format string, c *recoverableCell, keyIndex int) {
+// checkInvariant records the first violation. format takes a cell and a key index.
+func (m *regionModel) checkInvariant(condition bool, format string, c *recoverableCell, keyIndex int) {
 	if !condition && m.violation == nil {
 		m.violation = fmt.Errorf(format, c.Cell, keyIndex)
 	}

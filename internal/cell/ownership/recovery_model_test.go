@@ -42,9 +42,9 @@ type recoverableCell struct {
 	history []modelReplica
 	// plan is what the operator saw at the recovery that started this incarnation.
 	plan []*cellindexv1.SpanRecovery
-	// survivor is what a survey finds while the cell is stopped, and nil otherwise.
+	// survivor is what an inspection finds while the cell is stopped, and nil otherwise.
 	survivor *modelReplica
-	// isUnreachable means that a survey finds no replica, and the cell can still return.
+	// isUnreachable means that an inspection finds no replica, and the cell can still return.
 	// isDestroyed means that it cannot.
 	isUnreachable, isDestroyed bool
 	// attemptCount numbers the attempts to resolve disputes. Only the latest can commit.
@@ -290,8 +290,8 @@ func (m *regionModel) takeRandomStep() {
 	}
 }
 
-// settle restarts every cell, and runs until every move and dispute should have ended.
-func (m *regionModel) settle() {
+// runUntilStable restarts every cell, and runs until every move and dispute should have ended.
+func (m *regionModel) runUntilStable() {
 	for slices.ContainsFunc(m.cells, func(c *recoverableCell) bool { return !c.isServing() }) {
 		m.runRound()
 	}
@@ -342,7 +342,7 @@ func (m *regionModel) run(stepCount int) error {
 			return err
 		}
 	}
-	m.settle()
+	m.runUntilStable()
 	return m.checkSettled()
 }
 

@@ -11,7 +11,7 @@ import (
 // These tests script the schedules of regionModel that few seeds reach.
 
 func (m *regionModel) orderMove(keyIndex int, destination routing.CellID) (source *recoverableCell) {
-	m.settle()
+	m.runUntilStable()
 	route := &m.routes[keyIndex]
 	route.MoveDestination = destination
 	m.orders = append(m.orders, Move{ID: "move", Span: route.Span, Source: route.Cell, Destination: destination, Epoch: route.Epoch + 1})
@@ -53,7 +53,7 @@ func TestRepairAfterAThirdCellReturnsWithAForgottenActivation(t *testing.T) {
 		m.recoverFrom(source, destination)
 		third.survivor, third.isUnreachable = nil, false
 		m.runControlRound(third)
-		m.settle()
+		m.runUntilStable()
 
 		require.ErrorContains(t, m.checkSettled(), expectedFailure, m.formatTrace())
 		require.NoError(t, m.repairSpans(), m.formatTrace())

@@ -43,36 +43,36 @@ func RecoverAll(states []ReplicaState, routes []routing.Route) ([]Recovery, erro
 
 // listUnsettledSpans omits the spans on whose owner routes and all states agree, and that do not change.
 func listUnsettledSpans(states []ReplicaState, routes []routing.Route) (spans []routing.Span, _ error) {
-	type facts struct {
+	type spanClaims struct {
 		route                         routing.Route
-		hasCopy, isOwned, isContested bool
+		hasCopy, isOwned, hasConflict bool
 	}
-	var table spanTable[facts]
+	var table spanTable[spanClaims]
 	for _, route := range routes {
-		table.update(route.Span, func(f *facts) { f.route = route })
+		table.update(route.Span, func(f *spanClaims) { f.route = route })
 	}
 	for _, state := range states {
 		for _, stored := range state.listCompleteCopies() {
-			table.update(stored.span, func(f *facts) { f.hasCopy = true })
+			table.update(stored.span, func(f *spanClaims) { f.hasCopy = true })
 		}
 		for _, span := range state.listChangingSpans() {
-			table.update(span, func(f *facts) { f.isContested = true })
+			table.update(span, func(f *spanClaims) { f.hasConflict = true })
 		}
 		for _, record := range state.Records {
-			table.update(record.Span, func(f *facts) {
+			table.update(record.Span, func(f *spanClaims) {
 				if record.Cell == state.Cell && record.Cell == f.route.Cell && record.Epoch == f.route.Epoch {
 					f.isOwned = true
 				} else if record.Cell == state.Cell || record.Epoch > f.route.Epoch {
-					f.isContested = true
+					f.hasConflict = true
 				}
 			})
 		}
 	}
 	for _, row := range table.listRows() {
-		if !row.facts.hasCopy {
+		if !row.value.hasCopy {
 			return nil, fmt.Errorf("no cell has a complete copy of span %v", row.span)
 		}
-		if row.facts.isContested || !row.facts.isOwned {
+		if row.value.hasConflict || !row.value.isOwned {
 			spans = append(spans, row.span)
 		}
 	}

@@ -21,8 +21,8 @@ type Repair struct {
 type regionClaims struct {
 	mappedCell, owner, secondOwner routing.CellID
 	ownerEpoch                     routing.Epoch
-	// rivalEpoch is the highest of the claims that differ from the owner's.
-	rivalEpoch routing.Epoch
+	// competingEpoch is the highest of the claims that differ from the owner's.
+	competingEpoch routing.Epoch
 	// copyHolder disputes the key with newestCopy.
 	copyHolder           routing.CellID
 	newestCopy           Copy
@@ -37,15 +37,15 @@ func PlanRepairs(routes []routing.Route, states []*State) (repairs []Repair, err
 		return nil, err
 	}
 	for _, row := range tabulateClaims(routes, states) {
-		claims := row.facts
+		claims := row.value
 		if claims.secondOwner != noCell && !claims.isMoving {
 			return nil, newRefusal("%v and %v both serve span %v", claims.secondOwner, claims.owner, row.span)
 		}
 		if claims.isMoving || claims.mappedCell == noCell ||
-			(claims.ownerEpoch > claims.rivalEpoch && !claims.isDisputed) {
+			(claims.ownerEpoch > claims.competingEpoch && !claims.isDisputed) {
 			continue
 		}
-		repair := Repair{Route: routing.Route{Span: row.span, Epoch: max(claims.ownerEpoch, claims.rivalEpoch) + 1}}
+		repair := Repair{Route: routing.Route{Span: row.span, Epoch: max(claims.ownerEpoch, claims.competingEpoch) + 1}}
 		repair.Cell, repair.Outcome = claims.chooseOwner()
 		for _, state := range states {
 			assignment := Assignment{
@@ -115,7 +115,7 @@ func tabulateClaims(routes []routing.Route, states []*State) []spanRow[regionCla
 	for _, claim := range claims {
 		table.update(claim.Span, func(c *regionClaims) {
 			if claim.Cell != c.owner || claim.Epoch != c.ownerEpoch {
-				c.rivalEpoch = max(c.rivalEpoch, claim.Epoch)
+				c.competingEpoch = max(c.competingEpoch, claim.Epoch)
 			}
 		})
 	}
@@ -124,7 +124,7 @@ func tabulateClaims(routes []routing.Route, states []*State) []spanRow[regionCla
 			table.update(dispute.Span, func(c *regionClaims) {
 				// An announced move neither starts nor ends while its source disputes the span.
 				c.isDisputed, c.isMoving = true, c.isMoving && state.Cell != c.mappedCell
-				if dispute.isNewerThan(c.newestCopy, c.rivalEpoch) {
+				if dispute.isNewerThan(c.newestCopy, c.competingEpoch) {
 					c.copyHolder, c.newestCopy = state.Cell, dispute.Copy
 				}
 			})

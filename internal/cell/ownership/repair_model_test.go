@@ -40,11 +40,11 @@ func (m *regionModel) repairSpans() error {
 				c.commit(c.Cancel(outgoing.ID, "by operator"))
 			}
 		}
-		m.settle()
+		m.runUntilStable()
 		for _, assignment := range m.planRepairs() {
 			m.commitAssignment(assignment)
 		}
-		m.settle()
+		m.runUntilStable()
 	}
 	return m.checkSettled()
 }

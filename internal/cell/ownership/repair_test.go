@@ -12,14 +12,14 @@ import (
 func TestRepairOfASpanWithoutAnOwner(t *testing.T) {
 	record := Record{Span: routing.FullSpan, Cell: 3, Epoch: 4}
 	routes := []routing.Route{record.toRoute()}
-	newDisputant := func(id routing.CellID, copyEpoch routing.Epoch) *State {
+	newDisputingState := func(id routing.CellID, copyEpoch routing.Epoch) *State {
 		return &State{Cell: id, Disputes: []Dispute{{Record: record, Peer: 3, Copy: Copy{true, CopyVersion{id, copyEpoch, 1, 1}}}}}
 	}
 	repairs, err := PlanRepairs(routes, []*State{NewState(3)})
 	require.NoError(t, err)
 	require.Equal(t, cellindexv1.SpanRecovery_EMPTY, repairs[0].Outcome)
 
-	newer, older := newDisputant(1, 3), newDisputant(2, 2)
+	newer, older := newDisputingState(1, 3), newDisputingState(2, 2)
 	repairs, err = PlanRepairs(routes, []*State{newer, older, NewState(3)})
 	require.NoError(t, err)
 	require.Equal(t, routing.Route{Span: routing.FullSpan, Cell: 1, Epoch: 5}, repairs[0].Route)

@@ -34,8 +34,8 @@ type Outgoing struct {
 	Proof []byte
 }
 
-// listSurrenderedRecords returns the records that the handoff has replaced, or nil before it.
-func (o Outgoing) listSurrenderedRecords() ([]Record, error) {
+// listHandoffRecords returns the records that the handoff has replaced, or nil before it.
+func (o Outgoing) listHandoffRecords() ([]Record, error) {
 	if o.Phase != HandedOff {
 		return nil, nil
 	}
@@ -88,7 +88,7 @@ func (s *State) HandOff(move Move, prepared Progress, now time.Duration) (*State
 	if !prepared.Includes(fence) {
 		return nil, newRefusal("%v is prepared at %v, expected all keys and sequence %d", move, prepared, fence)
 	}
-	proof, err := handoff{fence, now, s.clipRecords(move.Span)}.sign(move)
+	proof, err := handoff{fence, now, s.clipRecords(move.Span)}.signMove(move)
 	if err != nil {
 		return nil, err
 	}

@@ -14,8 +14,8 @@ import (
 
 var testLimits = Usage{Cores: 1000, Records: 100e6, CallsPerSecond: math.Inf(1)}
 
-func newCell(id routing.CellID, buckets ...Bucket) Cell {
-	cell := Cell{ID: id, Limits: testLimits, Buckets: buckets}
+func newCell(id routing.CellID, buckets ...Bucket) CellLoad {
+	cell := CellLoad{ID: id, Limits: testLimits, Buckets: buckets}
 	for _, bucket := range buckets {
 		for resource, amount := range bucket.Usage {
 			cell.Usage[resource] += amount
@@ -25,7 +25,7 @@ func newCell(id routing.CellID, buckets ...Bucket) Cell {
 }
 
 func TestPlanBucketMove(t *testing.T) {
-	destinations := []Cell{newCell(2, Bucket{Usage: Usage{300, 1e6}}), newCell(3, Bucket{Usage: Usage{100, 1e6}})}
+	destinations := []CellLoad{newCell(2, Bucket{Usage: Usage{300, 1e6}}), newCell(3, Bucket{Usage: Usage{100, 1e6}})}
 	for name, test := range map[string]struct {
 		hot, neighbor Usage
 		expected      string
@@ -50,11 +50,11 @@ func TestPlanBucketMove_ChoosesByHeadroom(t *testing.T) {
 	source := newCell(1, Bucket{Usage: Usage{Cores: 650}}, Bucket{Usage: Usage{Cores: 650}})
 	weak, strong := newCell(2), newCell(3, Bucket{Usage: Usage{Cores: 1500}})
 	weak.Limits[Cores], strong.Limits[Cores] = 250, 4000
-	move, _ := PlanBucketMove(source, []Cell{weak, strong})
+	move, _ := PlanBucketMove(source, []CellLoad{weak, strong})
 	require.Equal(t, strong.ID, move.Destination)
 
 	strong.BucketCount = 1
-	_, found := PlanBucketMove(source, []Cell{weak, strong})
+	_, found := PlanBucketMove(source, []CellLoad{weak, strong})
 	require.False(t, found, "a hot bucket keeps its cell to itself")
 }
 
@@ -62,13 +62,13 @@ func TestPlanBucketMove_IgnoresALimitThatEveryCellExceeds(t *testing.T) {
 	bucket := Bucket{Usage: Usage{Records: 1e6}}
 	source, other := newCell(1, bucket, bucket, bucket), newCell(2, bucket)
 	source.Limits[Records], other.Limits[Records] = 100, 100
-	_, found := PlanBucketMove(source, []Cell{other})
+	_, found := PlanBucketMove(source, []CellLoad{other})
 	require.False(t, found)
 }
 
 func TestBucketMovesConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		cells := []Cell{newCell(0), newCell(1), newCell(2), newCell(3)}
+		cells := []CellLoad{newCell(0), newCell(1), newCell(2), newCell(3)}
 		bucketCount := rapid.IntRange(1, 20).Draw(t, "bucketCount")
 		for i := range bucketCount {
 			cell := &cells[rapid.IntRange(0, 3).Draw(t, "cell")]
@@ -155,7 +155,7 @@ func TestSpanPlannerEmptiesLeavingCells(t *testing.T) {
 	leaving := []routing.CellID{2, 5}
 	planner, _ := applyUntilDone(t, newMap(t, 8, 8), leaving, leaving, (*SpanPlanner).PlanEvacuation)
 	require.True(t, planner.IsEmpty(2) && planner.IsEmpty(5))
-	for _, share := range planner.staying {
-		require.InEpsilon(t, planner.evenFraction, share.fraction, minPieceFraction)
+	for _, share := range planner.retained {
+		require.InEpsilon(t, planner.evenFraction, share.fraction, minSpanFraction)
 	}
 }

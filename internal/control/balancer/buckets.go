@@ -48,8 +48,8 @@ type Bucket struct {
 	Usage         Usage
 }
 
-// Cell is a cell that may take part in a move.
-type Cell struct {
+// CellLoad is a cell that may take part in a move.
+type CellLoad struct {
 	ID routing.CellID
 	// Each of Limits is positive, and can be +Inf.
 	Usage, Limits Usage
@@ -59,7 +59,7 @@ type Cell struct {
 }
 
 // IsOverloaded reports whether any resource is above its limit.
-func (c Cell) IsOverloaded() bool {
+func (c CellLoad) IsOverloaded() bool {
 	for resource, used := range c.Usage {
 		if used > c.Limits[resource] {
 			return true
@@ -69,22 +69,22 @@ func (c Cell) IsOverloaded() bool {
 }
 
 // SumFractions adds up the used fraction of each limit.
-func (c Cell) SumFractions() (sum float64) {
+func (c CellLoad) SumFractions() (sum float64) {
 	for resource := range resourceCount {
 		sum += c.getFraction(resource, 0)
 	}
 	return sum
 }
 
-func (c Cell) getFraction(resource Resource, added float64) float64 {
+func (c CellLoad) getFraction(resource Resource, added float64) float64 {
 	return (c.Usage[resource] + added) / c.Limits[resource]
 }
 
 // FindHotBucket returns a bucket that needs a cell of its own and does not have one.
-func (c Cell) FindHotBucket() (hot Bucket, found bool) {
+func (c CellLoad) FindHotBucket() (hot Bucket, found bool) {
 	for _, bucket := range c.Buckets {
-		alone := Cell{Usage: bucket.Usage, Limits: c.Limits}
-		if c.BucketCount > 1 && max(alone.getFraction(Cores, 0), alone.getFraction(CallsPerSecond, 0)) >= hotFraction {
+		dedicatedCell := CellLoad{Usage: bucket.Usage, Limits: c.Limits}
+		if c.BucketCount > 1 && max(dedicatedCell.getFraction(Cores, 0), dedicatedCell.getFraction(CallsPerSecond, 0)) >= hotFraction {
 			return bucket, true
 		}
 	}
@@ -93,7 +93,7 @@ func (c Cell) FindHotBucket() (hot Bucket, found bool) {
 
 // canReceive lets only a cell that is within its limits exceed one, that of resource.
 // A limit that every cell exceeds therefore causes no moves.
-func (c Cell) canReceive(bucket Bucket, resource Resource) bool {
+func (c CellLoad) canReceive(bucket Bucket, resource Resource) bool {
 	isDedicated := c.BucketCount == 1 && c.getFraction(Cores, 0) >= hotFraction/2
 	for other, added := range bucket.Usage {
 		if Resource(other) != resource {
@@ -117,7 +117,7 @@ type BucketMove struct {
 // would overload any cell by itself gives none, so its neighbours move instead.
 // Every move lowers that maximum and keeps the other resources within their limits,
 // so moves cannot cycle under a steady load.
-func PlanBucketMove(source Cell, destinations []Cell) (best BucketMove, found bool) {
+func PlanBucketMove(source CellLoad, destinations []CellLoad) (best BucketMove, found bool) {
 	lowestCost := math.Inf(1)
 	for resource := range resourceCount {
 		before := source.getFraction(resource, 0)
@@ -145,7 +145,7 @@ func PlanBucketMove(source Cell, destinations []Cell) (best BucketMove, found bo
 }
 
 // findDestination returns the cell that would use the least of its limit of resource, or nil.
-func findDestination(cells []Cell, bucket Bucket, resource Resource) (best *Cell) {
+func findDestination(cells []CellLoad, bucket Bucket, resource Resource) (best *CellLoad) {
 	lowestFraction := math.Inf(1)
 	for i, cell := range cells {
 		fraction := cell.getFraction(resource, bucket.Usage[resource])

@@ -10,9 +10,9 @@ import (
 const (
 	// A new cell is filled until it has minFillFraction of an even share.
 	minFillFraction = 0.9
-	// A leaving cell gives away at least minPieceFraction of an even share at a
+	// A leaving cell transfers at least minSpanFraction of an even share at a
 	// time, which limits the number of routes.
-	minPieceFraction = 0.25
+	minSpanFraction = 0.25
 )
 
 // SpanMove is a decision to move a span.
@@ -34,7 +34,7 @@ type cellShare struct {
 // takes part in one move at a time.
 type SpanPlanner struct {
 	shares       map[routing.CellID]*cellShare
-	staying      []*cellShare
+	retained     []*cellShare
 	evenFraction float64
 }
 
@@ -47,7 +47,7 @@ func NewSpanPlanner(
 	for _, cell := range routingMap.DataCells() {
 		planner.shares[cell.ID] = &cellShare{id: cell.ID, isMoving: !isAvailable(cell.ID)}
 		if !slices.Contains(leavingCells, cell.ID) {
-			planner.staying = append(planner.staying, planner.shares[cell.ID])
+			planner.retained = append(planner.retained, planner.shares[cell.ID])
 		}
 	}
 	for route := range routingMap.Routes() {
@@ -57,7 +57,7 @@ func NewSpanPlanner(
 			share.isMoving, planner.shares[route.MoveDestination].isMoving = true, true
 		}
 	}
-	planner.evenFraction = 1 / float64(len(planner.staying))
+	planner.evenFraction = 1 / float64(len(planner.retained))
 	return planner
 }
 
@@ -94,12 +94,12 @@ func (p *SpanPlanner) PlanEvacuation(id routing.CellID) (SpanMove, bool) {
 	}
 	destination := slices.MinFunc(partners, compareShares)
 	return planMove(
-		source, destination, max(p.evenFraction-destination.fraction, minPieceFraction*p.evenFraction),
+		source, destination, max(p.evenFraction-destination.fraction, minSpanFraction*p.evenFraction),
 	), true
 }
 
 func (p *SpanPlanner) listIdleCells() []*cellShare {
-	return slices.DeleteFunc(slices.Clone(p.staying), func(share *cellShare) bool { return share.isMoving })
+	return slices.DeleteFunc(slices.Clone(p.retained), func(share *cellShare) bool { return share.isMoving })
 }
 
 func compareShares(a, b *cellShare) int { return cmp.Compare(a.fraction, b.fraction) }

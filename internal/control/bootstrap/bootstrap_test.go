@@ -96,7 +96,7 @@ func (r *testRegion) startEmptyNode(index int, failure error) {
 	server.Serve()
 }
 
-func (r *testRegion) initialize(cellCount uint32) (*cellindexv1.InitializeRegionResponse, error) {
+func (r *testRegion) initializeRegion(cellCount uint32) (*cellindexv1.InitializeRegionResponse, error) {
 	service := &Service{Pool: transport.NewPool(transport.Dialer{Network: r.network})}
 	defer synctest.Wait()
 	defer service.Pool.Close()
@@ -108,15 +108,15 @@ func (r *testRegion) initialize(cellCount uint32) (*cellindexv1.InitializeRegion
 func TestInterruptedCallResumesWithIdenticalReplicas(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *testRegion) {
 		r.startEmptyNode(2, errors.New("disk failed"))
-		_, err := r.initialize(4)
+		_, err := r.initializeRegion(4)
 		require.ErrorContains(t, err, "disk failed")
 		require.Nil(t, r.nodes[0].maps.Current(), "no client may write before every replica exists")
 
 		r.startEmptyNode(2, nil)
-		_, err = r.initialize(5)
+		_, err = r.initializeRegion(5)
 		require.ErrorContains(t, err, "an interrupted init with other nodes or parameters has used node-0")
 
-		response, err := r.initialize(4)
+		response, err := r.initializeRegion(4)
 		require.NoError(t, err)
 		require.True(t, response.Created)
 		require.Len(t, r.nodes[0].replicas, 5)
@@ -128,11 +128,11 @@ func TestInterruptedCallResumesWithIdenticalReplicas(t *testing.T) {
 
 func TestRepeatedCallCreatesNoReplicaOnAWipedNode(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *testRegion) {
-		first, err := r.initialize(4)
+		first, err := r.initializeRegion(4)
 		require.NoError(t, err)
 
 		r.startEmptyNode(0, nil)
-		second, err := r.initialize(4)
+		second, err := r.initializeRegion(4)
 		require.NoError(t, err)
 		require.False(t, second.Created)
 		require.Empty(t, r.nodes[0].replicas)
@@ -143,7 +143,7 @@ func TestRepeatedCallCreatesNoReplicaOnAWipedNode(t *testing.T) {
 func TestUnreachableNodeStopsTheCallBeforeAnyChange(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *testRegion) {
 		r.nodes[1].server.Stop()
-		_, err := r.initialize(4)
+		_, err := r.initializeRegion(4)
 		require.ErrorContains(t, err, "no node answers at node-1")
 		require.Empty(t, r.nodes[0].replicas)
 	})

@@ -19,13 +19,13 @@ func placeCells(nodes []*peerpb.NodeReport, cellCount, replicaCount int) ([]rout
 		return nil, fmt.Errorf("place cells of %d replicas on %d data nodes, which must span at least 3 racks: %w",
 			replicaCount, len(dataNodes), err)
 	}
-	controlCell := placement.Cell{ID: routing.ControlCell}
+	controlCell := placement.CellPlacement{ID: routing.ControlCell}
 	// Data nodes take the voters for which the control-only nodes are too few, or share a rack.
 	for _, acceptsDataNodes := range []bool{false, true} {
 		for i := range dataNodes {
 			dataNodes[i].Accepting = acceptsDataNodes
 		}
-		placed := append([]placement.Cell{controlCell}, dataCells...)
+		placed := append([]placement.CellPlacement{controlCell}, dataCells...)
 		layout := placement.NewLayout(slices.Concat(controlOnlyNodes, dataNodes), placed, replicaCount)
 		for err = nil; err == nil && len(controlCell.Nodes) < replicaCount; controlCell = layout.Cells()[0] {
 			_, err = layout.Replace(routing.ControlCell, "")

@@ -11,8 +11,8 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// cell is the state that all replicas of a simulated cell share.
-type cell struct {
+// simulatedCell is the state that all replicas of a simulated cell share.
+type simulatedCell struct {
 	fleet          *Fleet
 	id             routing.CellID
 	initialEffects []byte
@@ -25,13 +25,13 @@ type cell struct {
 	callsPerSecond float64
 }
 
-func (c *cell) findLeaderLocked() *peerpb.Member { return c.descriptor.FindMember(c.leaderID) }
+func (c *simulatedCell) findLeaderLocked() *peerpb.Member { return c.descriptor.FindMember(c.leaderID) }
 
-func (c *cell) isStoppedLocked(member *peerpb.Member) bool {
+func (c *simulatedCell) isStoppedLocked(member *peerpb.Member) bool {
 	return c.fleet.nodes[member.Node].server == nil
 }
 
-func (c *cell) setDescriptorLocked(next *peerpb.CellDescriptor) {
+func (c *simulatedCell) setDescriptorLocked(next *peerpb.CellDescriptor) {
 	for _, member := range c.descriptor.GetMembers() {
 		delete(c.fleet.nodes[member.Node].cells, c.id)
 	}
@@ -42,7 +42,7 @@ func (c *cell) setDescriptorLocked(next *peerpb.CellDescriptor) {
 }
 
 // advanceLocked does what the cell would have done by itself since the last call.
-func (c *cell) advanceLocked() {
+func (c *simulatedCell) advanceLocked() {
 	c.electLeaderLocked()
 	index := slices.IndexFunc(c.descriptor.Members, c.canPromoteLocked)
 	if c.leaderID == 0 || index < 0 {
@@ -57,7 +57,7 @@ func (c *cell) advanceLocked() {
 	c.electLeaderLocked()
 }
 
-func (c *cell) electLeaderLocked() {
+func (c *simulatedCell) electLeaderLocked() {
 	voters := c.descriptor.ListVoters()
 	running := slices.DeleteFunc(slices.Clone(voters), c.isStoppedLocked)
 	if len(running) <= len(voters)/2 {
@@ -67,13 +67,13 @@ func (c *cell) electLeaderLocked() {
 	}
 }
 
-func (c *cell) canPromoteLocked(member *peerpb.Member) bool {
+func (c *simulatedCell) canPromoteLocked(member *peerpb.Member) bool {
 	namesMember := func(permit *peerpb.Permit) bool { return slices.Contains(permit.Nodes, member.Node) }
 	return !member.IsVoter() && !c.isStoppedLocked(member) && !time.Now().Before(c.caughtUpAt) &&
 		!slices.ContainsFunc(c.descriptor.Permits, namesMember)
 }
 
-func (c *cell) applyOrderLocked(request *peerpb.ChangeCellRequest) error {
+func (c *simulatedCell) applyOrderLocked(request *peerpb.ChangeCellRequest) error {
 	if request.ControlEpoch < c.descriptor.ControlEpoch {
 		return status.Errorf(codes.PermissionDenied, "control epoch is %d, expected at least %d",
 			request.ControlEpoch, c.descriptor.ControlEpoch)

@@ -44,13 +44,13 @@ type Fleet struct {
 	// mutex also guards every node and cell.
 	mutex      sync.Mutex
 	nodes      map[string]*node
-	cells      map[routing.CellID]*cell
+	cells      map[routing.CellID]*simulatedCell
 	statistics Statistics
 }
 
 // NewFleet returns a Fleet without nodes.
 func NewFleet(config Config) *Fleet {
-	return &Fleet{config: config, nodes: map[string]*node{}, cells: map[routing.CellID]*cell{}}
+	return &Fleet{config: config, nodes: map[string]*node{}, cells: map[routing.CellID]*simulatedCell{}}
 }
 
 // AddNode adds a stopped node.
@@ -60,7 +60,7 @@ func (f *Fleet) AddNode(name, rack string) {
 	f.nodes[name] = &node{
 		fleet:  f,
 		self:   routing.Node{Name: name, Rack: rack},
-		cells:  map[routing.CellID]*cell{},
+		cells:  map[routing.CellID]*simulatedCell{},
 		random: newRandom(len(f.nodes)),
 	}
 }
@@ -153,7 +153,7 @@ func (f *Fleet) CreateCell(descriptor *peerpb.CellDescriptor, initialEffects []b
 	defer f.mutex.Unlock()
 	id := routing.CellID(descriptor.CellId)
 	if f.cells[id] == nil {
-		f.cells[id] = &cell{fleet: f, id: id, callsPerSecond: defaultCallsPerSecond}
+		f.cells[id] = &simulatedCell{fleet: f, id: id, callsPerSecond: defaultCallsPerSecond}
 	}
 	if created := f.cells[id]; descriptor.Incarnation > created.descriptor.GetIncarnation() {
 		created.initialEffects = initialEffects

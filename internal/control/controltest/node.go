@@ -22,7 +22,7 @@ type node struct {
 
 	fleet *Fleet
 	self  routing.Node
-	cells map[routing.CellID]*cell
+	cells map[routing.CellID]*simulatedCell
 	// server is nil while the node is stopped.
 	server     *transport.Server
 	startTime  time.Time

@@ -16,7 +16,7 @@ const (
 )
 
 // reportReplicaLocked returns nil if the cell has left the node.
-func (c *cell) reportReplicaLocked(nodeName string) *peerpb.ReplicaReport {
+func (c *simulatedCell) reportReplicaLocked(nodeName string) *peerpb.ReplicaReport {
 	c.advanceLocked()
 	self := peerpb.FindMemberOn(c.descriptor.Members, nodeName)
 	if self == nil {

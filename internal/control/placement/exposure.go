@@ -11,7 +11,7 @@ import (
 
 // MeasureExposure finds the majority of a cell whose loss stops the most buckets.
 // The routing keys that routingMap assigns to none of cells are divided evenly among them.
-func MeasureExposure(routingMap *routing.Map, cells []Cell) *cellindexv1.Exposure {
+func MeasureExposure(routingMap *routing.Map, cells []CellPlacement) *cellindexv1.Exposure {
 	keyFractions, unassignedFraction := map[routing.CellID]float64{}, 1.0
 	for route := range routingMap.Routes() {
 		keyFractions[route.Cell] += route.Span.Fraction()

@@ -89,7 +89,7 @@ func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []st
 	for _, node := range slices.SortedStableFunc(slices.Values(nodes), compareRacks) {
 		order = append(order, node.Name)
 	}
-	waves, blocked = index.partition(order)
+	waves, blocked = index.partitionIntoWaves(order)
 	if len(waves) == 0 {
 		return nil, blocked
 	}
@@ -97,7 +97,7 @@ func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []st
 	for range searchRoundCount {
 		shuffled := slices.Clone(waves)
 		random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-		waves, _ = index.partition(slices.Concat(shuffled...))
+		waves, _ = index.partitionIntoWaves(slices.Concat(shuffled...))
 	}
 	for _, wave := range waves {
 		slices.Sort(wave)
@@ -178,7 +178,7 @@ func (x voteIndex) selectSafe(nodes []string) (selected, skipped []string) {
 	return selected, skipped
 }
 
-func (x voteIndex) partition(nodes []string) (waves [][]string, blocked []string) {
+func (x voteIndex) partitionIntoWaves(nodes []string) (waves [][]string, blocked []string) {
 	for {
 		wave, skipped := x.selectSafe(nodes)
 		if len(wave) == 0 {

@@ -10,7 +10,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-func drawRegion(t *rapid.T) (nodes []Node, cells []Cell, replicaCount int) {
+func drawRegion(t *rapid.T) (nodes []Node, cells []CellPlacement, replicaCount int) {
 	replicaCount = rapid.SampledFrom([]int{3, 5}).Draw(t, "replicaCount")
 	nodes = newNodes(rapid.IntRange(6, 24).Draw(t, "nodeCount"), rapid.IntRange(3, 6).Draw(t, "rackCount"))
 	layout := NewLayout(nodes, nil, replicaCount)
@@ -21,7 +21,7 @@ func drawRegion(t *rapid.T) (nodes []Node, cells []Cell, replicaCount int) {
 	return nodes, layout.Cells(), replicaCount
 }
 
-func newHealth(cells []Cell, isHealthy func() bool) []CellHealth {
+func newHealth(cells []CellPlacement, isHealthy func() bool) []CellHealth {
 	health := make([]CellHealth, len(cells))
 	for i, cell := range cells {
 		health[i].ID = cell.ID

@@ -27,8 +27,8 @@ type Node struct {
 	Cost float64
 }
 
-// Cell is the placement of one cell.
-type Cell struct {
+// CellPlacement is the placement of one cell.
+type CellPlacement struct {
 	ID    routing.CellID
 	Nodes []string
 	// SizeBytes is the disk space of one replica.
@@ -54,7 +54,7 @@ type nodeState struct {
 
 type cellState struct {
 	// Cell.Nodes is unused; members replaces it.
-	Cell
+	CellPlacement
 	members []*nodeState
 	// sharedCount is 0 outside visitOverlaps.
 	sharedCount int
@@ -77,7 +77,7 @@ type Layout struct {
 
 // NewLayout copies a placement. replicaCount is the size of a complete cell. A
 // node that only cells name is taken to be in a rack of its own, and not accepting.
-func NewLayout(nodes []Node, cells []Cell, replicaCount int) *Layout {
+func NewLayout(nodes []Node, cells []CellPlacement, replicaCount int) *Layout {
 	l := &Layout{
 		replicaCount: replicaCount,
 		nodesByName:  make(map[string]*nodeState, len(nodes)),
@@ -93,7 +93,7 @@ func NewLayout(nodes []Node, cells []Cell, replicaCount int) *Layout {
 		l.addNode(node, rackIDs[rack])
 	}
 	for _, cell := range cells {
-		state := &cellState{Cell: cell}
+		state := &cellState{CellPlacement: cell}
 		l.addCell(state)
 		for _, name := range cell.Nodes {
 			if l.nodesByName[name] == nil {
@@ -101,7 +101,7 @@ func NewLayout(nodes []Node, cells []Cell, replicaCount int) *Layout {
 			}
 			node := l.nodesByName[name]
 			node.FreeBytes += cell.SizeBytes // attach subtracts it again.
-			attach(state, node)
+			attachReplica(state, node)
 		}
 	}
 	return l
@@ -124,13 +124,13 @@ func (l *Layout) addCell(cell *cellState) {
 	l.cells, l.cellsByID[cell.ID] = append(l.cells, cell), cell
 }
 
-func attach(cell *cellState, node *nodeState) {
+func attachReplica(cell *cellState, node *nodeState) {
 	cell.members, node.cells = append(cell.members, node), append(node.cells, cell)
 	node.FreeBytes -= cell.SizeBytes
 	node.isPeakWorkCurrent = false
 }
 
-func detach(cell *cellState, node *nodeState) {
+func detachReplica(cell *cellState, node *nodeState) {
 	cell.members = slices.DeleteFunc(cell.members, func(member *nodeState) bool { return member == node })
 	node.cells = slices.DeleteFunc(node.cells, func(hosted *cellState) bool { return hosted == cell })
 	node.FreeBytes += cell.SizeBytes
@@ -146,10 +146,10 @@ func (c *cellState) listNodeNames() []string {
 }
 
 // Cells returns the current placement.
-func (l *Layout) Cells() []Cell {
-	cells := make([]Cell, len(l.cells))
+func (l *Layout) Cells() []CellPlacement {
+	cells := make([]CellPlacement, len(l.cells))
 	for i, cell := range l.cells {
-		cells[i] = cell.Cell
+		cells[i] = cell.CellPlacement
 		cells[i].Nodes = cell.listNodeNames()
 	}
 	return cells
@@ -157,24 +157,24 @@ func (l *Layout) Cells() []Cell {
 
 // PlaceCell adds a cell and returns its nodes. An error leaves the layout unchanged.
 func (l *Layout) PlaceCell(id routing.CellID, sizeBytes int64) ([]string, error) {
-	return l.placeCell(Cell{ID: id, SizeBytes: sizeBytes}, anyLoad)
+	return l.placeCell(CellPlacement{ID: id, SizeBytes: sizeBytes}, anyLoad)
 }
 
-func (l *Layout) placeCell(placed Cell, criteria nodeCriteria) ([]string, error) {
+func (l *Layout) placeCell(placed CellPlacement, criteria nodeCriteria) ([]string, error) {
 	if l.cellsByID[placed.ID] != nil {
 		return nil, fmt.Errorf("place %v: the cell already exists", placed.ID)
 	}
-	cell := &cellState{Cell: placed}
+	cell := &cellState{CellPlacement: placed}
 	for len(cell.members) < l.replicaCount {
 		target := l.chooseNode(cell, nil, criteria)
 		if target == nil {
 			err := l.explainNoCapacity(cell, nil)
 			for len(cell.members) > 0 {
-				detach(cell, cell.members[0])
+				detachReplica(cell, cell.members[0])
 			}
 			return nil, err
 		}
-		attach(cell, target)
+		attachReplica(cell, target)
 	}
 	l.addCell(cell)
 	return cell.listNodeNames(), nil
@@ -198,9 +198,9 @@ func (l *Layout) Replace(id routing.CellID, oldNode string) (newNode string, err
 // moveReplica adds a replica if source is nil.
 func moveReplica(cell *cellState, source, target *nodeState) {
 	if source != nil {
-		detach(cell, source)
+		detachReplica(cell, source)
 	}
-	attach(cell, target)
+	attachReplica(cell, target)
 }
 
 // nodeCriteria restricts and orders the nodes that may take a replica.

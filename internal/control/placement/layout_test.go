@@ -18,7 +18,7 @@ func newNodes(nodeCount, rackCount int) []Node {
 	return nodes
 }
 
-func requireRackRule(t require.TestingT, nodes []Node, cells []Cell, replicaCount int) {
+func requireRackRule(t require.TestingT, nodes []Node, cells []CellPlacement, replicaCount int) {
 	racks := make(map[string]string)
 	for _, node := range nodes {
 		racks[node.Name] = node.Rack
@@ -34,7 +34,7 @@ func requireRackRule(t require.TestingT, nodes []Node, cells []Cell, replicaCoun
 }
 
 // measureSpread returns the range of how often nodes occur among the first memberCount of each cell.
-func measureSpread(nodes []Node, cells []Cell, memberCount int) int {
+func measureSpread(nodes []Node, cells []CellPlacement, memberCount int) int {
 	counts := make(map[string]int)
 	for _, node := range nodes {
 		counts[node.Name] = 0
@@ -82,7 +82,7 @@ func TestLayout_ReplaceCountsPlannedReplicasAgainstFreeSpace(t *testing.T) {
 	nodes[3].FreeBytes = 150
 	members := []string{"node-0", "node-1", "node-2"}
 	layout := NewLayout(
-		nodes, []Cell{{ID: 1, Nodes: members, SizeBytes: 100}, {ID: 2, Nodes: members, SizeBytes: 100}}, 3,
+		nodes, []CellPlacement{{ID: 1, Nodes: members, SizeBytes: 100}, {ID: 2, Nodes: members, SizeBytes: 100}}, 3,
 	)
 
 	actual, err := layout.Replace(1, "node-0")
@@ -179,7 +179,7 @@ func TestSpellingsOfOneRackAreOneFailureDomain(t *testing.T) {
 	_, err := PlaceRegion(nodes[:3], 1, 3)
 	require.ErrorIs(t, err, ErrNoCapacity)
 
-	layout := NewLayout(nodes, []Cell{{ID: 1, Nodes: []string{"node-0", "node-1", "node-2"}}}, 3)
+	layout := NewLayout(nodes, []CellPlacement{{ID: 1, Nodes: []string{"node-0", "node-1", "node-2"}}}, 3)
 	move, _ := layout.FindRebalance()
 	require.Equal(t, ReplicaMove{1, "node-0", "node-3"}, move)
 	_, found := layout.FindRebalance()

@@ -8,7 +8,7 @@ import (
 )
 
 // FindMaxOverlap returns the largest number of nodes that two of cells share.
-func FindMaxOverlap(cells []Cell) (overlap int) {
+func FindMaxOverlap(cells []CellPlacement) (overlap int) {
 	for _, cell := range NewLayout(nil, cells, 0).cells {
 		visitOverlaps(cell, nil, func(_ *cellState, sharedCount int) { overlap = max(overlap, sharedCount) })
 	}

@@ -9,7 +9,7 @@ import (
 
 // PlaceRegion places the empty cells 1 to cellCount on the accepting nodes. The
 // first node of each cell is its preferred leader.
-func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]Cell, error) {
+func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]CellPlacement, error) {
 	if replicaCount < 1 {
 		return nil, fmt.Errorf("replica count is %d, expected at least 1", replicaCount)
 	}
@@ -35,7 +35,7 @@ func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]Cell, error) {
 }
 
 // spreadLeaders reorders the nodes of cells, whose IDs are 1 to len(cells).
-func spreadLeaders(cells []Cell) {
+func spreadLeaders(cells []CellPlacement) {
 	leaderships := make([]CellLeadership, len(cells))
 	for i, cell := range cells {
 		leaderships[i] = CellLeadership{ID: cell.ID, Leader: cell.Nodes[0], Candidates: cell.Nodes, Voters: cell.Nodes}

@@ -50,8 +50,8 @@ func (r Region) recoverArchive(
 }
 
 func (r Region) planArchiveRecovery(ctx context.Context, id routing.CellID, node, archive string) (plan, error) {
-	s := r.surveyRegion(ctx, id)
-	archives := r.surveyDirectories(ctx, id, r.Map.Nodes(), peerpb.HostServiceClient.InspectArchives)
+	s := r.inspectRegion(ctx, id)
+	archives := r.inspectDirectories(ctx, id, r.Map.Nodes(), peerpb.HostServiceClient.InspectArchives)
 	s.copies = slices.Concat(s.copies, archives.copies)
 	archives.copies = slices.DeleteFunc(archives.copies, func(c replicaCopy) bool {
 		return archive != NewestArchive && c.Archive != archive

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// maxConcurrentSurveys is low, because a node inspects one replica at a time.
-	maxConcurrentSurveys = 8
+	// maxConcurrentInspections is low, because a node inspects one replica at a time.
+	maxConcurrentInspections = 8
 	ownershipTimeout     = 5 * time.Second
 )
 
@@ -73,15 +73,15 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 	}
 	evidence.Stopped = make([]ownership.ReplicaState, len(stopped))
 	isUnreachable := make([]bool, len(stopped))
-	var surveys errgroup.Group
-	surveys.SetLimit(maxConcurrentSurveys)
+	var inspections errgroup.Group
+	inspections.SetLimit(maxConcurrentInspections)
 	for i, other := range stopped {
-		surveys.Go(func() error {
+		inspections.Go(func() error {
 			evidence.Stopped[i], isUnreachable[i] = r.readStoppedCell(ctx, other)
 			return ctx.Err()
 		})
 	}
-	err := surveys.Wait()
+	err := inspections.Wait()
 	for i, other := range stopped {
 		if isUnreachable[i] {
 			evidence.Unreachable = append(evidence.Unreachable, other.ID)
@@ -130,13 +130,13 @@ func (r Region) readStoppedCell(
 	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool {
 		return stopped.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(stopped.ID), node)
 	})
-	survey := r.surveyNodes(ctx, stopped.ID, nodes)
-	if source, found := survey.findMostCompleteCopy(""); found {
+	inventory := r.inspectNodes(ctx, stopped.ID, nodes)
+	if source, found := inventory.findMostCompleteCopy(""); found {
 		if state, err := source.parseState(stopped.ID); err == nil {
 			return state, false
 		}
 	}
-	return newEmptyState(stopped.ID), survey.canReplicaReturn()
+	return newEmptyState(stopped.ID), inventory.canReplicaReturn()
 }
 
 func (c replicaCopy) parseState(expected routing.CellID) (ownership.ReplicaState, error) {

@@ -76,7 +76,7 @@ type plan struct {
 }
 
 // planRecovery chooses the source, from sourceNode unless that is empty.
-func (s survey) planRecovery(sourceNode string) (plan, error) {
+func (s cellInventory) planRecovery(sourceNode string) (plan, error) {
 	source, found := s.findMostCompleteCopy(sourceNode)
 	if !found {
 		return plan{}, fmt.Errorf("%s has no readable replica on %s", s.cell, cmp.Or(sourceNode, "any reachable node"))
@@ -93,7 +93,7 @@ func (s survey) planRecovery(sourceNode string) (plan, error) {
 	return s.newPlan(source), nil
 }
 
-func (s survey) newPlan(source replicaCopy) plan {
+func (s cellInventory) newPlan(source replicaCopy) plan {
 	current := s.findNewestDescriptor()
 	descriptor, members := s.newIncarnation(current, source), s.addMappedVoters(current.Members)
 	summary := &cellindexv1.CellRecoveryPlan{
@@ -115,7 +115,7 @@ func (s survey) newPlan(source replicaCopy) plan {
 
 // planRecreation gives up the replicas on the mapped nodes. It refuses while any replica
 // is readable, or may be once it has started.
-func (s survey) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
+func (s cellInventory) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 	if source, found := s.findMostCompleteCopy(""); found {
 		return nil, fmt.Errorf(
 			"%s has a readable replica on %s, which 'cellindex cell recover' can keep",
@@ -142,7 +142,7 @@ func (s survey) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 
 // addMappedVoters extends members by a voter on each other node that the map lists.
 // The cell can have replaced any of its members since a surviving replica last heard of it.
-func (s survey) addMappedVoters(members []*peerpb.Member) []*peerpb.Member {
+func (s cellInventory) addMappedVoters(members []*peerpb.Member) []*peerpb.Member {
 	for _, node := range s.mappedNodes {
 		if peerpb.FindMemberOn(members, node) == nil {
 			members = append(slices.Clip(members), &peerpb.Member{Node: node, Role: peerpb.Member_VOTER})
@@ -152,7 +152,7 @@ func (s survey) addMappedVoters(members []*peerpb.Member) []*peerpb.Member {
 }
 
 // findMostCompleteCopy chooses among the readable copies on node, or on all nodes if node is empty.
-func (s survey) findMostCompleteCopy(node string) (_ replicaCopy, found bool) {
+func (s cellInventory) findMostCompleteCopy(node string) (_ replicaCopy, found bool) {
 	candidates := slices.DeleteFunc(slices.Clone(s.copies), func(c replicaCopy) bool {
 		return c.LastIndex == 0 || (node != "" && c.node.Name != node)
 	})
@@ -162,7 +162,7 @@ func (s survey) findMostCompleteCopy(node string) (_ replicaCopy, found bool) {
 	return slices.MaxFunc(candidates, compareCompleteness), true
 }
 
-func (s survey) findNewestDescriptor() (newest *peerpb.CellDescriptor) {
+func (s cellInventory) findNewestDescriptor() (newest *peerpb.CellDescriptor) {
 	for _, c := range s.copies {
 		if c.Manifest.Cell.IsNewerThan(newest) {
 			newest = c.Manifest.Cell
@@ -172,7 +172,7 @@ func (s survey) findNewestDescriptor() (newest *peerpb.CellDescriptor) {
 }
 
 // listIntactVoters returns the nodes whose voters run, or may once they have restarted.
-func (s survey) listIntactVoters(current *peerpb.CellDescriptor) (nodes []string) {
+func (s cellInventory) listIntactVoters(current *peerpb.CellDescriptor) (nodes []string) {
 	for _, c := range s.copies {
 		if c.Manifest.Suspicion == nil && c.Manifest.Cell.Incarnation == current.Incarnation &&
 			current.FindMember(c.Manifest.ReplicaId).IsVoter() {
@@ -184,7 +184,7 @@ func (s survey) listIntactVoters(current *peerpb.CellDescriptor) (nodes []string
 
 // newIncarnation makes source the only voter. Each other reachable node that had
 // a voter gets a learner, which the cell promotes without the control cell.
-func (s survey) newIncarnation(current *peerpb.CellDescriptor, source replicaCopy) *peerpb.CellDescriptor {
+func (s cellInventory) newIncarnation(current *peerpb.CellDescriptor, source replicaCopy) *peerpb.CellDescriptor {
 	descriptor := &peerpb.CellDescriptor{
 		CellId:          current.CellId,
 		Incarnation:     current.Incarnation + 1,
@@ -214,7 +214,7 @@ func newMember(replicaID uint64, node routing.Node, role peerpb.Member_Role) *pe
 	return &peerpb.Member{ReplicaId: replicaID, Node: node.Name, Rack: node.Rack, Address: node.Address, Role: role}
 }
 
-func (s survey) describeReplicas(members []*peerpb.Member) (replicas []*cellindexv1.CellRecoveryPlan_Replica) {
+func (s cellInventory) describeReplicas(members []*peerpb.Member) (replicas []*cellindexv1.CellRecoveryPlan_Replica) {
 	for _, c := range s.copies {
 		replicas = append(replicas, c.describe())
 	}

@@ -15,18 +15,18 @@ var (
 	corrupt  = &peerpb.Suspicion{Reason: "checksum mismatch", Corrupt: true}
 )
 
-// newTestSurvey returns a cell with voter N on node-N, of which none is reachable.
-func newTestSurvey() *survey {
-	return &survey{cell: 7, reachableNodes: map[string]routing.Node{}}
+// newTestInventory returns a cell with voter N on node-N, of which none is reachable.
+func newTestInventory() *cellInventory {
+	return &cellInventory{cell: 7, reachableNodes: map[string]routing.Node{}}
 }
 
-func (s *survey) addEmptyNode(number uint64) routing.Node {
+func (s *cellInventory) addEmptyNode(number uint64) routing.Node {
 	node := routing.Node{Name: fmt.Sprintf("node-%d", number)}
 	s.reachableNodes[node.Name] = node
 	return node
 }
 
-func (s *survey) addCopy(number, lastTerm, lastIndex uint64, suspicion *peerpb.Suspicion) {
+func (s *cellInventory) addCopy(number, lastTerm, lastIndex uint64, suspicion *peerpb.Suspicion) {
 	descriptor := &peerpb.CellDescriptor{
 		CellId:        7,
 		Incarnation:   1,
@@ -47,7 +47,7 @@ func (s *survey) addCopy(number, lastTerm, lastIndex uint64, suspicion *peerpb.S
 }
 
 func TestPlanKeepsTheSurvivorAndAddsLearnersOnReachableNodes(t *testing.T) {
-	s := newTestSurvey()
+	s := newTestInventory()
 	s.addEmptyNode(1)
 	s.addCopy(3, 2, 90, nil)
 
@@ -69,7 +69,7 @@ func TestPlanKeepsTheSurvivorAndAddsLearnersOnReachableNodes(t *testing.T) {
 }
 
 func TestPlanPrefersTheHighestTermAmongCopiesThatAreNotCorrupt(t *testing.T) {
-	s := newTestSurvey()
+	s := newTestInventory()
 	s.addCopy(1, 2, 500, nil)
 	s.addCopy(2, 3, 100, outdated)
 	s.addCopy(3, 3, 200, corrupt)
@@ -82,7 +82,7 @@ func TestPlanPrefersTheHighestTermAmongCopiesThatAreNotCorrupt(t *testing.T) {
 }
 
 func TestPlanIsRefusedWhileAMajorityIsIntact(t *testing.T) {
-	s := newTestSurvey()
+	s := newTestInventory()
 	s.addCopy(1, 2, 90, nil)
 	s.addCopy(3, 0, 0, nil)
 	s.copies[1].OpenError = "waiting for witnesses"
@@ -97,7 +97,7 @@ func TestPlanIsRefusedWhileAMajorityIsIntact(t *testing.T) {
 }
 
 func TestPlanIsRefusedWithoutAReadableCopy(t *testing.T) {
-	s := newTestSurvey()
+	s := newTestInventory()
 	s.addCopy(1, 0, 0, corrupt)
 
 	_, err := s.planRecovery("")
@@ -105,7 +105,7 @@ func TestPlanIsRefusedWithoutAReadableCopy(t *testing.T) {
 }
 
 func TestRecreationIsRefusedWhileAReplicaMayBeReadable(t *testing.T) {
-	s := newTestSurvey()
+	s := newTestInventory()
 	s.addCopy(1, 2, 90, outdated)
 	s.mappedNodes = []string{"node-2", "node-1"}
 	_, err := s.planRecreation()
@@ -124,7 +124,7 @@ func TestRecreationIsRefusedWhileAReplicaMayBeReadable(t *testing.T) {
 }
 
 func TestPlanDiscardsMappedNodesThatTheSurvivorDoesNotKnow(t *testing.T) {
-	s := newTestSurvey()
+	s := newTestInventory()
 	s.addCopy(1, 2, 90, outdated)
 	s.mappedNodes = []string{"node-2", "node-3", "node-4"}
 

@@ -35,7 +35,7 @@ func (r Region) RecoverCell(
 	if request.Archive != "" {
 		return r.recoverArchive(ctx, id, request)
 	}
-	s := r.surveyRegion(ctx, id)
+	s := r.inspectRegion(ctx, id)
 	recovery, err := s.planRecovery(request.SourceNode)
 	if err != nil {
 		return nil, newRefusal("%v", err)
@@ -99,7 +99,7 @@ func (r Region) PlanRecreation(
 
 // planWithoutReplicas refuses unless the cell has lost every replica.
 func (r Region) planWithoutReplicas(ctx context.Context, id routing.CellID) (*cellindexv1.CellRecoveryPlan, error) {
-	s := r.surveyRegion(ctx, id)
+	s := r.inspectRegion(ctx, id)
 	summary, err := s.planRecreation()
 	if err != nil {
 		return nil, newRefusal("%v", err)

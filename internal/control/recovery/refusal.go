@@ -17,7 +17,7 @@ import (
 
 // checkLoss refuses plan unless most of the region has answered s, and none of those nodes can see
 // that a missing replica's node still runs. It lists those nodes in plan, for the caller's own check.
-func (r Region) checkLoss(ctx context.Context, s survey, plan *cellindexv1.CellRecoveryPlan) error {
+func (r Region) checkLoss(ctx context.Context, s cellInventory, plan *cellindexv1.CellRecoveryPlan) error {
 	if 2*len(s.reachableNodes) <= r.Map.NodeCount() {
 		return newRefusal("%d of %d nodes are reachable, expected more than half, so %s may still serve: "+
 			"use an endpoint that reaches them, or start destroyed nodes with empty data directories",

@@ -47,7 +47,7 @@ func TestDeadRackPrecedesTheCellsThatItExplains(t *testing.T) {
 	region := Evaluate(routingMap, newTestReports(routingMap, "node-0", "node-3", "node-4"))
 
 	var codes []string
-	for _, problem := range AbridgeProblems(region.Problems) {
+	for _, problem := range TruncateProblems(region.Problems) {
 		codes = append(codes, problem.Code)
 	}
 	require.Len(t, codes, 8)

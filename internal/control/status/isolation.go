@@ -24,10 +24,10 @@ func findIsolationProblems(routingMap *routing.Map, cells []*Cell) []*cellindexv
 	if err := state.UnmarshalVT(routingMap.ControlBackup()); err != nil || state.ExpectedExposure == 0 {
 		return nil
 	}
-	var placed []placement.Cell
+	var placed []placement.CellPlacement
 	for _, cell := range cells {
 		if cell.ID != routing.ControlCell {
-			placed = append(placed, placement.Cell{ID: cell.ID, Nodes: cell.Status.Voters})
+			placed = append(placed, placement.CellPlacement{ID: cell.ID, Nodes: cell.Status.Voters})
 		}
 	}
 	exposure := placement.MeasureExposure(routingMap, placed)

@@ -9,11 +9,11 @@ import (
 
 // findMaxOverlap returns the largest number of nodes on which two data cells both have a voter.
 func findMaxOverlap(cells []*Cell) uint32 {
-	var placed []placement.Cell
+	var placed []placement.CellPlacement
 	for _, cell := range cells {
 		if cell.ID != routing.ControlCell {
 			// A node has two voters at the end of a rebuild in place.
-			placed = append(placed, placement.Cell{ID: cell.ID, Nodes: slices.Compact(slices.Sorted(slices.Values(cell.Status.Voters)))})
+			placed = append(placed, placement.CellPlacement{ID: cell.ID, Nodes: slices.Compact(slices.Sorted(slices.Values(cell.Status.Voters)))})
 		}
 	}
 	return uint32(placement.FindMaxOverlap(placed))

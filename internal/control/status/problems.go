@@ -49,8 +49,8 @@ func findProblems(
 // maxProblemsPerCode keeps one kind of problem from hiding the others.
 const maxProblemsPerCode = 5
 
-// AbridgeProblems replaces the problems of a code beyond maxProblemsPerCode with their count.
-func AbridgeProblems(problems []*cellindexv1.Problem) (abridged []*cellindexv1.Problem) {
+// TruncateProblems replaces the problems of a code beyond maxProblemsPerCode with their count.
+func TruncateProblems(problems []*cellindexv1.Problem) (truncated []*cellindexv1.Problem) {
 	totalCounts, seenCounts := map[string]int{}, map[string]int{}
 	for _, next := range problems {
 		totalCounts[next.Code]++
@@ -58,13 +58,13 @@ func AbridgeProblems(problems []*cellindexv1.Problem) (abridged []*cellindexv1.P
 	for _, next := range problems {
 		seenCounts[next.Code]++
 		if seenCounts[next.Code] <= maxProblemsPerCode {
-			abridged = append(abridged, next)
+			truncated = append(truncated, next)
 		} else if seenCounts[next.Code] == maxProblemsPerCode+1 {
 			message := fmt.Sprintf("and %d more", totalCounts[next.Code]-maxProblemsPerCode)
-			abridged = append(abridged, newProblem(next.Severity, next.Code, "...", message))
+			truncated = append(truncated, newProblem(next.Severity, next.Code, "...", message))
 		}
 	}
-	return abridged
+	return truncated
 }
 
 func newProblem(severity cellindexv1.Health, code, subject, message string) *cellindexv1.Problem {

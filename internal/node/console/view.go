@@ -95,7 +95,7 @@ func newView(snapshot status.Snapshot, lookup string) *view {
 }
 
 func (v *view) summarizeProblems() {
-	v.ShownProblems, v.severities = status.AbridgeProblems(v.Problems), map[string]cellindexv1.Health{}
+	v.ShownProblems, v.severities = status.TruncateProblems(v.Problems), map[string]cellindexv1.Health{}
 	for _, problem := range v.Problems {
 		if problem.Code == status.CodeAccountOverloading {
 			v.OverloadingAccountCount++

@@ -236,7 +236,7 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 }
 
 func (a *Agent) observeState(state *peerpb.GossipState) {
-	a.config.Peers.record(state)
+	a.config.Peers.recordState(state)
 	if a.isNewerMap(routing.ParseVersion(state.GetRoutingMapVersion())) {
 		select {
 		case a.newerMapAnnounced <- struct{}{}:

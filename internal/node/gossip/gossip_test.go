@@ -150,12 +150,12 @@ func TestOldCopyBecomesSuspectWhenAWitnessReturns(t *testing.T) {
 func TestIsolatedNodeKeepsItsCounterFrozen(t *testing.T) {
 	runInRegion(t, func(t *testing.T, region testRegion) {
 		node := region.startNode(vfs.NewMem(), "a", "b")
-		stranger := testRegion{t, "west", region.network}.startNode(vfs.NewMem(), "b")
+		foreignNode := testRegion{t, "west", region.network}.startNode(vfs.NewMem(), "b")
 		time.Sleep(10 * witnessTimeout)
 		require.False(t, node.isAdmitted.Load(), "a node of another region is no witness")
 		require.Zero(t, node.ledger.Claim().Generation)
 
-		stranger.stop()
+		foreignNode.stop()
 		region.startNode(vfs.NewMem(), "b")
 		time.Sleep(witnessTimeout)
 		require.True(t, node.isAdmitted.Load())

@@ -69,7 +69,7 @@ func (a *Agent) locatePeers(ctx context.Context, seeds []routing.Node) {
 	for _, response := range responses {
 		for node, address := range response.Addresses {
 			if address != a.config.Peers.Address(node) {
-				a.config.Peers.record(&peerpb.GossipState{Node: node, Address: address})
+				a.config.Peers.recordState(&peerpb.GossipState{Node: node, Address: address})
 			}
 		}
 	}

@@ -59,7 +59,7 @@ func (t *PeerTable) getState(node string) peerState {
 	return t.peers[node]
 }
 
-func (t *PeerTable) record(reported *peerpb.GossipState) {
+func (t *PeerTable) recordState(reported *peerpb.GossipState) {
 	state := peerState{
 		address:         reported.GetAddress(),
 		mapVersion:      routing.ParseVersion(reported.GetRoutingMapVersion()),

@@ -111,7 +111,7 @@ func (v *verification) consultWitnesses(ctx context.Context) error {
 	v.witnesses = mergeNodes(v.listWitnesses(), v.controlNodes)
 	answers := make(chan witnessAnswer, len(v.witnesses))
 	for _, node := range v.witnesses {
-		callers.Go(func() { v.askUntilAnswered(ctx, node, answers) })
+		callers.Go(func() { v.queryWitnessWithRetry(ctx, node, answers) })
 	}
 
 	deadline := time.Now().Add(firstAnswerTimeout)
@@ -137,7 +137,7 @@ func (v *verification) consultWitnesses(ctx context.Context) error {
 	return nil
 }
 
-func (a *Agent) askUntilAnswered(ctx context.Context, node routing.Node, answers chan<- witnessAnswer) {
+func (a *Agent) queryWitnessWithRetry(ctx context.Context, node routing.Node, answers chan<- witnessAnswer) {
 	for {
 		err := a.exchangeWith(ctx, node)
 		_, isRollback := errors.AsType[*rollbackError](err)

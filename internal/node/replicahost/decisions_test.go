@@ -96,7 +96,7 @@ func TestVoteFloorIsLiftedOnceTheReplicaIsCurrent(t *testing.T) {
 	for last, expected := range map[logPosition]bool{{4, 15}: false, {5, 14}: false, {5, 15}: true} {
 		var gate restartGate
 		gate.floor.Store(&voteFloor{commitIndex: 15})
-		gate.liftFloorIfCurrent(func() *peerpb.ReplicaStatus {
+		gate.clearFloorIfCurrent(func() *peerpb.ReplicaStatus {
 			return &peerpb.ReplicaStatus{Term: 5, LeaderReplicaId: 2, LastTerm: last.term, LastIndex: last.index}
 		})
 		require.Equal(t, expected, gate.allowsMessage(newVoteRequest(6, logPosition{})), last)

@@ -40,18 +40,18 @@ func newDiskMonitor(config Config) *diskMonitor {
 		configuredReserveBytes: uint64(config.DiskReserveBytes),
 	}
 	monitor.report.Store(&peerpb.DiskReport{})
-	monitor.poll()
+	monitor.pollDisk()
 	return monitor
 }
 
 func (m *diskMonitor) run(ctx context.Context) {
 	for concurrent.Sleep(ctx, diskPollInterval) {
-		m.poll()
+		m.pollDisk()
 	}
 }
 
-// poll keeps the previous report if the file system does not provide its usage.
-func (m *diskMonitor) poll() {
+// pollDisk keeps the previous report if the file system does not provide its usage.
+func (m *diskMonitor) pollDisk() {
 	usage, err := m.directory.FS().GetDiskUsage(m.directory.Path())
 	if err != nil || usage.TotalBytes == 0 {
 		return

@@ -113,12 +113,12 @@ func (h *Host) newHostedReplica(name datadir.ReplicaName, manifest *peerpb.Repli
 }
 
 func (r *hostedReplica) start() {
-	r.host.goroutines.Go(r.supervise)
+	r.host.goroutines.Go(r.superviseInstances)
 	r.host.goroutines.Go(r.monitor)
 }
 
-// supervise runs the replica, and restarts it after failures that leave its files valid.
-func (r *hostedReplica) supervise() {
+// superviseInstances runs the replica, and restarts it after failures that leave its files valid.
+func (r *hostedReplica) superviseInstances() {
 	defer close(r.stopped)
 	finishReplay := sync.OnceFunc(func() { close(r.replayed) })
 	defer finishReplay()
@@ -186,13 +186,13 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 
 	isAdmitted := r.waitForAdmission(started)
 	if isAdmitted {
-		r.serve(application, started, files.store)
+		r.serveInstance(application, started, files.store)
 	}
 	return started.Err()
 }
 
-// serve connects a started replica to its peers and clients until it fails or must stop.
-func (r *hostedReplica) serve(application Application, started *replica.Replica, store *storage.Store) {
+// serveInstance connects a started replica to its peers and clients until it fails or must stop.
+func (r *hostedReplica) serveInstance(application Application, started *replica.Replica, store *storage.Store) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(r.runContext)

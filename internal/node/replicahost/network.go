@@ -89,7 +89,7 @@ func (i *instance) allowsIncoming(message *peerpb.RaftMessage) bool {
 	if i.gate.isClosed.Load() {
 		i.gate.hasDroppedMessage.Store(true)
 	}
-	i.gate.liftFloorIfCurrent(i.replica.Status)
+	i.gate.clearFloorIfCurrent(i.replica.Status)
 	isRefusedTransfer := message.Type == peerpb.RaftMessage_TIMEOUT_NOW && i.host.isShuttingDown.Load()
 	return i.gate.allowsMessage(message) && !isRefusedTransfer
 }

@@ -109,8 +109,8 @@ func (h *Host) CheckStopped(
 	ctx context.Context, request *peerpb.CheckStoppedRequest,
 ) (*peerpb.CheckStoppedResponse, error) {
 	response := &peerpb.CheckStoppedResponse{}
-	if objection := peer.CheckStopped(ctx, h.config.Pool, request.Nodes); objection != nil {
-		response.Objection = objection.Error()
+	if checkErr := peer.CheckStopped(ctx, h.config.Pool, request.Nodes); checkErr != nil {
+		response.Objection = checkErr.Error()
 	}
 	return response, nil
 }

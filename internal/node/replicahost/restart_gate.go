@@ -83,8 +83,8 @@ func (f voteFloor) withPeers(peers []*peerpb.ReplicaStatus) *voteFloor {
 	return &f
 }
 
-// liftFloorIfCurrent lifts the floor once the replica's log includes an entry of the current leader.
-func (g *restartGate) liftFloorIfCurrent(getStatus func() *peerpb.ReplicaStatus) {
+// clearFloorIfCurrent clears floor once the replica's log includes an entry of the current leader.
+func (g *restartGate) clearFloorIfCurrent(getStatus func() *peerpb.ReplicaStatus) {
 	floor := g.floor.Load()
 	if floor == nil {
 		return
@@ -94,29 +94,29 @@ func (g *restartGate) liftFloorIfCurrent(getStatus func() *peerpb.ReplicaStatus)
 	}
 }
 
-// peerSurvey is the result of probing every other node of a cell.
-type peerSurvey struct {
+// peerProbeResult is the result of probing every other node of a cell.
+type peerProbeResult struct {
 	running []*peerpb.ReplicaStatus
 	// timeout is how long the replica waits for the state of the other peers.
 	timeout time.Duration
 }
 
-func (i *instance) surveyPeers() (survey peerSurvey) {
+func (i *instance) probePeers() (probed peerProbeResult) {
 	nodes, hasAnswered := i.listPeers(), map[string]bool{}
 	for _, peer := range i.probeNodes(nodes) {
 		hasAnswered[peer.node.Name] = true
 		switch incarnation := i.replica.Descriptor().Incarnation; {
 		case peer.report.GetIncarnation() < incarnation:
 		case peer.report.Incarnation > incarnation, peer.report.State == peerpb.ReplicaReport_STARTING:
-			survey.timeout = startingPeerTimeout // The monitor archives an earlier incarnation meanwhile.
+			probed.timeout = startingPeerTimeout // The monitor archives an earlier incarnation meanwhile.
 		case peer.report.Status != nil:
-			survey.running = append(survey.running, peer.report.Status)
+			probed.running = append(probed.running, peer.report.Status)
 		}
 	}
 	if slices.ContainsFunc(nodes, func(node routing.Node) bool { return !hasAnswered[node.Name] }) {
-		survey.timeout = max(survey.timeout, silentPeerTimeout)
+		probed.timeout = max(probed.timeout, silentPeerTimeout)
 	}
-	return survey
+	return probed
 }
 
 // waitForPeers returns the peers that run, or nothing if the run ends first. Its timeouts start when
@@ -126,11 +126,11 @@ func (i *instance) waitForPeers() []*peerpb.ReplicaStatus {
 		return nil
 	}
 	for contactTime := time.Now(); i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)) {
-		survey := i.surveyPeers()
-		if len(survey.running) == 0 && !i.gate.hasDroppedMessage.Load() {
+		probed := i.probePeers()
+		if len(probed.running) == 0 && !i.gate.hasDroppedMessage.Load() {
 			contactTime = time.Now()
-		} else if time.Since(contactTime) >= survey.timeout {
-			return survey.running
+		} else if time.Since(contactTime) >= probed.timeout {
+			return probed.running
 		}
 	}
 	return nil
@@ -160,16 +160,16 @@ func (i *instance) openGate() bool {
 func (i *instance) maintainVoteFloor() {
 	deadline := time.Now().Add(voteFloorTimeout)
 	for isExpired := false; !isExpired && concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)); {
-		i.gate.liftFloorIfCurrent(i.replica.Status)
+		i.gate.clearFloorIfCurrent(i.replica.Status)
 		floor := i.gate.floor.Load()
 		if floor == nil {
 			return
 		}
-		var survey peerSurvey
+		var probed peerProbeResult
 		isExpired = time.Now().After(deadline)
 		if !isExpired {
-			survey = i.surveyPeers()
+			probed = i.probePeers()
 		}
-		i.gate.floor.CompareAndSwap(floor, floor.withPeers(survey.running))
+		i.gate.floor.CompareAndSwap(floor, floor.withPeers(probed.running))
 	}
 }

@@ -51,7 +51,7 @@ func (h *Host) ScrubCell(ctx context.Context, cell routing.CellID) (*peerpb.Dige
 	if running == nil {
 		return nil, &replica.NotLeaderError{}
 	}
-	return running.scrub(ctx)
+	return running.scrubReplicas(ctx)
 }
 
 // runScrubs scrubs the cell once per interval while this replica leads. The
@@ -65,7 +65,7 @@ func (i *instance) runScrubs() {
 		if !i.replica.TermState().Serving || limits.slot.Acquire(i.ctx, 1) != nil {
 			continue
 		}
-		_, err := i.scrub(i.ctx)
+		_, err := i.scrubReplicas(i.ctx)
 		limits.slot.Release(1)
 		if err != nil && i.ctx.Err() == nil {
 			i.logger.Warn("failed to scrub the cell", "error", err)
@@ -73,7 +73,7 @@ func (i *instance) runScrubs() {
 	}
 }
 
-func (i *instance) scrub(ctx context.Context) (*peerpb.DigestReport, error) {
+func (i *instance) scrubReplicas(ctx context.Context) (*peerpb.DigestReport, error) {
 	report, err := i.replica.CompareDigests(ctx)
 	if err != nil {
 		return nil, err

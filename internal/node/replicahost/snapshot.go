@@ -146,7 +146,7 @@ func (h *Host) SendSnapshot(stream peerpb.HostService_SendSnapshotServer) error 
 	if running == nil || running.getManifest().ReplicaId != header.GetTo() {
 		return status.Errorf(codes.FailedPrecondition, "replica %d of %s is not running", header.GetTo(), cell)
 	}
-	if err := running.checkAbleToStore(); err != nil {
+	if err := running.checkStoreWritable(); err != nil {
 		return err
 	}
 	switch {
@@ -161,7 +161,7 @@ func (h *Host) SendSnapshot(stream peerpb.HostService_SendSnapshotServer) error 
 	}
 }
 
-func (i *instance) checkAbleToStore() error {
+func (i *instance) checkStoreWritable() error {
 	if i.host.IsDiskFull() {
 		return status.Error(codes.ResourceExhausted, "the disk is full")
 	}

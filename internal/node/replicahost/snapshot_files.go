@@ -81,7 +81,7 @@ func (i *instance) fetchFiles(
 	for _, file := range source.Files {
 		fetches.Go(func() error {
 			return incoming.AddFile(file.Name, func(path string) error {
-				if err := i.checkAbleToStore(); err != nil {
+				if err := i.checkStoreWritable(); err != nil {
 					return err
 				}
 				shipped := shipping.File{Name: file.Name, Size: file.Size}

@@ -81,7 +81,7 @@ func (r *snapshotReceiver) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if err := r.instance.checkAbleToStore(); err != nil {
+		if err := r.instance.checkStoreWritable(); err != nil {
 			return 0, err
 		}
 		if err := r.instance.host.snapshots.incoming.bandwidth.WaitN(r.stream.Context(), len(chunk.Data)); err != nil {

@@ -24,7 +24,7 @@ type fakeCell struct {
 	calledNodes []string
 }
 
-func (c *fakeCell) call(ctx context.Context, connection *grpc.ClientConn) (string, error) {
+func (c *fakeCell) handleCall(ctx context.Context, connection *grpc.ClientConn) (string, error) {
 	node := path.Base(connection.Target())
 	c.calledNodes = append(c.calledNodes, node)
 	if err, found := c.results[node]; found {
@@ -44,7 +44,7 @@ func TestCallLeaderFollowsAHintAndRemembersTheLeader(t *testing.T) {
 	caller := NewCaller(newTestPool(t))
 	cell := &fakeCell{results: map[string]error{"a": &cellindexv1.Error{Reason: cellindexv1.Error_NOT_LEADER, Leader: "c"}, "c": nil}}
 	for range 2 {
-		actual, err := CallLeader(t.Context(), caller, testTarget, cell.call)
+		actual, err := CallLeader(t.Context(), caller, testTarget, cell.handleCall)
 		require.NoError(t, err)
 		require.Equal(t, "c", actual)
 	}
@@ -55,7 +55,7 @@ func TestCallLeaderSkipsASilentNodeAndReturnsARefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		refusal := errors.New("refused")
 		cell := &fakeCell{results: map[string]error{"b": refusal}}
-		_, err := CallLeader(t.Context(), NewCaller(newTestPool(t)), testTarget, cell.call)
+		_, err := CallLeader(t.Context(), NewCaller(newTestPool(t)), testTarget, cell.handleCall)
 		require.ErrorIs(t, err, refusal)
 		require.Equal(t, []string{"a", "b"}, cell.calledNodes)
 	})
@@ -65,7 +65,7 @@ func TestCallLeaderEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		_, err := CallLeader(ctx, NewCaller(newTestPool(t)), testTarget, new(fakeCell).call)
+		_, err := CallLeader(ctx, NewCaller(newTestPool(t)), testTarget, new(fakeCell).handleCall)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
@@ -75,7 +75,7 @@ func TestCallAllOmitsFailedAndSilentNodes(t *testing.T) {
 		results := map[string]error{"a": nil, "b": errors.New("refused")}
 		actual := CallAll(t.Context(), newTestPool(t), testTarget.Nodes, time.Second,
 			func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (string, error) {
-				return (&fakeCell{results: results}).call(ctx, connection)
+				return (&fakeCell{results: results}).handleCall(ctx, connection)
 			})
 		require.Equal(t, map[string]string{"a": "a"}, actual)
 	})

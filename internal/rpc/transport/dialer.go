@@ -42,8 +42,8 @@ func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver)
 	return stream
 }
 
-func (d Dialer) startStream(stream *Stream, greeting hello, receiver Receiver) {
-	stream.queue = greeting.encode()
+func (d Dialer) startStream(stream *Stream, handshake hello, receiver Receiver) {
+	stream.queue = handshake.encode()
 	stream.isDialing.Store(true)
 	go func() {
 		established, err := d.connect(stream)

@@ -41,7 +41,7 @@ func newEchoReceiver() *testReceiver {
 	return receiver
 }
 
-func (r *testReceiver) accept(*Stream) (Receiver, error) { return r, nil }
+func (r *testReceiver) acceptStream(*Stream) (Receiver, error) { return r, nil }
 
 func (r *testReceiver) Receive(stream *Stream, messages [][]byte) error {
 	for _, message := range messages {

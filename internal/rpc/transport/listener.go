@@ -17,8 +17,8 @@ func newChannelListener(address net.Addr) *channelListener {
 	return &channelListener{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-// deliver passes conn to Accept, or closes it if the listener is closed.
-func (l *channelListener) deliver(conn net.Conn) {
+// deliverConnection passes conn to Accept, or closes it if the listener is closed.
+func (l *channelListener) deliverConnection(conn net.Conn) {
 	select {
 	case l.connections <- conn:
 	case <-l.closed:

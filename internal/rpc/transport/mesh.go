@@ -83,10 +83,10 @@ func (m *Mesh) Stream(address string) *Stream {
 		closed.Close()
 		return closed
 	case time.Since(peer.dialTime) >= redialInterval:
-		greeting := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
+		handshake := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
 		stream := newStream(address, m.directWrites)
 		stream.window.enabled = m.config.FrameWindow
-		m.config.Dialer.startStream(stream, greeting, m.config.Receiver)
+		m.config.Dialer.startStream(stream, handshake, m.config.Receiver)
 		m.dialedStreams.Go(func() { <-stream.Done() })
 		peer.dialed, peer.dialTime = stream, time.Now()
 	}

@@ -98,8 +98,8 @@ func (s *Server) Handle(protocol Protocol, acceptor Acceptor) {
 // Serve starts to accept connections in the background.
 func (s *Server) Serve() {
 	// Serve fails only when the listener closes, which only Stop causes.
-	s.spawn(func() { _ = s.grpc.Serve(s.grpcListener) })
-	s.spawn(s.acceptConnections)
+	s.startTask(func() { _ = s.grpc.Serve(s.grpcListener) })
+	s.startTask(s.acceptConnections)
 }
 
 // Stop closes the listener and all connections, and waits for gRPC handlers
@@ -114,8 +114,8 @@ func (s *Server) Stop() {
 	s.goroutines.Wait()
 }
 
-// spawn runs task on a goroutine that Stop waits for. It returns false after Stop.
-func (s *Server) spawn(task func()) bool {
+// startTask runs task on a goroutine that Stop waits for. It returns false after Stop.
+func (s *Server) startTask(task func()) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
@@ -133,7 +133,7 @@ func (s *Server) acceptConnections() {
 			return
 		case err != nil:
 			time.Sleep(acceptRetryDelay)
-		case !s.spawn(func() { s.serveConnection(conn) }):
+		case !s.startTask(func() { s.serveConnection(conn) }):
 			conn.Close()
 		}
 	}
@@ -149,17 +149,17 @@ func (s *Server) serveConnection(conn net.Conn) {
 		return
 	}
 	if firstByte[0] != streamMarker {
-		s.grpcListener.deliver(&prefixedConn{Conn: conn, prefix: firstByte})
+		s.grpcListener.deliverConnection(&prefixedConn{Conn: conn, prefix: firstByte})
 		return
 	}
 	defer conn.Close()
-	established, tlsState, err := s.secure(conn)
+	established, tlsState, err := s.secureConnection(conn)
 	if err != nil {
 		return
 	}
 	stream, receiver, err := s.acceptStream(established, tlsState)
 	if err != nil {
-		refuse(established, err)
+		sendRefusal(established, err)
 		return
 	}
 	finishHandshake()
@@ -168,8 +168,8 @@ func (s *Server) serveConnection(conn net.Conn) {
 	stream.records.limit.reservation.Release()
 }
 
-// secure performs the TLS handshake, if the server has a TLS configuration.
-func (s *Server) secure(conn net.Conn) (link, *tls.ConnectionState, error) {
+// secureConnection performs the TLS handshake, if the server has a TLS configuration.
+func (s *Server) secureConnection(conn net.Conn) (link, *tls.ConnectionState, error) {
 	output := &bufferedConn{Conn: wrapRaw(conn)}
 	if s.tls == nil {
 		return newSocket(output, nil), nil, nil
@@ -182,15 +182,15 @@ func (s *Server) secure(conn net.Conn) (link, *tls.ConnectionState, error) {
 }
 
 func (s *Server) acceptStream(established link, tlsState *tls.ConnectionState) (*Stream, Receiver, error) {
-	greeting, err := readHello(established)
+	handshake, err := readHello(established)
 	if err != nil {
 		return nil, nil, err
 	}
-	acceptor := s.acceptors[greeting.protocol]
+	acceptor := s.acceptors[handshake.protocol]
 	if acceptor == nil {
-		return nil, nil, fmt.Errorf("protocol %q is not served at this address", greeting.protocol)
+		return nil, nil, fmt.Errorf("protocol %q is not served at this address", handshake.protocol)
 	}
-	stream := newStream(greeting.address, s.directWrites)
+	stream := newStream(handshake.address, s.directWrites)
 	stream.tlsState = tlsState
 	receiver, err := acceptor(stream)
 	if err != nil {
@@ -199,10 +199,10 @@ func (s *Server) acceptStream(established link, tlsState *tls.ConnectionState) (
 	return stream, receiver, err
 }
 
-// refuse tells the peer why its stream was not accepted. It then reads until
+// sendRefusal tells the peer why its stream was not accepted. It then reads until
 // the peer closes or the handshake times out, because closing a connection with
 // unread data resets it, which can discard the refusal.
-func refuse(established link, reason error) {
+func sendRefusal(established link, reason error) {
 	if established.write(appendRecord(nil, recordRefusal, reason.Error())) == nil {
 		_, _ = io.Copy(io.Discard, established)
 	}

@@ -51,7 +51,7 @@ func TestServer_SendsReasonOfRefusal(t *testing.T) {
 }
 
 func TestServer_RefusesOtherWireVersion(t *testing.T) {
-	server := startServer(t, nil, newEchoReceiver().accept)
+	server := startServer(t, nil, newEchoReceiver().acceptStream)
 	conn, err := net.Dial("tcp", server.Address())
 	require.NoError(t, err)
 	defer conn.Close()
@@ -64,7 +64,7 @@ func TestServer_RefusesOtherWireVersion(t *testing.T) {
 }
 
 func TestDialer_RejectsServerOfOtherAuthority(t *testing.T) {
-	server := startServer(t, newTestCredentials(t).ServerConfig("h2"), newEchoReceiver().accept)
+	server := startServer(t, newTestCredentials(t).ServerConfig("h2"), newEchoReceiver().acceptStream)
 	_, receiver := openTestStream(t, Dialer{TLS: newTestCredentials(t).ClientConfig}, server.Address())
 	cause := receiveValue(t, receiver.causes)
 	require.ErrorIs(t, cause, ErrNotConnected)

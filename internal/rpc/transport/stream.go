@@ -215,7 +215,7 @@ func (s *Stream) flushLocked() {
 }
 
 func (s *Stream) needsWriterLocked() bool {
-	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil && !s.window.holds(s.queue)
+	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil && !s.window.containsFrame(s.queue)
 }
 
 func (s *Stream) wakeWriterLocked() {

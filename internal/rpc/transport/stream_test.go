@@ -27,7 +27,7 @@ func TestStream_PreservesOrderOfConcurrentSenders(t *testing.T) {
 	}
 	for name, credentials := range map[string]*security.Credentials{"plaintext": nil, "tls": newTestCredentials(t)} {
 		t.Run(name, func(t *testing.T) {
-			server := startServer(t, credentials.ServerConfig("h2"), newEchoReceiver().accept)
+			server := startServer(t, credentials.ServerConfig("h2"), newEchoReceiver().acceptStream)
 			stream, receiver := openTestStream(t, Dialer{TLS: credentials.ClientConfig}, server.Address())
 			var senders sync.WaitGroup
 			defer senders.Wait()
@@ -62,7 +62,7 @@ func TestStream_BoundsQueueWhilePeerDoesNotRead(t *testing.T) {
 		<-resume
 		return stream.Send(textMessage("received"))
 	}
-	server := startServer(t, nil, serverReceiver.accept)
+	server := startServer(t, nil, serverReceiver.acceptStream)
 	stream, receiver := openTestStream(t, Dialer{}, server.Address())
 
 	message := textMessage(strings.Repeat("x", 4<<20))
@@ -80,7 +80,7 @@ func TestStream_BoundsQueueWhilePeerDoesNotRead(t *testing.T) {
 }
 
 func TestStream_ReportsStoppedServer(t *testing.T) {
-	server := startServer(t, nil, newEchoReceiver().accept)
+	server := startServer(t, nil, newEchoReceiver().acceptStream)
 	stream, receiver := openTestStream(t, Dialer{}, server.Address())
 	require.NoError(t, stream.Send(textMessage("")))
 	require.Empty(t, receiveValue(t, receiver.messages))
@@ -108,7 +108,7 @@ func TestStream_FailsWhenPeerIsSilent(t *testing.T) {
 
 func TestStream_StaysOpenWhilePeerAnswersOnlyPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stream := openInMemoryStream(t, newTestReceiver().accept)
+		stream := openInMemoryStream(t, newTestReceiver().acceptStream)
 		for range 100 {
 			require.NoError(t, stream.Send(textMessage("no answer expected")))
 			time.Sleep(livenessInterval / 2)

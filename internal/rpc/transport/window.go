@@ -24,7 +24,7 @@ type frameWindow struct {
 	delayed bool
 }
 
-func (w *frameWindow) holds(frame []byte) bool {
+func (w *frameWindow) containsFrame(frame []byte) bool {
 	return w.closed && len(frame) < maxHeldFrameSize
 }
 

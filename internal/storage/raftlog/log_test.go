@@ -35,8 +35,8 @@ type model struct {
 
 func (m model) lastIndex() uint64 { return m.baseIndex + uint64(len(m.terms)) - 1 }
 
-// matches ignores truncated entries, which may reappear.
-func (m model) matches(t *testing.T, log *Log) bool {
+// matchesLog ignores truncated entries, which may reappear.
+func (m model) matchesLog(t *testing.T, log *Log) bool {
 	if log.LastIndex() != m.lastIndex() || log.HardState().GetTerm() != m.stateTerm {
 		return false
 	}
@@ -98,14 +98,14 @@ func TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState(t *testing.T) {
 			})
 			after := before.applyRandomOperation(t, log, random)
 			fs.SetHook(nil)
-			require.True(t, after.matches(t, log), "seed %d", seed)
+			require.True(t, after.matchesLog(t, log), "seed %d", seed)
 			require.NoError(t, log.Close())
-			require.True(t, after.matches(t, openLog(t, fs.LosePower())), "seed %d", seed)
+			require.True(t, after.matchesLog(t, openLog(t, fs.LosePower())), "seed %d", seed)
 			for _, disk := range crashed {
 				actual := openLog(t, disk)
 				require.True(
 					t,
-					before.matches(t, actual) || after.matches(t, actual),
+					before.matchesLog(t, actual) || after.matchesLog(t, actual),
 					"seed %d: log has entries %d to %d in term %d, expected %v or %v",
 					seed,
 					actual.FirstIndex(),
@@ -120,7 +120,7 @@ func TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState(t *testing.T) {
 			if len(crashed) > 0 && random.IntN(4) == 0 {
 				fs = crashed[random.IntN(len(crashed))]
 			}
-			if log = openLog(t, fs); after.matches(t, log) {
+			if log = openLog(t, fs); after.matchesLog(t, log) {
 				before = after
 			}
 		}
@@ -216,12 +216,12 @@ func TestLogOnRealDiskSurvivesReopening(t *testing.T) {
 	for range 10 {
 		for range 20 {
 			expected = expected.applyRandomOperation(t, log, random)
-			require.True(t, expected.matches(t, log))
+			require.True(t, expected.matchesLog(t, log))
 		}
 		require.NoError(t, log.Close())
 		log, err = Open(vfs.Default, directory)
 		require.NoError(t, err)
-		require.True(t, expected.matches(t, log))
+		require.True(t, expected.matchesLog(t, log))
 	}
 	require.NoError(t, log.Close())
 }

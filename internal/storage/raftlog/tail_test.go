@@ -96,7 +96,7 @@ func TestWriteThatDestroysItsBlocksLosesNoSyncedEntry(t *testing.T) {
 	for syncedCount := range uint64(30) {
 		fs, synced := failSyncAfter(t, syncedCount)
 		fs.losePower(t, func(content []byte) { clear(content) })
-		require.True(t, synced.matches(t, openLog(t, fs)), "%d synced entries", syncedCount)
+		require.True(t, synced.matchesLog(t, openLog(t, fs)), "%d synced entries", syncedCount)
 	}
 }
 
@@ -109,7 +109,7 @@ func TestOpenAfterAFailedSyncPresentsOnlyDurableEntries(t *testing.T) {
 		}
 		require.NoError(t, reopened.Close())
 		fs.losePower(t, func([]byte) {})
-		require.True(t, presented.matches(t, openLog(t, fs)), "%d synced entries", syncedCount)
+		require.True(t, presented.matchesLog(t, openLog(t, fs)), "%d synced entries", syncedCount)
 	}
 }
 

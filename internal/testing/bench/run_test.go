@@ -39,7 +39,7 @@ func (m *memoryTarget) Submit(request *cellindexv1.Request, _ time.Time, done Ca
 	done(m.handle(request))
 }
 
-func (m *memoryTarget) execute(request *cellindexv1.Request) (*cellindexv1.Response, error) {
+func (m *memoryTarget) executeRequest(request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if err := index.Validate(request); err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func preloadTarget(t *testing.T, workloadName string) (*memoryTarget, RunConfig)
 	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
 	require.NoError(t, err)
 	target := &memoryTarget{hasher: hasher, store: kvtest.NewStore()}
-	target.handle = target.execute
+	target.handle = target.executeRequest
 	for i := range 2 {
 		require.NoError(t, Preload(t.Context(), target, dataset, Share{i, 2}, ignoreProgress))
 	}
@@ -107,7 +107,7 @@ func TestRunFollowsRateAndMix(t *testing.T) {
 func TestAuditByListingDetectsEachMissingOrChangedObject(t *testing.T) {
 	target, config := preloadTarget(t, workload.StandardName)
 	requireAuditError := func(change *cellindexv1.Request, expected string) {
-		_, err := target.execute(change)
+		_, err := target.executeRequest(change)
 		require.NoError(t, err)
 		require.ErrorContains(t, AuditByListing(t.Context(), target, config.Dataset, Share{}, ignoreProgress), expected)
 	}
@@ -115,7 +115,7 @@ func TestAuditByListingDetectsEachMissingOrChangedObject(t *testing.T) {
 		if list := request.GetListObjects(); list != nil {
 			list.MaxKeys = new(int32(7))
 		}
-		return target.execute(request)
+		return target.executeRequest(request)
 	}
 	for objectIndex := range config.Dataset.Buckets[1].ObjectCount {
 		original := config.Dataset.NewPreloadRequest(1, objectIndex)
@@ -124,7 +124,7 @@ func TestAuditByListingDetectsEachMissingOrChangedObject(t *testing.T) {
 		requireAuditError(changed.Envelope(), "has size")
 		deletion := &cellindexv1.DeleteObjectRequest{Account: changed.Account, Bucket: changed.Bucket, Key: changed.Key}
 		requireAuditError(deletion.Envelope(), "is missing")
-		_, err := target.execute(original)
+		_, err := target.executeRequest(original)
 		require.NoError(t, err)
 	}
 }
@@ -142,7 +142,7 @@ func TestRunDetectsWrongAnswers(t *testing.T) {
 	} {
 		target, config := preloadTarget(t, workload.StandardName)
 		target.handle = func(request *cellindexv1.Request) (*cellindexv1.Response, error) {
-			response, err := target.execute(request)
+			response, err := target.executeRequest(request)
 			if object := response.GetGetObject().GetObject(); object != nil {
 				corrupt(object, &listPage{})
 			} else if page := response.GetListObjects(); page != nil {
@@ -166,7 +166,7 @@ func TestRunDetectsLostWrites(t *testing.T) {
 			if isDropped(request) {
 				return &cellindexv1.Response{}, nil
 			}
-			return target.execute(request)
+			return target.executeRequest(request)
 		}
 		result := runSimulated(t, target, config)
 		require.Positive(t, result.WrongAnswerCount, expected)
@@ -184,7 +184,7 @@ func TestRunAttributesOutageToItsCellAndAccounts(t *testing.T) {
 		if time.Now().Second() == 1 && target.Locate(request.Account(), request.Bucket()) == failedCell {
 			return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "cell is down")
 		}
-		return target.execute(request)
+		return target.executeRequest(request)
 	}
 	expectedAccountCount := 0
 	for _, bucket := range config.Dataset.Buckets {

@@ -22,13 +22,13 @@ func TestStoppingEveryReservedNodeStopsNoCell(t *testing.T) {
 		grantedCount := 0
 		for round := 0; round < 4 || grantedCount == 0; round++ {
 			require.Less(t, round, 20, "no request was granted")
-			startChange := choose(i.Random, []func(*Machine) func(){i.drainNode, i.addCell})
-			impair := choose(i.Random, []func(*Machine){
+			startChange := chooseRandomElement(i.Random, []func(*Machine) func(){i.drainNode, i.addCell})
+			impair := chooseRandomElement(i.Random, []func(*Machine){
 				(*Machine).Kill, (*Machine).WipeDisk, restartWiped, func(m *Machine) { m.StallDisk() },
 			})
-			stopRequestingChange := startChange(choose(i.Random, i.DataMachines()))
+			stopRequestingChange := startChange(chooseRandomElement(i.Random, i.DataMachines()))
 			i.sleepUpTo(time.Second)
-			impaired := choose(i.Random, i.DataMachines())
+			impaired := chooseRandomElement(i.Random, i.DataMachines())
 			impair(impaired)
 			i.sleepUpTo(100 * time.Millisecond)
 
@@ -63,7 +63,7 @@ func (i *injector) requestMaintenance() (granted []*Machine) {
 	grants := make([][]*Machine, 5)
 	var requests sync.WaitGroup
 	for index := range grants {
-		selected := slices.Compact([]*Machine{choose(i.Random, i.Machines), choose(i.Random, i.Machines)}[:1+index%2])
+		selected := slices.Compact([]*Machine{chooseRandomElement(i.Random, i.Machines), chooseRandomElement(i.Random, i.Machines)}[:1+index%2])
 		request := &cellindexv1.StartOperationRequest{
 			Id:       fmt.Sprintf("%x", i.Random.Uint64()),
 			Kind:     cellindexv1.Operation_MAINTENANCE,

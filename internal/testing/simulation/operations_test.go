@@ -31,7 +31,7 @@ func (i *injector) repeatOnEveryNode(call func(context.Context, *grpc.ClientConn
 }
 
 func (i *injector) moveBucket(*Machine) (stop func()) {
-	account, bucket, _ := strings.Cut(choose(i.Random, i.buckets), "/")
+	account, bucket, _ := strings.Cut(chooseRandomElement(i.Random, i.buckets), "/")
 	return i.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
 		_, _ = cellindexv1.NewMoveServiceClient(connection).MoveBucket(ctx, &cellindexv1.MoveBucketRequest{
 			Account: account, Bucket: bucket,

@@ -57,7 +57,7 @@ func runRandomFaults(t *testing.T, region *Region) {
 		Region:          region,
 		buckets:         append(load.Buckets(), account+"/"+bucket),
 		writer:          newBulkWriter(region),
-		dataLossMachine: choose(region.Random, region.Machines),
+		dataLossMachine: chooseRandomElement(region.Random, region.Machines),
 	}
 	i.shortenRepairDelay()
 	// A move takes milliseconds, so only continuous moves are often interrupted.
@@ -132,7 +132,7 @@ var faultKinds = []struct {
 }
 
 func (i *injector) startFault() {
-	kind, target := choose(i.Random, faultKinds), choose(i.Random, slices.Concat(i.DataMachines(), i.Machines))
+	kind, target := chooseRandomElement(i.Random, faultKinds), chooseRandomElement(i.Random, slices.Concat(i.DataMachines(), i.Machines))
 	description := fmt.Sprintf("%s (%s)", kind.name, target.Name)
 	i.logger.Info("FAULT starts: " + description)
 	i.active = append(i.active, activeFault{description, kind.inject(i, target)})
@@ -203,7 +203,7 @@ func (i *injector) resetConnections(target *Machine) (end func()) {
 }
 
 func (i *injector) stepClock(target *Machine) (restore func()) {
-	return target.StepClock(choose(i.Random, []time.Duration{-time.Hour, time.Hour}))
+	return target.StepClock(chooseRandomElement(i.Random, []time.Duration{-time.Hour, time.Hour}))
 }
 
 func (i *injector) failDiskOperations(target *Machine) (repair func()) {
@@ -246,6 +246,6 @@ func (i *injector) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(i.Random.Int64N(int64(limit))))
 }
 
-func choose[T any](random *rand.Rand, candidates []T) T {
+func chooseRandomElement[T any](random *rand.Rand, candidates []T) T {
 	return candidates[random.IntN(len(candidates))]
 }

@@ -15,7 +15,7 @@ func TestReadSentToADeposedLeaderReturnsTheNewerWrite(t *testing.T) {
 		voters := region.WaitForVoters(faultedCell)
 		deposed, successor := voters[0], voters[1]
 		// The reader must not hear of the change from the successor itself.
-		revealSuccessor := region.Partition(ListHosts(successor), []string{"reader"})
+		reconnectSuccessor := region.Partition(ListHosts(successor), []string{"reader"})
 		reader := region.connectClient("reader", client.Config{Endpoints: []string{deposed.getAddress()}})
 		_, err := reader.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 		require.NoError(t, err)
@@ -33,7 +33,7 @@ func TestReadSentToADeposedLeaderReturnsTheNewerWrite(t *testing.T) {
 		require.NoError(t, err)
 
 		require.True(t, deposed.process.node.Report().Replicas[0].Status.Serving, "the test needs two leaders at once")
-		time.AfterFunc(100*time.Millisecond, revealSuccessor)
+		time.AfterFunc(100*time.Millisecond, reconnectSuccessor)
 		_, err = reader.GetObject(t.Context(), &cellindexv1.GetObjectRequest{
 			Account: account, Bucket: bucket, Key: key,
 		})

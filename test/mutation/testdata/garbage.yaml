@@ -13,7 +13,7 @@ DeliveryIsNotStored:
 
 JournalOmitsDeliveries:
   package: internal/cell
-  original: DeliverGarbage(entry.journal.wrap(transaction),
+  original: DeliverGarbage(entry.journal.wrapTransaction(transaction),
   replacement: DeliverGarbage(transaction,
   tests: TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove
 

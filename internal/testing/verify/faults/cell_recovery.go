@@ -22,8 +22,8 @@ func (f *fault) destroyAndRecoverCell(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cell := choose(f.random, status.Cells)
-	f.target = f.Region.FindNode(choose(f.random, cell.Voters))
+	cell := chooseRandomElement(f.random, status.Cells)
+	f.target = f.Region.FindNode(chooseRandomElement(f.random, cell.Voters))
 	f.target.Kill()
 	status, err = f.Region.WaitForStatus(ctx, devcluster.IsServing)
 	if err != nil {

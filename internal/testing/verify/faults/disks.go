@@ -69,7 +69,7 @@ func (f *fault) corruptFile() error {
 	if err != nil {
 		return err
 	}
-	path := choose(f.random, paths)
+	path := chooseRandomElement(f.random, paths)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err

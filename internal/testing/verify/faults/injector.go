@@ -96,6 +96,6 @@ func (i *Injector) waitForRecovery(ctx context.Context) (*cellindexv1.RegionStat
 	})
 }
 
-func choose[T any](random *rand.Rand, candidates []T) T {
+func chooseRandomElement[T any](random *rand.Rand, candidates []T) T {
 	return candidates[random.IntN(len(candidates))]
 }

@@ -24,7 +24,7 @@ type definition struct {
 	// finish runs alone, once the region has recovered and its operations have ended.
 	finish phase
 
-	destroysData, stopsRegion, runsAlone bool
+	destroysData, stopsRegion, isExclusive bool
 }
 
 var definitions = map[Kind]definition{
@@ -40,7 +40,7 @@ var definitions = map[Kind]definition{
 	"drain":        {prepare: (*fault).startDrain, finish: (*fault).cancelDrain},
 	"add-cell":     {prepare: (*fault).startCellAddition},
 	"remove-cell":  {prepare: (*fault).startCellRemoval},
-	"recover-cell": {inject: (*fault).destroyAndRecoverCell, runsAlone: true},
+	"recover-cell": {inject: (*fault).destroyAndRecoverCell, isExclusive: true},
 }
 
 // ListKinds returns the names of all faults.
@@ -69,7 +69,7 @@ func selectCompatiblePrefix(kinds []Kind) []Kind {
 	for i, kind := range kinds {
 		for _, earlierKind := range kinds[:i] {
 			earlier, later := definitions[earlierKind], definitions[kind]
-			if earlier.runsAlone || later.runsAlone || earlier.destroysData && later.destroysData {
+			if earlier.isExclusive || later.isExclusive || earlier.destroysData && later.destroysData {
 				return kinds[:i]
 			}
 		}

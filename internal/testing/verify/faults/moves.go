@@ -20,7 +20,7 @@ func (i *Injector) startMoves(ctx context.Context) (stop func() (moveCount int, 
 	moveCount := 0
 	group.Go(func() error {
 		for concurrent.Sleep(ctx, minFaultDuration) {
-			isLast, bucket := stopping.Load(), choose(random, i.Buckets)
+			isLast, bucket := stopping.Load(), chooseRandomElement(random, i.Buckets)
 			err := i.moveBucket(ctx, bucket)
 			if err == nil {
 				moveCount++

@@ -57,7 +57,7 @@ func (f *fault) startCellRemoval(ctx context.Context) error {
 			return err
 		}
 		if len(status.Cells) > minCellCount {
-			return f.startOperation(ctx, "cell", "remove", choose(f.random, status.Cells).Id)
+			return f.startOperation(ctx, "cell", "remove", chooseRandomElement(f.random, status.Cells).Id)
 		}
 		if err := f.startCellAddition(ctx); err != nil {
 			return err

@@ -77,9 +77,9 @@ func (i *Injector) prepareFaults(
 		f := &fault{Injector: i, definition: definitions[kind], kind: kind}
 		f.random = rand.New(rand.NewPCG(i.Random.Uint64(), 0))
 		for f.target == nil || isTarget(round, f.target.Name) {
-			f.target = choose(f.random, i.Region.Nodes)
+			f.target = chooseRandomElement(f.random, i.Region.Nodes)
 			if f.random.IntN(3) > 0 {
-				f.target = i.Region.FindNode(choose(f.random, status.Cells).Leader)
+				f.target = i.Region.FindNode(chooseRandomElement(f.random, status.Cells).Leader)
 			}
 		}
 		if f.prepare != nil {

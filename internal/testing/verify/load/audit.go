@@ -20,7 +20,7 @@ func (b *bucket) audit(ctx context.Context) error {
 	}
 	b.result.AuditTime = b.recorder.readClock()
 	usageRequest := &cellindexv1.GetBucketUsageRequest{Account: b.account, Bucket: b.name}
-	before, err := b.execute(ctx, usageRequest)
+	before, err := b.executeRequest(ctx, usageRequest)
 	b.result.Cell = b.recorder.config.Clients[0].Locate(b.account, b.name).String()
 	if errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
 		b.result.Usage = &history.Usage{} // The check reports every write as lost.
@@ -29,7 +29,7 @@ func (b *bucket) audit(ctx context.Context) error {
 	if err := cmp.Or(err, b.auditVersions(ctx), b.auditUploads(ctx)); err != nil {
 		return err
 	}
-	after, err := b.execute(ctx, usageRequest)
+	after, err := b.executeRequest(ctx, usageRequest)
 	if err != nil || b.isShared {
 		return err
 	}
@@ -51,7 +51,7 @@ func (b *bucket) auditVersions(ctx context.Context) error {
 	b.result.Versions = nil
 	request := &cellindexv1.ListObjectVersionsRequest{Account: b.account, Bucket: b.name, Prefix: b.getPrefix()}
 	for isTruncated := true; isTruncated; {
-		response, err := b.execute(ctx, request)
+		response, err := b.executeRequest(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func (b *bucket) auditVersions(ctx context.Context) error {
 }
 
 func (b *bucket) readLocations(ctx context.Context, version *history.Version) error {
-	response, err := b.execute(ctx, &cellindexv1.GetObjectRequest{
+	response, err := b.executeRequest(ctx, &cellindexv1.GetObjectRequest{
 		Account:   b.account,
 		Bucket:    b.name,
 		Key:       version.Key,
@@ -107,13 +107,13 @@ func (b *bucket) auditUploads(ctx context.Context) error {
 	b.result.OpenPartLocations = nil
 	request := &cellindexv1.ListMultipartUploadsRequest{Account: b.account, Bucket: b.name, Prefix: b.getPrefix()}
 	for isTruncated := true; isTruncated; {
-		response, err := b.execute(ctx, request)
+		response, err := b.executeRequest(ctx, request)
 		if err != nil {
 			return err
 		}
 		page := response.GetListMultipartUploads()
 		for _, upload := range page.Uploads {
-			parts, err := b.execute(ctx, &cellindexv1.ListPartsRequest{
+			parts, err := b.executeRequest(ctx, &cellindexv1.ListPartsRequest{
 				Account: b.account, Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId,
 			})
 			if err != nil {

@@ -61,8 +61,8 @@ func (b *bucket) formatName() string { return b.account + "/" + b.name }
 // getPrefix returns the prefix of the run's keys and locations.
 func (b *bucket) getPrefix() string { return b.recorder.name + "/" }
 
-// execute makes a call that is not part of the history.
-func (b *bucket) execute(ctx context.Context, request cellindexv1.RequestBody) (*cellindexv1.Response, error) {
+// executeRequest makes a call that is not part of the history.
+func (b *bucket) executeRequest(ctx context.Context, request cellindexv1.RequestBody) (*cellindexv1.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.recorder.config.CallTimeout)
 	defer cancel()
 	return b.recorder.config.Clients[0].Do(ctx, request.Envelope())
@@ -75,13 +75,13 @@ func (b *bucket) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	described, err := b.execute(ctx, &cellindexv1.GetBucketRequest{Account: b.account, Bucket: b.name})
+	described, err := b.executeRequest(ctx, &cellindexv1.GetBucketRequest{Account: b.account, Bucket: b.name})
 	if err != nil {
 		return err
 	}
 	b.result.Name, b.result.Deliveries = b.formatName(), map[string]history.Delivery{}
 	b.result.IsVersioned = described.GetGetBucket().Bucket.Versioning == cellindexv1.Bucket_ENABLED
-	existing, err := b.execute(ctx, &cellindexv1.ListObjectVersionsRequest{
+	existing, err := b.executeRequest(ctx, &cellindexv1.ListObjectVersionsRequest{
 		Account: b.account, Bucket: b.name, Prefix: b.getPrefix(),
 	})
 	if len(existing.GetListObjectVersions().GetVersions()) > 0 {
@@ -92,12 +92,12 @@ func (b *bucket) prepare(ctx context.Context) error {
 }
 
 func (b *bucket) create(ctx context.Context) error {
-	_, err := b.execute(ctx, &cellindexv1.CreateBucketRequest{Account: b.account, Bucket: b.name})
+	_, err := b.executeRequest(ctx, &cellindexv1.CreateBucketRequest{Account: b.account, Bucket: b.name})
 	if errors.Is(err, cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU) {
 		err = nil
 	}
 	if err == nil && b.result.IsVersioned {
-		_, err = b.execute(ctx, &cellindexv1.PutBucketVersioningRequest{
+		_, err = b.executeRequest(ctx, &cellindexv1.PutBucketVersioningRequest{
 			Account: b.account, Bucket: b.name, Enabled: true,
 		})
 	}
@@ -114,12 +114,12 @@ func (b *bucket) collectGarbageUntilDone(ctx context.Context) {
 func (b *bucket) collectGarbage(ctx context.Context) error {
 	routingKey := routing.MustParseMap(b.recorder.config.Clients[0].Map()).Hasher().Key(b.account, b.name)
 	for request := (&cellindexv1.FetchGarbageRequest{Span: routing.SingleKeySpan(routingKey).Proto()}); ; {
-		response, err := b.execute(ctx, request)
+		response, err := b.executeRequest(ctx, request)
 		if err != nil {
 			return err
 		}
 		if recordIDs := b.recordDeliveries(response.GetFetchGarbage().Records); len(recordIDs) > 0 {
-			_, err = b.execute(ctx, &cellindexv1.AcknowledgeGarbageRequest{RecordIds: recordIDs})
+			_, err = b.executeRequest(ctx, &cellindexv1.AcknowledgeGarbageRequest{RecordIds: recordIDs})
 		}
 		request.Cursor = response.GetFetchGarbage().NextCursor
 		if err != nil || len(request.Cursor) == 0 {

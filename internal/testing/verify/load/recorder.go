@@ -88,10 +88,10 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 			w := &worker{bucket: target, id: id, random: rand.New(rand.NewPCG(config.Seed, uint64(bucketIndex<<16|id)))}
 			if id < workersPerBucket {
 				w.client, w.timeout = config.Clients[id%len(config.Clients)], config.CallTimeout
-				r.workers.Go(func() { w.repeat(ctx, interval, w.issueAnyCall) })
+				r.workers.Go(func() { w.repeatCall(ctx, interval, w.issueAnyCall) })
 			} else {
 				w.client, w.timeout = config.Observers[id-workersPerBucket], observerTimeout
-				r.workers.Go(func() { w.repeat(ctx, observerTimeout, w.getObject) })
+				r.workers.Go(func() { w.repeatCall(ctx, observerTimeout, w.getObject) })
 			}
 		}
 		if !target.isShared {

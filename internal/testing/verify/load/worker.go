@@ -37,7 +37,7 @@ type worker struct {
 	keyIndex         int
 }
 
-func (w *worker) repeat(ctx context.Context, meanInterval time.Duration, issueCall func()) {
+func (w *worker) repeatCall(ctx context.Context, meanInterval time.Duration, issueCall func()) {
 	for concurrent.Sleep(ctx, time.Duration(w.random.ExpFloat64()*float64(meanInterval))) {
 		w.groupPrefix = fmt.Sprintf("%s%d/", w.getPrefix(), w.callCount.Load()/callsPerGroup)
 		w.keyIndex = w.random.IntN(keysPerGroup)
@@ -157,15 +157,15 @@ func (w *worker) mutateOnceOrTwice(call history.Call, body cellindexv1.RequestBo
 			call.RequestID = client.NewRequestID()
 			body.Envelope().SetRequestID(call.RequestID)
 			body.Envelope().SetCommitDeadline(deadline)
-			w.mutate(call, body)
+			w.executeMutation(call, body)
 			time.Sleep(time.Duration(w.random.Int64N(int64(maxResendDelay))))
 		}
 	}
-	w.mutate(call, body)
+	w.executeMutation(call, body)
 }
 
-// mutate returns nil unless the call succeeds.
-func (w *worker) mutate(call history.Call, body cellindexv1.RequestBody) *cellindexv1.Response {
+// executeMutation returns nil unless the call succeeds.
+func (w *worker) executeMutation(call history.Call, body cellindexv1.RequestBody) *cellindexv1.Response {
 	response := w.timeCall(&call, body.Envelope())
 	call.VersionID = cmp.Or(
 		response.GetPutObject().GetVersionId(),
@@ -182,7 +182,7 @@ func (w *worker) mutate(call history.Call, body cellindexv1.RequestBody) *cellin
 // uploadObject uploads two parts, of which the second may replace the first, and
 // then completes the object from the second or aborts. A failure leaves the upload open.
 func (w *worker) uploadObject() {
-	created := w.mutate(history.Call{Key: w.key}, &cellindexv1.CreateMultipartUploadRequest{
+	created := w.executeMutation(history.Call{Key: w.key}, &cellindexv1.CreateMultipartUploadRequest{
 		Account: w.account, Bucket: w.name, Key: w.key,
 	})
 	if created == nil {
@@ -196,12 +196,12 @@ func (w *worker) uploadObject() {
 			Account: w.account, Bucket: w.name, Key: w.key, UploadId: uploadID,
 			PartNumber: 1 + w.random.Int32N(2), Size: 1, Etag: call.ETag, Location: []byte(call.Location),
 		}
-		if w.mutate(call, part) == nil {
+		if w.executeMutation(call, part) == nil {
 			return
 		}
 	}
 	if w.random.IntN(4) == 0 {
-		w.mutate(history.Call{Key: w.key}, &cellindexv1.AbortMultipartUploadRequest{
+		w.executeMutation(history.Call{Key: w.key}, &cellindexv1.AbortMultipartUploadRequest{
 			Account: w.account, Bucket: w.name, Key: w.key, UploadId: uploadID,
 		})
 		return

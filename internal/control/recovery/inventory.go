@@ -22,8 +22,8 @@ const (
 	startPollInterval = 50 * time.Millisecond
 )
 
-// survey is what the reachable nodes hold of one cell.
-type survey struct {
+// cellInventory is what the reachable nodes hold of one cell.
+type cellInventory struct {
 	cell routing.CellID
 	// mappedNodes host the cell according to the routing map.
 	mappedNodes    []string
@@ -43,8 +43,8 @@ func (c replicaCopy) canBecomeReadable() bool {
 	return c.OpenError != "" && c.Manifest.Suspicion == nil
 }
 
-// canReplicaReturn reports whether a mapped node can have a replica that the survey has not read.
-func (s survey) canReplicaReturn() bool {
+// canReplicaReturn reports whether a mapped node can have a replica that is not in copies.
+func (s cellInventory) canReplicaReturn() bool {
 	return slices.ContainsFunc(s.copies, replicaCopy.canBecomeReadable) ||
 		slices.ContainsFunc(s.mappedNodes, func(node string) bool {
 			_, isReachable := s.reachableNodes[node]
@@ -52,22 +52,22 @@ func (s survey) canReplicaReturn() bool {
 		})
 }
 
-// surveyRegion asks every node, because the map may not list the cell's latest members.
-func (r Region) surveyRegion(ctx context.Context, cell routing.CellID) survey {
-	return r.surveyNodes(ctx, cell, r.Map.Nodes())
+// inspectRegion asks every node, because the map may not list the cell's latest members.
+func (r Region) inspectRegion(ctx context.Context, cell routing.CellID) cellInventory {
+	return r.inspectNodes(ctx, cell, r.Map.Nodes())
 }
 
-func (r Region) surveyNodes(ctx context.Context, cell routing.CellID, nodes []routing.Node) survey {
-	return r.surveyDirectories(ctx, cell, nodes, peerpb.HostServiceClient.InspectReplicas)
+func (r Region) inspectNodes(ctx context.Context, cell routing.CellID, nodes []routing.Node) cellInventory {
+	return r.inspectDirectories(ctx, cell, nodes, peerpb.HostServiceClient.InspectReplicas)
 }
 
 type inspectMethod func(
 	peerpb.HostServiceClient, context.Context, *peerpb.HostTarget, ...grpc.CallOption,
 ) (*peerpb.InspectReplicasResponse, error)
 
-func (r Region) surveyDirectories(
+func (r Region) inspectDirectories(
 	ctx context.Context, cell routing.CellID, nodes []routing.Node, inspect inspectMethod,
-) survey {
+) cellInventory {
 	inspections := peer.CallAll(
 		ctx,
 		r.Pool,
@@ -79,7 +79,7 @@ func (r Region) surveyDirectories(
 		},
 	)
 	mapped, _ := r.Map.Cell(cell)
-	result := survey{cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}}
+	result := cellInventory{cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}}
 	for _, node := range nodes {
 		if response := inspections[node.Name]; response != nil {
 			result.reachableNodes[node.Name] = node
@@ -97,7 +97,7 @@ func (r Region) waitUntilStarted(ctx context.Context, cell routing.CellID, node 
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	for concurrent.Sleep(ctx, startPollInterval) {
-		if !slices.ContainsFunc(r.surveyNodes(ctx, cell, []routing.Node{node}).copies, replicaCopy.canBecomeReadable) {
+		if !slices.ContainsFunc(r.inspectNodes(ctx, cell, []routing.Node{node}).copies, replicaCopy.canBecomeReadable) {
 			return
 		}
 	}
