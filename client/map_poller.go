@@ -102,7 +102,8 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedu
 		})
 	}
 	attempts.Wait()
-	if p.source.Store(responder.Load()); responder.Load() == nil {
+	p.source.Store(responder.Load())
+	if responder.Load() == nil {
 		return errors.Join(ctx.Err(), errors.Join(failures...))
 	}
 	return nil

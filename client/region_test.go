@@ -58,7 +58,8 @@ type countedMapStore struct {
 }
 
 func (s *countedMapStore) GetRoutingMap(ctx context.Context, request *cellindexv1.GetRoutingMapRequest) (*cellindexv1.RoutingMapUpdate, error) {
-	if s.pollCount.Add(1) <= s.lastSilentPoll.Load() {
+	pollNumber := s.pollCount.Add(1)
+	if pollNumber <= s.lastSilentPoll.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}

@@ -129,10 +129,12 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 	c.attempt = attempt{id: s.lastID, flow: flow}
 	s.inFlight[c.id] = c
 	c.stateTime = s.now
-	if c.attemptCount++; c.attemptCount > 1 {
+	c.attemptCount++
+	if c.attemptCount > 1 {
 		s.client.counters.retries.Add(1)
 	}
-	if s.sendToFollowerLocked(c) {
+	isSentToFollower := s.sendToFollowerLocked(c)
+	if isSentToFollower {
 		return
 	}
 	c.updateDeadline(s.client.routes, s.now)

@@ -28,7 +28,8 @@ func (s *session) checkCallLocked(c *call) {
 		s.expireLocked(c)
 		return
 	}
-	if s.rerouteLocked(c) {
+	isRerouted := s.rerouteLocked(c)
+	if isRerouted {
 		return
 	}
 	switch {

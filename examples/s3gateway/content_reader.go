@@ -81,7 +81,8 @@ func (r *contentReader) Read(buffer []byte) (count int, err error) {
 	}
 	partEnd := min(part.Offset+part.Size, r.end)
 	count, err = r.file.ReadAt(buffer[:min(int64(len(buffer)), partEnd-r.offset)], r.offset-part.Offset)
-	if r.offset += int64(count); r.offset == partEnd {
+	r.offset += int64(count)
+	if r.offset == partEnd {
 		r.parts = r.parts[1:]
 		return count, r.Close()
 	}

@@ -66,7 +66,8 @@ type Result struct {
 // block on this replica's disk.
 func (c *Cell) Submit(calls ...*Call) {
 	term, leader := c.TermState(), c.leader.Load()
-	if !term.Serving || leader == nil || !c.storeUsers.TryRLock() {
+	isStoreLocked := term.Serving && leader != nil && c.storeUsers.TryRLock()
+	if !isStoreLocked {
 		c.submitAsFollower(calls)
 		return
 	}

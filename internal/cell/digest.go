@@ -68,7 +68,8 @@ func (v MoveView) addKeyToDigest(digest *Digest, key []byte) error {
 
 func (v MoveView) addRangeToDigest(digest *Digest, reader kv.Reader, keys kv.Range) error {
 	for _, bounds := range index.SpanRanges(v.move.Span) {
-		if bounds = bounds.Intersect(keys); bounds.IsEmpty() {
+		bounds = bounds.Intersect(keys)
+		if bounds.IsEmpty() {
 			continue
 		}
 		err := kv.Scan(reader, bounds, func(key, value []byte) error {

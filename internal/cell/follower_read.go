@@ -36,8 +36,11 @@ func (c *Cell) submitAsFollower(calls []*Call) {
 			refused = append(refused, call)
 		}
 	}
-	if len(reads) > 0 && !c.evaluateFollowerReads(reads) {
-		reads, refused = nil, calls
+	if len(reads) > 0 {
+		isEvaluated := c.evaluateFollowerReads(reads)
+		if !isEvaluated {
+			reads, refused = nil, calls
+		}
 	}
 	for _, call := range reads {
 		if call.result.Error == errNeedsLongScan {
@@ -55,7 +58,10 @@ func (c *Cell) submitAsFollower(calls []*Call) {
 // A follower keeps no state in memory, so ownership comes from the same view as the data.
 func (c *Cell) evaluateFollowerReads(reads []*Call) (succeeded bool) {
 	running := c.replica.Load()
-	if running.Err() != nil || !c.storeUsers.TryRLock() {
+	if running.Err() != nil {
+		return false
+	}
+	if !c.storeUsers.TryRLock() {
 		return false
 	}
 	defer c.storeUsers.RUnlock()

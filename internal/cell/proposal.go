@@ -113,7 +113,8 @@ func (p *proposalCommand) Complete(err error) {
 func (l *Leader) publishState(state *ownership.State, loggedTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.applied.Swap(state) != state {
+	previousState := l.applied.Swap(state)
+	if previousState != state {
 		l.retention.ownershipChangeTime.Store(int64(loggedTime))
 		l.notifyLocked()
 	}

@@ -24,7 +24,8 @@ const (
 
 // serveReads answers reads from one view. term was serving before the call.
 func (l *Leader) serveReads(term *replica.TermState, reads []*Call, mode readMode) {
-	if !l.evaluateReads(term, reads, mode) {
+	isEvaluated := l.evaluateReads(term, reads, mode)
+	if !isEvaluated {
 		l.cell.failAsFollower(reads)
 		return
 	}

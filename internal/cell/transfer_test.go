@@ -97,7 +97,8 @@ func TestCopyEqualsSourceWhateverTheWritesAroundTheCursor(t *testing.T) {
 				m.source.newCall(key, (&cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: object}).Envelope()),
 				m.source.newCall(key, (&cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: object}).Envelope()),
 			}[random.IntN(3)]
-			if response := m.source.requireSuccess(call); key == bucketKey {
+			response := m.source.requireSuccess(call)
+			if key == bucketKey {
 				responses[&call] = response
 			}
 			for range len(responses) / 20 {

@@ -52,7 +52,8 @@ func findRespondingEndpoint(ctx context.Context, pool *transport.Pool, addresses
 	}
 	var last result
 	for range addresses {
-		if last = <-results; last.err == nil {
+		last = <-results
+		if last.err == nil {
 			break
 		}
 	}

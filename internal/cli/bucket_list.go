@@ -50,7 +50,8 @@ func listAllBuckets(ctx context.Context, region *client.Client, request *cellind
 		}
 		result.Buckets = append(result.Buckets, page.Buckets...)
 		result.Partial = result.Partial || page.Partial
-		if request.ContinuationToken = page.NextContinuationToken; request.ContinuationToken == "" {
+		request.ContinuationToken = page.NextContinuationToken
+		if request.ContinuationToken == "" {
 			return result, nil
 		}
 	}

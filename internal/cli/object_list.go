@@ -71,7 +71,8 @@ func (l *objectListing) printPages(ctx context.Context, remainingCount int, prin
 		if err := printer.printPage(page); err != nil {
 			return err
 		}
-		if remainingCount -= len(page.objects) + len(page.commonPrefixes); remainingCount == 0 || !page.isTruncated {
+		remainingCount -= len(page.objects) + len(page.commonPrefixes)
+		if remainingCount == 0 || !page.isTruncated {
 			return printer.printFooter(page.isTruncated)
 		}
 	}

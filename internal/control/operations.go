@@ -91,7 +91,8 @@ func addOperation(state *peerpb.ControlState, operation *cellindexv1.Operation) 
 	finishedCount := 0
 	for i, existing := range slices.Backward(state.Operations) {
 		if !isRunning(existing) {
-			if finishedCount++; finishedCount > maxFinishedOperationCount {
+			finishedCount++
+			if finishedCount > maxFinishedOperationCount {
 				state.Operations = slices.Delete(state.Operations, i, i+1)
 			}
 		}

@@ -45,7 +45,8 @@ func TestPowerLossAtEachOperationOfSnapshotInstallation(t *testing.T) {
 				var operationCount atomic.Int32
 				resumeTime := time.Now().Add(3 * time.Second)
 				lagging.Disk().SetHook(func() error {
-					if operationCount.Add(1) >= number {
+					currentNumber := operationCount.Add(1)
+					if currentNumber >= number {
 						time.Sleep(time.Until(resumeTime))
 					}
 					return nil

@@ -65,7 +65,8 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 // limitUnflushedSize starts a flush at each threshold, after the previous one
 // has finished. At most two thresholds of effects are therefore unflushed.
 func (s *Store) limitUnflushedSize(addedSize int) (err error) {
-	if s.sizeUntilFlush -= addedSize; s.sizeUntilFlush >= 0 && !s.ingestions.isFlushDue() {
+	s.sizeUntilFlush -= addedSize
+	if s.sizeUntilFlush >= 0 && !s.ingestions.isFlushDue() {
 		return nil
 	}
 	if s.lastFlush != nil {

@@ -138,7 +138,8 @@ func (l *leader) preloadDataset(b *testing.B, dataset *workload.Dataset) {
 }
 
 func (l *leader) submitCall(b *testing.B, call workload.Call) {
-	if l.batch = append(l.batch, call); len(l.batch) == callsPerBatch {
+	l.batch = append(l.batch, call)
+	if len(l.batch) == callsPerBatch {
 		l.executeBatch(b)
 	}
 }

@@ -78,7 +78,8 @@ func (h *health) containPanic(err *error) {
 func (h *health) delayRetry() { h.isRetryDelayed.Store(true) }
 
 func (h *health) waitForRetry() {
-	if h.isRetryDelayed.Swap(false) {
+	wasRetryDelayed := h.isRetryDelayed.Swap(false)
+	if wasRetryDelayed {
 		concurrent.Sleep(h.closing, backgroundRetryDelay)
 	}
 }

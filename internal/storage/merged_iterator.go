@@ -56,7 +56,8 @@ func (m *mergedIterator) skipHiddenKeys() bool {
 // skipDeletions moves writeIndex to the next set, and reports whether there is one.
 func (m *mergedIterator) skipDeletions() bool {
 	for ; m.writeIndex < len(m.writes.offsets); m.writeIndex++ {
-		if m.write = m.writes.transaction.decodeWrite(m.writes.offsets[m.writeIndex]); m.write.Kind == kv.OperationSet {
+		m.write = m.writes.transaction.decodeWrite(m.writes.offsets[m.writeIndex])
+		if m.write.Kind == kv.OperationSet {
 			return true
 		}
 	}

@@ -53,7 +53,8 @@ func (i *pacedIterator) SeekGE(key []byte) bool {
 }
 
 func (i *pacedIterator) Next() bool {
-	if i.stepCount++; i.stepCount%pacedStepCount == 0 {
+	i.stepCount++
+	if i.stepCount%pacedStepCount == 0 {
 		i.pacer.YieldIfDue()
 	}
 	return i.Iterator.Next()

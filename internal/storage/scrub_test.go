@@ -148,7 +148,8 @@ func TestVerifyFilesDoesNotReportAReadErrorAsCorruption(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var remainingCount atomic.Int64
 		store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
-			if remainingCount.Add(-1) == 0 {
+			newCount := remainingCount.Add(-1)
+			if newCount == 0 {
 				return errorfs.ErrInjected
 			}
 			return nil
@@ -164,7 +165,8 @@ func TestVerifyFilesDoesNotReportAReadErrorAsCorruption(t *testing.T) {
 		for failedOperation := int64(1); ; failedOperation++ {
 			remainingCount.Store(failedOperation)
 			err := store.VerifyFiles(t.Context(), nil)
-			if remainingCount.Swap(0) > 0 {
+			previousCount := remainingCount.Swap(0)
+			if previousCount > 0 {
 				require.NoError(t, err)
 				return
 			}

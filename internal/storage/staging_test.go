@@ -159,7 +159,8 @@ func TestTablesSurviveErrorInEachOperation(t *testing.T) {
 			require.NoError(t, err)
 			var operationCount atomic.Int64
 			disk.SetHook(func() error {
-				if operationCount.Add(1) == firstError {
+				operationNumber := operationCount.Add(1)
+				if operationNumber == firstError {
 					return syscall.EIO
 				}
 				return nil

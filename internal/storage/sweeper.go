@@ -73,7 +73,10 @@ func newSweeper(store *Store) *sweeper {
 // requestSweep may ignore the request, which the next slow scan repeats.
 func (s *sweeper) requestSweep(bounds kv.Range) {
 	startTime := time.Now()
-	if bounds.IsEmpty() || !s.limiter.Allows(startTime) || !s.running.TryLock() {
+	if bounds.IsEmpty() || !s.limiter.Allows(startTime) {
+		return
+	}
+	if !s.running.TryLock() {
 		return
 	}
 	s.done.Go(func() {

@@ -106,14 +106,19 @@ func (t *coldTable) cancelFetches() {
 }
 
 func (t *coldTable) prepareRead(file vfs.File, offset int64) {
-	if t.readCount.Add(1) > metadataReadCount {
+	readNumber := t.readCount.Add(1)
+	if readNumber > metadataReadCount {
 		t.startFetch(file, offset/warmupChunkSize)
 	}
 }
 
 // startFetch reports whether the chunk exists and had not been fetched.
 func (t *coldTable) startFetch(file vfs.File, chunk int64) bool {
-	if chunk >= int64(len(t.isFetched)) || t.isFetched[chunk].Swap(true) {
+	if chunk >= int64(len(t.isFetched)) {
+		return false
+	}
+	wasFetched := t.isFetched[chunk].Swap(true)
+	if wasFetched {
 		return false
 	}
 	// Readahead is advice, and the store's own read reports any real error.
@@ -125,7 +130,8 @@ func (t *coldTable) startFetch(file vfs.File, chunk int64) bool {
 func (t *coldTable) fetchRemainder(file vfs.File) {
 	var inFlight []int64
 	for chunk := int64(len(t.isFetched)) - 1; chunk >= 0; chunk-- {
-		if t.startFetch(file, chunk) {
+		isStarted := t.startFetch(file, chunk)
+		if isStarted {
 			inFlight = append(inFlight, chunk)
 		}
 		if len(inFlight) == warmupQueueDepth {

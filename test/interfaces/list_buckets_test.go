@@ -20,7 +20,8 @@ func (r *region) listAllBuckets(t *testing.T, timeout time.Duration, request *ce
 		for _, bucket := range page.GetBuckets() {
 			names = append(names, bucket.Name)
 		}
-		if request.ContinuationToken = page.GetNextContinuationToken(); request.ContinuationToken == "" {
+		request.ContinuationToken = page.GetNextContinuationToken()
+		if request.ContinuationToken == "" {
 			return names, page.GetPartial(), err
 		}
 	}

@@ -177,7 +177,8 @@ func (r region) startWriteProbe(bucket string) (stop func() (longestDelay time.D
 		for concurrent.Sleep(ctx, 5*time.Millisecond) {
 			startTime := time.Now()
 			_, err := connected.AbortMultipartUpload(ctx, request)
-			if longestDelay = max(longestDelay, time.Since(startTime)); !errors.Is(err, cellindexv1.Error_NO_SUCH_UPLOAD) && ctx.Err() == nil {
+			longestDelay = max(longestDelay, time.Since(startTime))
+			if !errors.Is(err, cellindexv1.Error_NO_SUCH_UPLOAD) && ctx.Err() == nil {
 				return fmt.Errorf("probe returned %w, expected NO_SUCH_UPLOAD", err)
 			}
 		}

@@ -71,7 +71,8 @@ func (q *Queue[T]) Ready() bool { return q.ready != nil }
 func (q *Queue[T]) Push(key string, item T) {
 	flow := q.flows[key]
 	if flow == nil {
-		if flow, q.recycled = q.recycled, nil; flow == nil {
+		flow, q.recycled = q.recycled, nil
+		if flow == nil {
 			flow = &Flow[T]{}
 		}
 		flow.key, flow.limit, flow.skippedTurns = key, q.initialLimit, 0

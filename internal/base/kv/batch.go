@@ -105,7 +105,8 @@ func (b Batch) ApplyTo(writer Writer) error {
 
 func decodeOperation(data []byte) (operation Operation, remaining []byte, ok bool) {
 	operation.Kind = OperationKind(data[0])
-	if operation.Key, remaining, ok = cutString(data[1:]); !ok {
+	operation.Key, remaining, ok = cutString(data[1:])
+	if !ok {
 		return Operation{}, nil, false
 	}
 	switch operation.Kind {

@@ -89,7 +89,8 @@ func (t table) routesIn(span Span) iter.Seq[Route] {
 		for i := t.findIndex(span.First); i < len(t); i++ {
 			route := t.routeAt(i)
 			var overlaps bool
-			if route.Span, overlaps = route.Span.Intersect(span); !overlaps || !yield(route) {
+			route.Span, overlaps = route.Span.Intersect(span)
+			if !overlaps || !yield(route) {
 				return
 			}
 		}

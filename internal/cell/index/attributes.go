@@ -141,7 +141,8 @@ func (a *attributes) readAttribute(d *decoder) {
 // without decoding the others.
 func decodeListedAttributes(encoded []byte) (storageClass, owner []byte) {
 	d := decoder{remaining: encoded}
-	if d.readByte() == inlineContentType {
+	contentTypeCode := d.readByte()
+	if contentTypeCode == inlineContentType {
 		d.readField()
 	}
 	for d.hasMore() {

@@ -60,7 +60,8 @@ func (c *BucketCache) RecordMutation(revision Revision, routingKey routing.Key, 
 func (c *BucketCache) RecordChange(revision Revision, routingKey routing.Key) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.changes = append(c.changes, bucketChange{revision, routingKey}); len(c.changes) == maxRecordedChangeCount {
+	c.changes = append(c.changes, bucketChange{revision, routingKey})
+	if len(c.changes) == maxRecordedChangeCount {
 		c.raiseMinRevisionLocked(c.changes[maxRecordedChangeCount/2].revision)
 	}
 }

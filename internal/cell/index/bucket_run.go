@@ -61,7 +61,8 @@ func scanRun(view kv.Reader, revision Revision, account string, span routing.Spa
 		if bucket.existsIn(account) {
 			buckets = append(buckets, bucket.toListed())
 		}
-		if recordCount++; recordCount == maxRunRecordCount {
+		recordCount++
+		if recordCount == maxRunRecordCount {
 			span.Last = bucket.routingKey
 			return kv.ErrStopScan
 		}

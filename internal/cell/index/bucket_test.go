@@ -117,7 +117,8 @@ func (f *fixture) listBucketPages(request *pb.ListBucketsRequest) (pages [][]str
 			names = append(names, bucket.Name)
 		}
 		pages = append(pages, names)
-		if request.ContinuationToken = page.NextContinuationToken; request.ContinuationToken == "" {
+		request.ContinuationToken = page.NextContinuationToken
+		if request.ContinuationToken == "" {
 			return pages
 		}
 	}

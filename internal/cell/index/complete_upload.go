@@ -83,7 +83,8 @@ func assembleParts(stored partSet, listed []*cellindexv1.CompletedPart) (assembl
 		if part.number != remaining[0].PartNumber || !part.etag.matchesString(remaining[0].Etag) {
 			return kv.ErrStopScan
 		}
-		if remaining = remaining[1:]; len(remaining) > 0 && part.size < minPartSize && tooSmall == nil {
+		remaining = remaining[1:]
+		if len(remaining) > 0 && part.size < minPartSize && tooSmall == nil {
 			tooSmall = cellindexv1.Errorf(cellindexv1.Error_ENTITY_TOO_SMALL,
 				"part %d has %d bytes, expected at least %d in every part but the last", part.number, part.size, minPartSize)
 		}

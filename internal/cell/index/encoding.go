@@ -34,7 +34,8 @@ func (d *decoder) fail() { d.remaining, d.failed = nil, true }
 func (d *decoder) hasMore() bool { return len(d.remaining) > 0 }
 
 func (d *decoder) readByte() byte {
-	if next := d.readBytes(1); next != nil {
+	next := d.readBytes(1)
+	if next != nil {
 		return next[0]
 	}
 	return 0

@@ -102,7 +102,8 @@ func FuzzDecoders(f *testing.F) {
 		errs := []error{shiftedKeyErr, sequenceKeyErr, partKeyErr, manifestErr, attributesErr}
 		for name, reencode := range reencoders {
 			expected, err := reencode(encoded)
-			if errs = append(errs, err); err == nil {
+			errs = append(errs, err)
+			if err == nil {
 				actual, err := reencode(expected)
 				require.NoError(t, err, name)
 				require.Equal(t, expected, actual, name)

@@ -72,7 +72,8 @@ func addressRequest(body pb.RequestBody) *pb.Request {
 func (f *fixture) buildScope(request *pb.Request) Scope {
 	scope := f.scope
 	var spanScoped bool
-	if scope.Key, spanScoped = request.StartKey(); !spanScoped {
+	scope.Key, spanScoped = request.StartKey()
+	if !spanScoped {
 		scope.Key = testHasher.Key(request.Account(), request.Bucket())
 	}
 	return scope
@@ -161,7 +162,8 @@ func (f *fixture) fetchGarbage(pageSize int32) (records []*pb.GarbageRecord) {
 	for request := (&pb.FetchGarbageRequest{MaxRecords: pageSize}); ; {
 		page := f.executeRequest(request).GetFetchGarbage()
 		records = append(records, page.Records...)
-		if request.Cursor = page.NextCursor; request.Cursor == nil {
+		request.Cursor = page.NextCursor
+		if request.Cursor == nil {
 			return records
 		}
 	}
@@ -220,7 +222,8 @@ func (f *fixture) listPages(request *pb.ListObjectsRequest) string {
 		page := f.executeRequest(request).GetListObjects()
 		pages = append(pages, formatEntries(page.Objects, page.CommonPrefixes))
 		require.Equal(f.t, page.IsTruncated, page.NextContinuationToken != "")
-		if request.ContinuationToken = page.NextContinuationToken; !page.IsTruncated {
+		request.ContinuationToken = page.NextContinuationToken
+		if !page.IsTruncated {
 			return strings.Join(pages, " ; ")
 		}
 	}

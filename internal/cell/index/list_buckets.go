@@ -69,7 +69,8 @@ func (l *bucketListing) loadRun(span routing.Span) (*bucketRun, error) {
 		return run, err
 	}
 	run, scanCost, err := scanRun(l.view, l.revision, l.request.Account, found.span)
-	if l.cost += scanCost; err == nil && scanCost >= minCachedScanCost {
+	l.cost += scanCost
+	if err == nil && scanCost >= minCachedScanCost {
 		l.cache.storeRun(run)
 	}
 	return run, err

@@ -42,7 +42,8 @@ func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *
 	response := &cellindexv1.ListObjectsResponse{CommonPrefixes: found.commonPrefixes, IsTruncated: found.isTruncated}
 	objects.result.attachSummaries(response)
 	if found.isTruncated {
-		if response.NextMarker = found.lastCommonPrefix; response.NextMarker == "" {
+		response.NextMarker = found.lastCommonPrefix
+		if response.NextMarker == "" {
 			response.NextMarker = string(objects.result.lastKey)
 		}
 		response.NextContinuationToken = encodeContinuationToken(response.NextMarker)

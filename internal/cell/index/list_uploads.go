@@ -25,7 +25,8 @@ func (b *bucketReader) listMultipartUploads(request *cellindexv1.ListMultipartUp
 		IsTruncated:    found.isTruncated,
 	}
 	if found.isTruncated {
-		if response.NextKeyMarker = found.lastCommonPrefix; response.NextKeyMarker == "" {
+		response.NextKeyMarker = found.lastCommonPrefix
+		if response.NextKeyMarker == "" {
 			last := uploads.result[len(uploads.result)-1]
 			response.NextKeyMarker, response.NextUploadIdMarker = last.Key, last.UploadId
 		}

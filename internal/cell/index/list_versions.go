@@ -22,7 +22,8 @@ func (b *bucketReader) listObjectVersions(request *cellindexv1.ListObjectVersion
 	response := &cellindexv1.ListObjectVersionsResponse{CommonPrefixes: found.commonPrefixes, IsTruncated: found.isTruncated}
 	versions.result.attachSummaries(response)
 	if found.isTruncated {
-		if response.NextKeyMarker = found.lastCommonPrefix; response.NextKeyMarker == "" {
+		response.NextKeyMarker = found.lastCommonPrefix
+		if response.NextKeyMarker == "" {
 			response.NextKeyMarker, response.NextVersionIdMarker = string(versions.result.lastKey), versions.lastCollected.formatID()
 		}
 	}
@@ -85,7 +86,8 @@ func (b *bucketReader) newVersionCursor(query listing, versionIDMarker string) (
 func (c *versionCursor) seekStart() bool {
 	// The latest entry is not stored at its sequence, so a seek cannot tell
 	// whether it precedes the marker. It does not if newer entries were deleted.
-	if valid := c.seek(c.marker); !valid || string(c.key()) != c.marker || c.selected.sequence < c.markerSequence {
+	valid := c.seek(c.marker)
+	if !valid || string(c.key()) != c.marker || c.selected.sequence < c.markerSequence {
 		return valid
 	}
 	if c.atCurrent {
@@ -111,7 +113,8 @@ func (c *versionCursor) next() bool {
 }
 
 func (c *versionCursor) loadHistoryKey(valid bool) {
-	if c.historyValid = valid; valid {
+	c.historyValid = valid
+	if valid {
 		var trailer uint64
 		c.historyKey, trailer, c.err = decodeShiftedKey(c.historyKey[:0], c.history.Key())
 		c.historySlot = sequence(^trailer)

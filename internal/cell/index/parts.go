@@ -151,7 +151,8 @@ func selectParts(parts partSet, partCount int64, request *cellindexv1.GetObjectR
 		described := part.describe()
 		described.Offset = offset
 		offset += part.size
-		if selected = append(selected, described); len(selected) == cap(selected) {
+		selected = append(selected, described)
+		if len(selected) == cap(selected) {
 			return kv.ErrStopScan
 		}
 		return nil

@@ -120,7 +120,8 @@ func (c *comparison) comparePut(t *rapid.T) {
 		request.IfMatch, request.IfNoneMatch = "", request.IfMatch
 	}
 	extents := map[int32]extent{0: offered}
-	if response := c.requireOutcome(c.checkConditions(request.Key, "", request.IfMatch, request.IfNoneMatch), request); response != nil {
+	response := c.requireOutcome(c.checkConditions(request.Key, "", request.IfMatch, request.IfNoneMatch), request)
+	if response != nil {
 		c.recordEntry(&modelEntry{key: request.Key, id: response.GetPutObject().VersionId, etag: request.Etag, extents: extents})
 	} else {
 		c.discardExtents(extents)
@@ -195,13 +196,15 @@ func (c *comparison) compareCompletion(t *rapid.T) {
 	listed, locations, unlisted := map[int32]extent{}, map[int32]string{}, maps.Clone(upload.extents)
 	for _, number := range rapid.SliceOfN(rapid.Int32Range(1, 3), 1, 2).Draw(t, "part numbers") {
 		listed[number], locations[number] = upload.extents[number], upload.extents[number].location
-		if delete(unlisted, number); locations[number] == "" {
+		delete(unlisted, number)
+		if locations[number] == "" {
 			expected = pb.Error_INVALID_PART
 		}
 	}
 	request := newCompletion(upload.id, locations)
 	request.Key, request.IfNoneMatch = upload.key, ifNoneMatch
-	if actual := c.requireOutcome(expected, request).GetCompleteMultipartUpload(); actual != nil {
+	actual := c.requireOutcome(expected, request).GetCompleteMultipartUpload()
+	if actual != nil {
 		c.closeUpload(upload)
 		c.discardExtents(unlisted)
 		c.recordEntry(&modelEntry{key: upload.key, id: actual.VersionId, etag: actual.Etag, extents: listed})

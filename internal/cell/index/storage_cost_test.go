@@ -25,7 +25,8 @@ type instrumentedStore struct {
 }
 
 func (s *instrumentedStore) countRead(counter *int) error {
-	if *counter++; s.getCount+s.seekCount+s.nextCount == s.failingRead {
+	*counter++
+	if s.getCount+s.seekCount+s.nextCount == s.failingRead {
 		return errInjected
 	}
 	return nil

@@ -96,8 +96,11 @@ func (v *version) decode(encoded []byte) error {
 	v.etag = d.readETag(etagFormat(flags & etagFormatMask))
 	if flags&multipartFlag == 0 {
 		v.location = d.readField()
-	} else if v.upload, v.partCount = d.readSequence(), d.readInteger(); v.partCount < 1 {
-		d.fail()
+	} else {
+		v.upload, v.partCount = d.readSequence(), d.readInteger()
+		if v.partCount < 1 {
+			d.fail()
+		}
 	}
 	v.attributes = d.readRemainder()
 	return d.finish("version", encoded)

@@ -96,7 +96,8 @@ func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished
 	}
 	next = s.clone()
 	next.Disputes = slices.DeleteFunc(next.Disputes, func(other Dispute) bool { return other == dispute })
-	if next.setRecord(dispute.Record); dispute.IsOffer {
+	next.setRecord(dispute.Record)
+	if dispute.IsOffer {
 		// This remains only where the peer has lost its copy in another recovery.
 		next.setRecord(dispute.passTo(s.Cell))
 	}
@@ -177,7 +178,8 @@ func (s *State) IsDisputed(span routing.Span) bool { return len(clipDisputes(s.D
 // merge returns the record of the span of other, with the later of the two owners.
 func (d Dispute) merge(other Record) Record {
 	record := d.Record
-	if record.Span = other.Span; other.Epoch > record.Epoch {
+	record.Span = other.Span
+	if other.Epoch > record.Epoch {
 		record.Cell, record.Epoch = other.Cell, other.Epoch
 	}
 	return record
@@ -202,7 +204,8 @@ func (s *State) checkSettled(recovered routing.CellID, dispute Dispute) error {
 func clipDisputes(disputes []Dispute, span routing.Span) (clipped []Dispute) {
 	for _, dispute := range disputes {
 		var overlaps bool
-		if dispute.Span, overlaps = dispute.Span.Intersect(span); overlaps {
+		dispute.Span, overlaps = dispute.Span.Intersect(span)
+		if overlaps {
 			clipped = append(clipped, dispute)
 		}
 	}

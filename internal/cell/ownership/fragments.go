@@ -77,7 +77,8 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 			t.update(dispute.Span, func(f *fragment) {
 				// A stopped replica can lack an offer that its cell has made or accepted.
 				canBeOffered := (dispute.Cell == state.Cell && !dispute.HasData) || (dispute.Cell == self && !f.HasData)
-				if f.isRelevant = true; canBeOffered && f.Peer == noCell && f.survivorEpoch <= dispute.Epoch {
+				f.isRelevant = true
+				if canBeOffered && f.Peer == noCell && f.survivorEpoch <= dispute.Epoch {
 					f.Peer = state.Cell
 				}
 			})
@@ -92,7 +93,8 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 	}
 	for _, route := range routes {
 		t.update(route.Span, func(f *fragment) {
-			if f.isRelevant = f.isRelevant || route.Cell == self; route.Epoch > f.Epoch {
+			f.isRelevant = f.isRelevant || route.Cell == self
+			if route.Epoch > f.Epoch {
 				f.setOwner(route.Cell, route.Epoch)
 			}
 		})
@@ -110,7 +112,8 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 func (t *fragmentTable) addMoves(self routing.CellID, moves []Move) {
 	for _, move := range moves {
 		t.update(move.Span, func(f *fragment) {
-			if f.isRelevant = true; f.movePeer == noCell && move.Epoch > f.Epoch {
+			f.isRelevant = true
+			if f.movePeer == noCell && move.Epoch > f.Epoch {
 				f.movePeer, f.moveEpoch = move.getPeer(self), move.Epoch
 			}
 		})

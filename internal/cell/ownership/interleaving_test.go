@@ -49,7 +49,8 @@ func (e *explorer) visitState(current modelState) error {
 	}
 	for _, step := range append(current.listSteps(), e.extraSteps...) {
 		next := current
-		if step.run(&next); next.cells == current.cells && len(next.network) == len(current.network) {
+		step.run(&next)
+		if next.cells == current.cells && len(next.network) == len(current.network) {
 			continue
 		}
 		if err := e.visitState(next); err != nil {

@@ -84,7 +84,11 @@ func (c *modelCell) commit(next *State, err error) bool {
 
 // endMove mirrors what package cell deletes when a move ends.
 func (c *modelCell) endMove(next *State, err error) {
-	if next == c.state || !c.commit(next, err) {
+	if next == c.state {
+		return
+	}
+	isCommitted := c.commit(next, err)
+	if !isCommitted {
 		return
 	}
 	c.receipt, c.journal = Receipt{}, [8]objects{}
@@ -116,13 +120,20 @@ func (w *modelState) startNextMove() {
 		return
 	}
 	move := w.moves[w.nextIndex]
-	if source := w.getSource(move); source.commit(source.state.StartMove(move)) {
+	source := w.getSource(move)
+	isStarted := source.commit(source.state.StartMove(move))
+	if isStarted {
 		w.nextIndex++
 	}
 }
 
 func (w *modelState) fenceSource(move Move) {
-	if source := w.getSource(move); w.remainingFences > 0 && source.commit(source.state.Fence(move, source.sequence+1)) {
+	if w.remainingFences <= 0 {
+		return
+	}
+	source := w.getSource(move)
+	isFenced := source.commit(source.state.Fence(move, source.sequence+1))
+	if isFenced {
 		source.sequence++
 		w.remainingFences--
 	}
@@ -158,7 +169,8 @@ func (w *modelState) deliverMessage(m message) {
 		source.commit(source.state.HandOff(move, m.to, 0))
 	case proofMessage:
 		next, err := destination.state.Activate(move, []byte(m.proof), destination.receipt, 0)
-		if destination.endMove(next, err); err == nil {
+		destination.endMove(next, err)
+		if err == nil {
 			w.send(message{kind: activatedMessage, moveIndex: m.moveIndex})
 		}
 	case canceledMessage:
@@ -245,7 +257,8 @@ func (w *modelState) checkSafety() error {
 		if c.state.FindOwned(modelKey) == nil {
 			continue
 		}
-		if ownerCount++; c.objects != w.acknowledged {
+		ownerCount++
+		if c.objects != w.acknowledged {
 			return fmt.Errorf("lost write: %v has %b, expected %b", c.state.Cell, c.objects, w.acknowledged)
 		}
 	}

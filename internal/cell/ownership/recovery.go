@@ -107,7 +107,8 @@ func (r *Recovery) addFragment(f fragment) {
 	self := r.State.Cell
 	switch f.Peer = f.choosePeer(self); {
 	case f.Peer != noCell:
-		if f.NextPeer = cmp.Or(f.copyHolder, f.NextPeer); f.NextPeer == f.Peer {
+		f.NextPeer = cmp.Or(f.copyHolder, f.NextPeer)
+		if f.NextPeer == f.Peer {
 			f.NextPeer = noCell
 		}
 		r.State.Disputes = append(r.State.Disputes, f.Dispute)

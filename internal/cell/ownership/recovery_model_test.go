@@ -144,14 +144,16 @@ func (m *regionModel) reconcileMove(source *recoverableCell, order Move) (hasEnd
 		return false
 	}
 	copy(order.Secret[:], fmt.Sprint(m.random.Uint64()))
-	if source.commit(source.StartMove(order)) {
+	isStarted := source.commit(source.StartMove(order))
+	if isStarted {
 		return false
 	}
 	for i, route := range m.getRoutes(order.Span) {
 		if route.Epoch >= order.Epoch {
 			continue
 		}
-		if route.MoveDestination = noCell; source.HasHandedOff(order) {
+		route.MoveDestination = noCell
+		if source.HasHandedOff(order) {
 			route.Cell, route.Epoch = order.Destination, order.Epoch
 		}
 		m.getRoutes(order.Span)[i] = route
@@ -170,7 +172,8 @@ func (m *regionModel) advanceMoves(c *recoverableCell) {
 				c.commit(c.Discard(move))
 			}
 		case outgoing.Phase == HandedOff:
-			if peer.commit(peer.Activate(move, outgoing.Proof, peer.Receipts[move], 0)) {
+			isActivated := peer.commit(peer.Activate(move, outgoing.Proof, peer.Receipts[move], 0))
+			if isActivated {
 				m.sendEnd(c, move, func() (*State, error) { return c.Finish(move) })
 			}
 		case outgoing.Phase == Fenced:

@@ -42,7 +42,8 @@ func TestRepairAfterAThirdCellReturnsWithAForgottenActivation(t *testing.T) {
 		m.completeMove(1, 2)
 		m.completeMove(0, 3)
 		thirdSurvivor := third.modelReplica
-		if m.completeMove(0, 1); !thirdHasCopy {
+		m.completeMove(0, 1)
+		if !thirdHasCopy {
 			thirdSurvivor = third.modelReplica
 		}
 		source, destination := m.getCell(1).modelReplica, m.getCell(2).modelReplica

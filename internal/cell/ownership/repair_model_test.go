@@ -59,7 +59,8 @@ func (m *regionModel) addFalseClaim(route routing.Route) (isAdded bool) {
 		return false
 	}
 	next := c.clone()
-	if next.setRecord(claim); m.random.IntN(2) == 0 {
+	next.setRecord(claim)
+	if m.random.IntN(2) == 0 {
 		next.addDispute(Dispute{Record: claim, Peer: claim.Cell, Copy: Copy{HasData: true}})
 		c.getCopies(claim.Span)[0].latest = &acknowledgedWrite{isLost: true}
 	}
@@ -79,7 +80,8 @@ func (m *regionModel) runWithRepairs(stepCount int) error {
 	for range stepCount {
 		switch action := m.random.IntN(12); {
 		case action == 0 && claimCount < modelKeyCount:
-			if m.addFalseClaim(m.routes[claimCount]) {
+			isAdded := m.addFalseClaim(m.routes[claimCount])
+			if isAdded {
 				claimCount++
 			}
 		case action > 4:

@@ -104,7 +104,8 @@ func (s *State) clipRecords(span routing.Span) []Record {
 	var clipped []Record
 	for _, record := range s.Records {
 		var overlaps bool
-		if record.Span, overlaps = record.Span.Intersect(span); overlaps {
+		record.Span, overlaps = record.Span.Intersect(span)
+		if overlaps {
 			clipped = append(clipped, record)
 		}
 	}

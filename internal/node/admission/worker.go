@@ -25,10 +25,11 @@ const (
 	// share of the processors needs proportionally more workers.
 	maxCachedUnitDuration = 100 * time.Microsecond
 
-	// A worker runs for one slice between yields. A long yield earns a longer slice,
-	// or else the readers of an overloaded node would starve the cell. A slice also
-	// delays every reply and Raft message, and lengthens the other workers' yields,
-	// so it stays small against the time that calls already spend in the queue.
+	// A worker runs for sliceDuration between yields. sliceDuration is sliceToYieldRatio
+	// times yieldDuration, or else the readers of an overloaded node would starve the cell.
+	// A slice also delays every reply and Raft message, and lengthens the other workers'
+	// yields, so it is at most lastQueueDelay / queueDelayToSliceRatio. The result is
+	// clamped to [minSliceDuration, maxSliceDuration].
 	sliceToYieldRatio      = 4
 	queueDelayToSliceRatio = 8
 	minSliceDuration       = batchDuration / 2

@@ -80,7 +80,8 @@ func BenchmarkConnections(b *testing.B) {
 			sendNext := func() {
 				counter.calls.Add(1)
 				require.NoError(b, streams[callCount%connectionCount].Send(message))
-				if callCount++; callCount%concurrency == 0 {
+				callCount++
+				if callCount%concurrency == 0 {
 					counter.calls.Wait()
 				}
 			}

@@ -71,7 +71,11 @@ func (r *relay) forwardCall(c *call, hosted Cell, leaderAddress string) {
 		return
 	}
 	err := stream.Send(forwarded)
-	if err != nil && r.takeCall(forwarded.Id) != nil {
+	if err == nil {
+		return
+	}
+	unanswered := r.takeCall(forwarded.Id)
+	if unanswered != nil {
 		c.failRelayed(cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "relay call: %v", err))
 	}
 }
@@ -109,7 +113,8 @@ func (r *relay) Receive(_ *transport.Stream, messages [][]byte) error {
 		if reply.Replica != nil {
 			reply.Replica.Relayed = true
 		}
-		if c := r.takeCall(reply.Id); c != nil {
+		c := r.takeCall(reply.Id)
+		if c != nil {
 			c.sendReply(reply)
 		}
 	}
@@ -127,7 +132,8 @@ func (r *relay) Closed(stream *transport.Stream, cause error) {
 	}
 	r.mutex.Unlock()
 	for _, id := range ids {
-		if c := r.takeCall(id); c != nil {
+		c := r.takeCall(id)
+		if c != nil {
 			c.failRelayed(cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN, "relay call: %v", cause))
 		}
 	}

@@ -95,7 +95,8 @@ func (a *Agent) Run(ctx context.Context) {
 	defer helpers.Wait()
 	helpers.Go(func() { a.refreshMaps(ctx) })
 	helpers.Go(func() { a.locatePeersWhileMoved(ctx) })
-	if a.admitReplicas(ctx) {
+	isAdmitted := a.admitReplicas(ctx)
+	if isAdmitted {
 		a.runRounds(ctx)
 	}
 }

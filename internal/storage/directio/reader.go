@@ -34,7 +34,8 @@ func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 	skippedSize := int(offset % BlockSize)
 	buffer := allocateAligned(skippedSize + len(destination))
 	count, err := r.file.ReadAt(buffer, offset-int64(skippedSize))
-	if count = copy(destination, buffer[skippedSize:max(count, skippedSize)]); count < len(destination) {
+	count = copy(destination, buffer[skippedSize:max(count, skippedSize)])
+	if count < len(destination) {
 		return count, err
 	}
 	return count, nil

@@ -120,7 +120,8 @@ func TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState(t *testing.T) {
 			if len(crashed) > 0 && random.IntN(4) == 0 {
 				fs = crashed[random.IntN(len(crashed))]
 			}
-			if log = openLog(t, fs); after.matchesLog(t, log) {
+			log = openLog(t, fs)
+			if after.matchesLog(t, log) {
 				before = after
 			}
 		}

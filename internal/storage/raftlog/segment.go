@@ -78,7 +78,8 @@ func (s *segment) syncFile() error { return s.file.SyncData() }
 func (s *segment) close() error { return errors.Join(s.closeDirect(), s.file.Close()) }
 
 func (s *segment) closeDirect() error {
-	if direct := s.direct.Swap(nil); direct != nil {
+	direct := s.direct.Swap(nil)
+	if direct != nil {
 		return direct.Close()
 	}
 	return nil
@@ -161,7 +162,8 @@ func createZeroedFile(fs vfs.FS, path string, size int64) error {
 	zeros := make([]byte, 4<<10)
 	for written := int64(0); written < size && err == nil; {
 		_, err = file.WriteAt(zeros, written)
-		if written += int64(len(zeros)); err == nil && (written%zeroSyncSize == 0 || written >= size) {
+		written += int64(len(zeros))
+		if err == nil && (written%zeroSyncSize == 0 || written >= size) {
 			err = file.Sync()
 		}
 	}

@@ -59,7 +59,8 @@ func (l *Log) writeRecord(active *segment) (tail []byte, err error) {
 	salt, tailOffset := active.header.Salt, active.getTailOffset()
 	if len(active.tail)+2*len(l.record) <= maxTailSize {
 		finishRecord(l.record, salt)
-		if tail = active.tail; tail == nil {
+		tail = active.tail
+		if tail == nil {
 			tail = make([]byte, 0, maxTailSize)
 		}
 		tail = append(tail, l.record...)

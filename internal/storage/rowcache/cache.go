@@ -101,7 +101,8 @@ func (p *Partition) Get(key []byte, version uint64) (row Row, isCached bool) {
 	if cached.record == nil || cached.stamp() > stampEnd(version) || cached.stamp() < p.rangeDeletions.findLastStamp(key) {
 		return Row{}, false
 	}
-	if row = cached.copyRow(); cached.stamp() < p.findMinStamp(row) {
+	row = cached.copyRow()
+	if cached.stamp() < p.findMinStamp(row) {
 		return Row{}, false
 	}
 	if shard.isNearEviction(cached) {
@@ -134,7 +135,12 @@ func (p *Partition) Update(key []byte, version uint64, row Row) {
 	if !p.filledKeyspaces[kv.GetKeyspace(key)].Load() {
 		return
 	}
-	if cached := shard.findRecord(id); cached.record != nil && !cached.overwrite(stamp, row) {
+	cached := shard.findRecord(id)
+	if cached.record == nil {
+		return
+	}
+	isOverwritten := cached.overwrite(stamp, row)
+	if !isOverwritten {
 		shard.appendRecord(cached.slot, id, stamp, row)
 	}
 }

@@ -70,7 +70,8 @@ func (f *File) fillBuffer(offset int64) error {
 	if err := WaitForBudget(f.ctx, f.limiter, size); err != nil {
 		return err
 	}
-	if f.buffer = f.buffer[:0]; cap(f.buffer) < size {
+	f.buffer = f.buffer[:0]
+	if cap(f.buffer) < size {
 		f.buffer = make([]byte, 0, size)
 	}
 	if count, err := f.source.ReadAt(f.buffer[:size], offset); count < size {

@@ -126,7 +126,8 @@ func iterateChunks(chunks []chunk, progress ProgressFunc) iter.Seq[chunk] {
 			if !yield(current) {
 				return
 			}
-			if doneCount += current.end - current.first; time.Since(reportedAt) >= time.Second {
+			doneCount += current.end - current.first
+			if time.Since(reportedAt) >= time.Second {
 				reportedAt = time.Now()
 				progress(doneCount, totalCount)
 			}

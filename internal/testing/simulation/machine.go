@@ -146,7 +146,8 @@ func (m *Machine) SchedulePowerLoss(operationNumber int, victims ...*Machine) <-
 	occurred := make(chan struct{})
 	var operationCount atomic.Int64
 	m.disk.SetHook(func() error {
-		if operationCount.Add(1) == int64(operationNumber) {
+		currentNumber := operationCount.Add(1)
+		if currentNumber == int64(operationNumber) {
 			for _, victim := range processes {
 				victim.losePower()
 			}

@@ -210,7 +210,8 @@ func (i *injector) failDiskOperations(target *Machine) (repair func()) {
 	disk, period := target.Disk(), 1+i.Random.Int64N(50)
 	var operationCount atomic.Int64
 	disk.SetHook(func() error {
-		if operationCount.Add(1)%period == 0 {
+		operationNumber := operationCount.Add(1)
+		if operationNumber%period == 0 {
 			return syscall.EIO
 		}
 		return nil

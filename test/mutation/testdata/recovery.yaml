@@ -46,7 +46,7 @@ MoveEndsOnAnswerFromBeforeRecovery:
 
 GateIgnoresStartingPeer:
   package: internal/node/replicahost
-  original: survey.timeout = startingPeerTimeout
+  original: probed.timeout = startingPeerTimeout
   replacement: ''
   test_package: internal/node
   tests: TestCopyOfTheSameGenerationDoesNotOutvoteAReachableReplica

@@ -118,7 +118,8 @@ func (b *bucket) collectGarbage(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if recordIDs := b.recordDeliveries(response.GetFetchGarbage().Records); len(recordIDs) > 0 {
+		recordIDs := b.recordDeliveries(response.GetFetchGarbage().Records)
+		if len(recordIDs) > 0 {
 			_, err = b.executeRequest(ctx, &cellindexv1.AcknowledgeGarbageRequest{RecordIds: recordIDs})
 		}
 		request.Cursor = response.GetFetchGarbage().NextCursor

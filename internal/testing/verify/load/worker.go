@@ -196,7 +196,8 @@ func (w *worker) uploadObject() {
 			Account: w.account, Bucket: w.name, Key: w.key, UploadId: uploadID,
 			PartNumber: 1 + w.random.Int32N(2), Size: 1, Etag: call.ETag, Location: []byte(call.Location),
 		}
-		if w.executeMutation(call, part) == nil {
+		partResponse := w.executeMutation(call, part)
+		if partResponse == nil {
 			return
 		}
 	}
