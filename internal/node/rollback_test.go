@@ -1,6 +1,7 @@
 package node
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,8 @@ func TestRecentCopyDoesNotConfirmADeposedLeader(t *testing.T) {
 		_, err = staleClient.GetObject(t.Context(), request)
 		require.Error(t, err)
 		oldCopy := r.b.disk.copySyncedData()
+		// The generation must not advance with the vote, or a witness would detect the copy.
+		r.b.disk.fault.Store(&writeFault{"generation", func() error { return syscall.EIO }})
 
 		for _, other := range []string{"client", "b", "c"} {
 			r.setBlocked("a", other, true)
@@ -146,7 +149,9 @@ func TestReplicaWithAConflictingCommittedEntryIsArchivedAtOnce(t *testing.T) {
 		r.a.start()
 		r.waitForRebuild(r.a, testCell)
 		require.Equal(t, []string{"cell-001.1"}, r.a.listDirectory("/data/archive"))
-		r.waitUntil("the node reports its archive", func() bool { return r.a.node.Report().Disk.ArchivedReplicaCount == 1 })
+		r.waitUntil("the node reports its archive", func() bool {
+			return r.a.node.Report().Disk.ArchivedReplicaCount == 1
+		})
 	})
 }
 

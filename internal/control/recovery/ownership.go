@@ -93,7 +93,8 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 // hasMoveWith reports whether reported or the routing map shows a move between its cell and recovered.
 func (r Region) hasMoveWith(reported *ownership.State, recovered routing.CellID) bool {
 	isBetweenCells := func(source, destination routing.CellID) bool {
-		return (source == reported.Cell && destination == recovered) || (source == recovered && destination == reported.Cell)
+		return (source == reported.Cell && destination == recovered) ||
+			(source == recovered && destination == reported.Cell)
 	}
 	for route := range r.Map.Routes() {
 		if isBetweenCells(route.Cell, route.MoveDestination) {

@@ -159,7 +159,9 @@ func (s *segment) listVulnerableOffsets() []int64 {
 	if len(s.tail) > 0 {
 		lastOffset = getSlotOffset(s.lastSlot) + int64(slotHeaderSize+len(s.tail)-1)
 	}
-	return []int64{0, recordsOffset, recordsOffset + 8, recordsOffset + blockSize - 1, (recordsOffset + s.size) / 2, lastOffset}
+	return []int64{
+		0, recordsOffset, recordsOffset + 8, recordsOffset + blockSize - 1, (recordsOffset + s.size) / 2, lastOffset,
+	}
 }
 
 func TestDamageToSyncedDataIsCorruption(t *testing.T) {
