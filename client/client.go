@@ -58,7 +58,12 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.routes = newRouteTable(c.maps.store)
-	c.streams = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: replyReceiver{c}, FrameWindow: true})
+	c.streams = transport.NewMesh(transport.MeshConfig{
+		Dialer:      dialer,
+		Protocol:    callpb.Protocol,
+		Receiver:    replyReceiver{c},
+		FrameWindow: true,
+	})
 
 	lifetime, stop := context.WithCancel(context.Background())
 	c.stopBackground = stop

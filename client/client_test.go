@@ -36,7 +36,12 @@ func requireGet(t *testing.T, c *Client, account string, expectedCounter int) {
 	require.Equal(t, strconv.Itoa(expectedCounter), response.Object.VersionId)
 }
 
-func requireFailure(t *testing.T, err error, expectedReason cellindexv1.Error_Reason, expectedOutcome cellindexv1.Error_Outcome) {
+func requireFailure(
+	t *testing.T,
+	err error,
+	expectedReason cellindexv1.Error_Reason,
+	expectedOutcome cellindexv1.Error_Outcome,
+) {
 	t.Helper()
 	require.ErrorIs(t, err, expectedReason)
 	require.Equal(t, expectedOutcome, cellindexv1.AsError(err).Outcome)
@@ -123,7 +128,10 @@ func TestClient_NeverSendsMutationThatItReportedAsNotApplied(t *testing.T) {
 		_, err := c.PutObject(ctx, newPut(account))
 		requireFailure(t, err, cellindexv1.Error_UNAVAILABLE, cellindexv1.Error_NOT_APPLIED)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.EqualError(t, err, `PutObject in bucket "photos": cell-001: no result after 1.005s: no leader: not the leader`)
+		require.EqualError(t,
+			err,
+			`PutObject in bucket "photos": cell-001: no result after 1.005s: no leader: not the leader`,
+		)
 
 		region.electLeader(nodes[1], nodes[2])
 		requireGet(t, c, account, 1)

@@ -43,7 +43,11 @@ func Example() {
 		exitOnError(err)
 	}
 
-	page, err := index.ListObjects(ctx, &cellindexv1.ListObjectsRequest{Account: "acme", Bucket: "photos", Delimiter: "/"})
+	page, err := index.ListObjects(ctx, &cellindexv1.ListObjectsRequest{
+		Account:   "acme",
+		Bucket:    "photos",
+		Delimiter: "/",
+	})
 	exitOnError(err)
 	fmt.Println(page.CommonPrefixes, page.Objects[0].Key)
 
@@ -52,7 +56,11 @@ func Example() {
 	exitOnError(err)
 	fmt.Println(string(found.Object.Location))
 
-	_, err = index.DeleteObject(ctx, &cellindexv1.DeleteObjectRequest{Account: "acme", Bucket: "photos", Key: "cover.jpg"})
+	_, err = index.DeleteObject(ctx, &cellindexv1.DeleteObjectRequest{
+		Account: "acme",
+		Bucket:  "photos",
+		Key:     "cover.jpg",
+	})
 	exitOnError(err)
 	_, err = index.GetObject(ctx, lookup)
 	fmt.Println("deleted:", errors.Is(err, cellindexv1.Error_NO_SUCH_KEY))
@@ -71,7 +79,13 @@ func ExampleClient_Start() {
 	var calls sync.WaitGroup
 	for i := range 100 {
 		key := fmt.Sprintf("segment-%03d", i)
-		request := &cellindexv1.PutObjectRequest{Account: "acme", Bucket: "logs", Key: key, Etag: emptyETag, Location: []byte(key)}
+		request := &cellindexv1.PutObjectRequest{
+			Account:  "acme",
+			Bucket:   "logs",
+			Key:      key,
+			Etag:     emptyETag,
+			Location: []byte(key),
+		}
 		calls.Add(1)
 		index.Start(request.Envelope(), 30*time.Second, func(_ *cellindexv1.Response, err error) {
 			exitOnError(err)

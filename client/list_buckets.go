@@ -34,7 +34,10 @@ type bucketListing struct {
 	merged cellindexv1.ListBucketsResponse
 }
 
-func (c *Client) listAccountBuckets(ctx context.Context, request *cellindexv1.ListBucketsRequest) (*cellindexv1.Response, error) {
+func (c *Client) listAccountBuckets(
+	ctx context.Context,
+	request *cellindexv1.ListBucketsRequest,
+) (*cellindexv1.Response, error) {
 	timeout := c.getTimeout(ctx)
 	if request.AllowPartial {
 		timeout /= 2 // The partial result must arrive before the caller's deadline.
@@ -66,7 +69,12 @@ func (l *bucketListing) listSpan(ctx context.Context, span routing.Span) error {
 		}
 		covered, err := routing.ParseSpan(page.GetSpan())
 		if err != nil || covered.First != span.First || !span.Covers(covered) {
-			return cellindexv1.Errorf(cellindexv1.Error_INTERNAL, "ListBuckets covered span %v, expected a leading part of %v", covered, span)
+			return cellindexv1.Errorf(
+				cellindexv1.Error_INTERNAL,
+				"ListBuckets covered span %v, expected a leading part of %v",
+				covered,
+				span,
+			)
 		}
 		l.addPage(page)
 		if covered.Last == span.Last {

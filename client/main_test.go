@@ -36,7 +36,11 @@ func TestMain(m *testing.M) {
 	initializer := bootstrap.Service{Pool: transport.NewPool(transport.Dialer{})}
 	defer initializer.Pool.Close()
 	_, err := initializer.InitializeRegion(context.Background(), &cellindexv1.InitializeRegionRequest{
-		Addresses: addresses, CellCount: 1, ReplicaCount: nodeCount, ShardsPerAccount: 1, GarbageGracePeriodNanoseconds: int64(time.Hour),
+		Addresses:                     addresses,
+		CellCount:                     1,
+		ReplicaCount:                  nodeCount,
+		ShardsPerAccount:              1,
+		GarbageGracePeriodNanoseconds: int64(time.Hour),
 	})
 	exitOnError(err)
 	exitOnError(os.Setenv("CELLINDEX_ENDPOINTS", strings.Join(addresses, ",")))

@@ -91,7 +91,8 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedu
 	var attempts sync.WaitGroup
 	for i, address := range addresses {
 		attempts.Go(func() {
-			for delay := time.Duration(i) * schedule.stagger; concurrent.Sleep(ctx, delay); delay = schedule.retryDelay {
+			firstDelay := time.Duration(i) * schedule.stagger
+			for delay := firstDelay; concurrent.Sleep(ctx, delay); delay = schedule.retryDelay {
 				if err := p.fetchMap(ctx, address); err == nil {
 					responder.Store(&address)
 					cancel()

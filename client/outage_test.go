@@ -92,7 +92,9 @@ func TestClient_FindsTheOwnerAfterARedirectToARemovedCell(t *testing.T) {
 		c, account := connectAndWrite(t, region, Config{})
 		span := region.getSpan(account)
 		region.moveBucket(account, 2)
-		region.updateState(func() { region.cells[1].staleRedirect = &cellindexv1.Redirect{Span: span.Proto(), Cell: 3, Epoch: 2} })
+		region.updateState(func() {
+			region.cells[1].staleRedirect = &cellindexv1.Redirect{Span: span.Proto(), Cell: 3, Epoch: 2}
+		})
 		region.publishChange(routing.Change{SetRoutes: []routing.Route{{Span: span, Cell: 2, Epoch: 3}}})
 		require.NoError(t, c.RefreshMap(t.Context()))
 		requirePut(t, c, account, 2)
@@ -149,7 +151,9 @@ func TestClient_FailsEachWaitingCallAtItsOwnTimeout(t *testing.T) {
 		timeouts := []time.Duration{time.Minute, 30 * time.Millisecond, 3 * time.Second, 400 * time.Millisecond}
 		startTime, delays := time.Now(), make(chan time.Duration, len(timeouts))
 		for _, timeout := range timeouts {
-			c.Start(newGet(account).Envelope(), timeout, func(*cellindexv1.Response, error) { delays <- time.Since(startTime) - timeout })
+			c.Start(newGet(account).Envelope(), timeout, func(*cellindexv1.Response, error) {
+				delays <- time.Since(startTime) - timeout
+			})
 		}
 		for range timeouts {
 			require.InDelta(t, tickInterval/2, <-delays, float64(tickInterval/2))

@@ -57,7 +57,10 @@ type countedMapStore struct {
 	pollCount, lastSilentPoll atomic.Int64
 }
 
-func (s *countedMapStore) GetRoutingMap(ctx context.Context, request *cellindexv1.GetRoutingMapRequest) (*cellindexv1.RoutingMapUpdate, error) {
+func (s *countedMapStore) GetRoutingMap(
+	ctx context.Context,
+	request *cellindexv1.GetRoutingMapRequest,
+) (*cellindexv1.RoutingMapUpdate, error) {
 	pollNumber := s.pollCount.Add(1)
 	if pollNumber <= s.lastSilentPoll.Load() {
 		<-ctx.Done()
@@ -176,7 +179,12 @@ func (r *fakeRegion) getSpan(account string) routing.Span {
 func (r *fakeRegion) moveBucket(account string, destination CellID) {
 	span := r.getSpan(account)
 	r.updateState(func() {
-		r.moved[span.First] = &cellindexv1.Redirect{Span: span.Proto(), Cell: uint32(destination), Epoch: 2, Proof: []byte("proof")}
+		r.moved[span.First] = &cellindexv1.Redirect{
+			Span:  span.Proto(),
+			Cell:  uint32(destination),
+			Epoch: 2,
+			Proof: []byte("proof"),
+		}
 	})
 }
 
@@ -277,7 +285,10 @@ func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cel
 	return (&cellindexv1.GetObjectResponse{Object: object}).Envelope(), nil
 }
 
-func (r *fakeRegion) incrementCounter(received *callpb.Call, spanTime int64) (*cellindexv1.Response, *cellindexv1.Error) {
+func (r *fakeRegion) incrementCounter(
+	received *callpb.Call,
+	spanTime int64,
+) (*cellindexv1.Response, *cellindexv1.Error) {
 	requestID := cmp.Or(received.RequestId, received.Request.RequestID())
 	deadline := cmp.Or(received.CommitDeadline, received.Request.CommitDeadline())
 	switch {

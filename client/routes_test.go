@@ -31,7 +31,9 @@ func TestClient_FindsAnnouncedDestinationWhenSourceIsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 				c, account := connectAndWrite(t, region, Config{})
-				region.publishChange(routing.Change{SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 1, Epoch: 1, MoveDestination: 2}}})
+				region.publishChange(routing.Change{
+					SetRoutes: []routing.Route{{Span: region.getSpan(account), Cell: 1, Epoch: 1, MoveDestination: 2}},
+				})
 				require.NoError(t, c.RefreshMap(t.Context()))
 				region.moveBucket(account, 2)
 				failCell(region, 1)

@@ -63,12 +63,25 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 	}
 	switch {
 	case s.calls.len() > callLimit && !s.isServingLocked():
-		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%d calls already wait for the cell to answer", s.calls.len()-1)
+		return cellindexv1.Errorf(
+			cellindexv1.Error_UNAVAILABLE,
+			"%d calls already wait for the cell to answer",
+			s.calls.len()-1,
+		)
 	case s.calls.len() > callLimit:
-		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "the client has reached its limit of %d incomplete calls", callLimit)
-	case hasBacklog && s.isServingLocked() && s.now-max(oldest.stateTime, s.progress.outageTime) > (c.expiryTime-s.now)/2:
-		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED, "calls of account %q have waited for %v, over half of the timeout",
-			c.account, (s.now - oldest.stateTime).Round(time.Millisecond))
+		return cellindexv1.Errorf(
+			cellindexv1.Error_OVERLOADED,
+			"the client has reached its limit of %d incomplete calls",
+			callLimit,
+		)
+	case hasBacklog && s.isServingLocked() &&
+		s.now-max(oldest.stateTime, s.progress.outageTime) > (c.expiryTime-s.now)/2:
+		return cellindexv1.Errorf(
+			cellindexv1.Error_OVERLOADED,
+			"calls of account %q have waited for %v, over half of the timeout",
+			c.account,
+			(s.now - oldest.stateTime).Round(time.Millisecond),
+		)
 	}
 	return s.limits.findRefusal(c, s.now)
 }

@@ -40,7 +40,11 @@ func refuseAccount(region *fakeRegion, account string, reason cellindexv1.Error_
 }
 
 func TestClient_OutlastsTemporaryRefusal(t *testing.T) {
-	for _, reason := range []cellindexv1.Error_Reason{cellindexv1.Error_OVERLOADED, cellindexv1.Error_MOVING, cellindexv1.Error_OUTCOME_UNKNOWN} {
+	for _, reason := range []cellindexv1.Error_Reason{
+		cellindexv1.Error_OVERLOADED,
+		cellindexv1.Error_MOVING,
+		cellindexv1.Error_OUTCOME_UNKNOWN,
+	} {
 		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 			const callCount = 50
 			c, account := connectAndWrite(t, region, Config{})

@@ -31,7 +31,12 @@ func loadAccessKeys(path string) (accessKeys, error) {
 		switch {
 		case len(fields) == 0:
 		case len(fields) != 3:
-			return accessKeys{}, fmt.Errorf("%s:%d has %d fields, expected ACCESS_KEY SECRET_KEY ACCOUNT", path, i+1, len(fields))
+			return accessKeys{}, fmt.Errorf(
+				"%s:%d has %d fields, expected ACCESS_KEY SECRET_KEY ACCOUNT",
+				path,
+				i+1,
+				len(fields),
+			)
 		case keys.byID[fields[0]] != accessKey{}:
 			return accessKeys{}, fmt.Errorf("%s:%d repeats access key %q", path, i+1, fields[0])
 		default:

@@ -16,7 +16,10 @@ func (g *gateway) CreateBucket(ctx context.Context, input *s3.CreateBucketInput,
 	if aws.ToBool(input.ObjectLockEnabledForBucket) {
 		return s3err.GetAPIError(s3err.ErrNotImplemented)
 	}
-	_, err := g.index.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: g.getAccount(ctx), Bucket: *input.Bucket})
+	_, err := g.index.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{
+		Account: g.getAccount(ctx),
+		Bucket:  *input.Bucket,
+	})
 	return convertError(err)
 }
 
@@ -42,7 +45,10 @@ func (g *gateway) PutBucketVersioning(ctx context.Context, bucket string, status
 	return convertError(err)
 }
 
-func (g *gateway) GetBucketVersioning(ctx context.Context, name string) (output s3response.GetBucketVersioningOutput, err error) {
+func (g *gateway) GetBucketVersioning(
+	ctx context.Context,
+	name string,
+) (output s3response.GetBucketVersioningOutput, err error) {
 	bucket, err := g.getBucket(ctx, name)
 	switch bucket.GetVersioning() {
 	case cellindexv1.Bucket_ENABLED:
@@ -53,13 +59,21 @@ func (g *gateway) GetBucketVersioning(ctx context.Context, name string) (output 
 	return output, err
 }
 
-func (g *gateway) ListBuckets(ctx context.Context, input s3response.ListBucketsInput) (s3response.ListAllMyBucketsResult, error) {
+func (g *gateway) ListBuckets(
+	ctx context.Context,
+	input s3response.ListBucketsInput,
+) (s3response.ListAllMyBucketsResult, error) {
 	account := g.getAccount(ctx)
 	page, err := g.index.ListBuckets(ctx, &cellindexv1.ListBucketsRequest{
-		Account: account, Prefix: input.Prefix, ContinuationToken: input.ContinuationToken, MaxBuckets: input.MaxBuckets,
+		Account:           account,
+		Prefix:            input.Prefix,
+		ContinuationToken: input.ContinuationToken,
+		MaxBuckets:        input.MaxBuckets,
 	})
 	result := s3response.ListAllMyBucketsResult{
-		Owner: s3response.CanonicalUser{ID: account}, Prefix: input.Prefix, ContinuationToken: page.GetNextContinuationToken(),
+		Owner:             s3response.CanonicalUser{ID: account},
+		Prefix:            input.Prefix,
+		ContinuationToken: page.GetNextContinuationToken(),
 	}
 	for _, bucket := range page.GetBuckets() {
 		result.Buckets.Bucket = append(result.Buckets.Bucket,

@@ -103,7 +103,8 @@ func (c collector) resolveLabel(ctx context.Context, location string) error {
 	switch {
 	case hasInvalidKey || response.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED:
 		c.blobs.discardIncoming(location) // A stalled write must not publish it later.
-		if err := cmp.Or(c.blobs.remove(blobsDirectory, location), syncDirectory(c.blobs.getPath(blobsDirectory, ""))); err != nil {
+		err := cmp.Or(c.blobs.remove(blobsDirectory, location), syncDirectory(c.blobs.getPath(blobsDirectory, "")))
+		if err != nil {
 			return err
 		}
 	case err != nil || response.State == cellindexv1.ResolveLocationResponse_PENDING:

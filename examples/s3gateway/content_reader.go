@@ -28,7 +28,11 @@ func (g *gateway) openContent(ctx context.Context, version objectVersion, offset
 	if errors.Is(err, errForeignLocation) || errors.Is(err, fs.ErrNotExist) {
 		return nil, s3err.APIError{
 			Code: "InvalidObjectState", HTTPStatusCode: http.StatusForbidden,
-			Description: fmt.Sprintf("key %q has location %q, which is not in this gateway's data directory", version.Key, parts[0].Location),
+			Description: fmt.Sprintf(
+				"key %q has location %q, which is not in this gateway's data directory",
+				version.Key,
+				parts[0].Location,
+			),
 		}
 	}
 	if err != nil {
@@ -38,7 +42,11 @@ func (g *gateway) openContent(ctx context.Context, version objectVersion, offset
 }
 
 // fetchParts returns the parts that hold the bytes [offset, end) of version.
-func (g *gateway) fetchParts(ctx context.Context, version objectVersion, offset, end int64) (parts []*cellindexv1.Part, _ error) {
+func (g *gateway) fetchParts(
+	ctx context.Context,
+	version objectVersion,
+	offset, end int64,
+) (parts []*cellindexv1.Part, _ error) {
 	if version.PartCount == 0 {
 		return []*cellindexv1.Part{{Location: version.Location, Size: version.Size}}, nil
 	}
@@ -49,7 +57,12 @@ func (g *gateway) fetchParts(ctx context.Context, version objectVersion, offset,
 		})
 		if len(response.GetParts()) == 0 {
 			// The version may have been replaced since it was read, which a retry resolves.
-			return nil, convertError(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "read parts at offset %d: %v", offset, err))
+			return nil, convertError(cellindexv1.Errorf(
+				cellindexv1.Error_UNAVAILABLE,
+				"read parts at offset %d: %v",
+				offset,
+				err,
+			))
 		}
 		parts = append(parts, response.Parts...)
 		last := parts[len(parts)-1]

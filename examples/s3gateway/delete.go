@@ -98,7 +98,10 @@ func (g *gateway) DeleteObjects(
 		if result.Error != nil {
 			failure := describeError(result.Error)
 			output.Error = append(output.Error, types.Error{
-				Key: &result.Key, VersionId: omitZero(result.VersionId), Code: &failure.Code, Message: &failure.Description,
+				Key:       &result.Key,
+				VersionId: omitZero(result.VersionId),
+				Code:      &failure.Code,
+				Message:   &failure.Description,
 			})
 			continue
 		}

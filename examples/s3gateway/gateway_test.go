@@ -49,18 +49,31 @@ func testAccounts(t *testing.T, h *harness) {
 	require.Equal(t, testBucket, requireResult(h.s3.ListBuckets(ctx, nil))(t).Buckets[0].Name)
 
 	require.Equal(t, "InvalidAccessKeyId", getErrorCode(h.newS3Client("UNKNOWN", "x").GetObject(ctx, read)))
-	require.Equal(t, "AccessDenied", getErrorCode(h.s3.GetObject(ctx, read, func(o *s3.Options) { o.Credentials = nil })))
+	require.Equal(t, "AccessDenied", getErrorCode(h.s3.GetObject(ctx, read, func(o *s3.Options) {
+		o.Credentials = nil
+	})))
 	write := &s3.PutObjectInput{Bucket: testBucket, Key: new("k"), Body: strings.NewReader("unauthorized")}
 	require.Equal(t, "SignatureDoesNotMatch", getErrorCode(h.newS3Client("ACME", "wrong").PutObject(ctx, write)))
 	require.Equal(t, "private", requireResult(h.readObject("k", s3.GetObjectInput{}))(t))
-	require.Equal(t, "BucketAlreadyOwnedByYou", getErrorCode(h.s3.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: testBucket})))
+	require.Equal(t,
+		"BucketAlreadyOwnedByYou",
+		getErrorCode(h.s3.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: testBucket})),
+	)
 	require.Equal(t, "BucketNotEmpty", getErrorCode(h.s3.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: testBucket})))
 }
 
 func testObjects(t *testing.T, h *harness) {
 	ctx, metadata, key := t.Context(), map[string]string{"color": "red"}, new("copy")
-	requireResult(h.putObject("a/../b", "hello", s3.PutObjectInput{Metadata: metadata, Tagging: new("env=test"), CacheControl: new("no-cache")}))(t)
-	requireResult(h.s3.CopyObject(ctx, &s3.CopyObjectInput{Bucket: testBucket, Key: key, CopySource: new("photos/a/../b")}))(t)
+	requireResult(h.putObject("a/../b", "hello", s3.PutObjectInput{
+		Metadata:     metadata,
+		Tagging:      new("env=test"),
+		CacheControl: new("no-cache"),
+	}))(t)
+	requireResult(h.s3.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket:     testBucket,
+		Key:        key,
+		CopySource: new("photos/a/../b"),
+	}))(t)
 	requireResult(h.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: testBucket, Key: new("a/../b")}))(t)
 	h.waitUntilFileCount(1)
 	require.Equal(t, "llo", requireResult(h.readObject(*key, s3.GetObjectInput{Range: new("bytes=-3")}))(t))
@@ -71,23 +84,38 @@ func testObjects(t *testing.T, h *harness) {
 	require.Equal(t, "no-cache", *head.CacheControl)
 	require.Equal(t, `"5d41402abc4b2a76b9719d911017c592"`, *head.ETag)
 	tagging := &s3.GetObjectTaggingInput{Bucket: testBucket, Key: key}
-	require.Equal(t, []types.Tag{{Key: new("env"), Value: new("test")}}, requireResult(h.s3.GetObjectTagging(ctx, tagging))(t).TagSet)
+	require.Equal(t,
+		[]types.Tag{{Key: new("env"), Value: new("test")}},
+		requireResult(h.s3.GetObjectTagging(ctx, tagging))(t).TagSet,
+	)
 	requireResult(h.s3.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: testBucket, Key: key}))(t)
 	require.Empty(t, requireResult(h.s3.GetObjectTagging(ctx, tagging))(t).TagSet)
 
-	require.Equal(t, "BadDigest", getErrorCode(h.putObject("corrupt", "x", s3.PutObjectInput{ContentMD5: new("XUFAKrxLKna5cZ2REBfFkg==")})))
+	require.Equal(t, "BadDigest", getErrorCode(h.putObject("corrupt", "x", s3.PutObjectInput{
+		ContentMD5: new("XUFAKrxLKna5cZ2REBfFkg=="),
+	})))
 	require.Equal(t, "NoSuchKey", getErrorCode(h.readObject("corrupt", s3.GetObjectInput{})))
 	require.Equal(t, "KeyTooLongError", getErrorCode(h.putObject(strings.Repeat("k", 1025), "x", s3.PutObjectInput{})))
 }
 
 func testConditions(t *testing.T, h *harness) {
 	etag := requireResult(h.putObject("k", "A", s3.PutObjectInput{IfNoneMatch: new("*")}))(t).ETag
-	require.Equal(t, "PreconditionFailed", getErrorCode(h.putObject("k", "B", s3.PutObjectInput{IfNoneMatch: new("*")})))
+	require.Equal(t,
+		"PreconditionFailed",
+		getErrorCode(h.putObject("k", "B", s3.PutObjectInput{IfNoneMatch: new("*")})),
+	)
 	require.Equal(t, "NotModified", getErrorCode(h.readObject("k", s3.GetObjectInput{IfNoneMatch: etag})))
 	requireResult(h.putObject("k", "C", s3.PutObjectInput{IfMatch: etag}))(t)
 	require.Equal(t, "PreconditionFailed", getErrorCode(h.readObject("k", s3.GetObjectInput{IfMatch: etag})))
-	require.Equal(t, "PreconditionFailed", getErrorCode(h.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: testBucket, Key: new("k"), IfMatch: etag})))
-	batch := &s3.DeleteObjectsInput{Bucket: testBucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("k"), ETag: etag}}}}
+	require.Equal(t, "PreconditionFailed", getErrorCode(h.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+		Bucket:  testBucket,
+		Key:     new("k"),
+		IfMatch: etag,
+	})))
+	batch := &s3.DeleteObjectsInput{
+		Bucket: testBucket,
+		Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("k"), ETag: etag}}},
+	}
 	require.Equal(t, "PreconditionFailed", *requireResult(h.s3.DeleteObjects(t.Context(), batch))(t).Errors[0].Code)
 	require.Equal(t, "C", requireResult(h.readObject("k", s3.GetObjectInput{}))(t))
 }
@@ -96,41 +124,89 @@ func testListings(t *testing.T, h *harness) {
 	for _, key := range []string{"a", "a/x", "a/y", "b"} {
 		requireResult(h.putObject(key, "", s3.PutObjectInput{}))(t)
 	}
-	first := requireResult(h.s3.ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: testBucket, Delimiter: new("/"), MaxKeys: new(int32(2))}))(t)
-	require.Equal(t, []string{"a", "a/", "a/"}, []string{*first.Contents[0].Key, *first.CommonPrefixes[0].Prefix, *first.NextMarker})
-	second := requireResult(h.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: testBucket, Delimiter: new("/"), StartAfter: first.NextMarker}))(t)
+	first := requireResult(h.s3.ListObjects(t.Context(), &s3.ListObjectsInput{
+		Bucket:    testBucket,
+		Delimiter: new("/"),
+		MaxKeys:   new(int32(2)),
+	}))(t)
+	require.Equal(t, []string{"a", "a/", "a/"}, []string{
+		*first.Contents[0].Key,
+		*first.CommonPrefixes[0].Prefix,
+		*first.NextMarker,
+	})
+	second := requireResult(h.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{
+		Bucket:     testBucket,
+		Delimiter:  new("/"),
+		StartAfter: first.NextMarker,
+	}))(t)
 	require.EqualValues(t, 1, *second.KeyCount)
 	require.Equal(t, "b", *second.Contents[0].Key)
 }
 
 func testVersions(t *testing.T, h *harness) {
 	ctx, enabled := t.Context(), &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}
-	requireResult(h.s3.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{Bucket: testBucket, VersioningConfiguration: enabled}))(t)
-	require.Equal(t, enabled.Status, requireResult(h.s3.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: testBucket}))(t).Status)
+	requireResult(h.s3.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket:                  testBucket,
+		VersioningConfiguration: enabled,
+	}))(t)
+	require.Equal(t,
+		enabled.Status,
+		requireResult(h.s3.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: testBucket}))(t).Status,
+	)
 	first := requireResult(h.putObject("k", "A", s3.PutObjectInput{}))(t)
 	requireResult(h.putObject("k", "B", s3.PutObjectInput{}))(t)
 	marker := requireResult(h.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: testBucket, Key: new("k")}))(t)
 	require.True(t, *marker.DeleteMarker)
 	require.Equal(t, "NoSuchKey", getErrorCode(h.readObject("k", s3.GetObjectInput{})))
-	require.Equal(t, "MethodNotAllowed", getErrorCode(h.readObject("k", s3.GetObjectInput{VersionId: marker.VersionId})))
+	require.Equal(t, "MethodNotAllowed", getErrorCode(h.readObject("k", s3.GetObjectInput{
+		VersionId: marker.VersionId,
+	})))
 	require.Equal(t, "A", requireResult(h.readObject("k", s3.GetObjectInput{VersionId: first.VersionId}))(t))
-	requireResult(h.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: testBucket, Key: new("k"), VersionId: marker.VersionId}))(t)
+	requireResult(h.s3.DeleteObject(ctx, &s3.DeleteObjectInput{
+		Bucket:    testBucket,
+		Key:       new("k"),
+		VersionId: marker.VersionId,
+	}))(t)
 	require.Equal(t, "B", requireResult(h.readObject("k", s3.GetObjectInput{}))(t))
 }
 
 func testMultipart(t *testing.T, h *harness) {
 	ctx, key := t.Context(), new("copy")
 	require.NoError(t, h.uploadInParts("k", strings.Repeat("a", partSize)+"b"))
-	require.Equal(t, "b", requireResult(h.readObject("k", s3.GetObjectInput{PartNumber: new(int32(2)), IfMatch: new(`"e5a8c5272b26fc10581a21089559b006-2"`)}))(t))
+	require.Equal(t,
+		"b",
+		requireResult(h.readObject("k", s3.GetObjectInput{
+			PartNumber: new(int32(2)),
+			IfMatch:    new(`"e5a8c5272b26fc10581a21089559b006-2"`),
+		}))(t),
+	)
 	require.Equal(t, "aab", requireResult(h.readObject("k", s3.GetObjectInput{Range: new("bytes=-3")}))(t))
 
-	uploadID := requireResult(h.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: testBucket, Key: key}))(t).UploadId
+	uploadID := requireResult(h.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: testBucket,
+		Key:    key,
+	}))(t).UploadId
 	requireResult(h.s3.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
-		Bucket: testBucket, Key: key, UploadId: uploadID, PartNumber: new(int32(7)), CopySource: new("photos/k"), CopySourceRange: new("bytes=5242879-5242880"),
+		Bucket:          testBucket,
+		Key:             key,
+		UploadId:        uploadID,
+		PartNumber:      new(int32(7)),
+		CopySource:      new("photos/k"),
+		CopySourceRange: new("bytes=5242879-5242880"),
 	}))(t)
-	parts := requireResult(h.s3.ListParts(ctx, &s3.ListPartsInput{Bucket: testBucket, Key: key, UploadId: uploadID}))(t).Parts
+	parts := requireResult(h.s3.ListParts(ctx, &s3.ListPartsInput{
+		Bucket:   testBucket,
+		Key:      key,
+		UploadId: uploadID,
+	}))(t).Parts
 	require.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum([]byte("ab"))), *parts[0].ETag)
-	require.Equal(t, uploadID, requireResult(h.s3.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: testBucket}))(t).Uploads[0].UploadId)
+	require.Equal(t,
+		uploadID,
+		requireResult(h.s3.ListMultipartUploads(
+			ctx,
+			&s3.ListMultipartUploadsInput{Bucket: testBucket},
+		))(t).Uploads[0].UploadId,
+	)
 	abort := &s3.AbortMultipartUploadInput{Bucket: testBucket, Key: key, UploadId: uploadID}
 	requireResult(h.s3.AbortMultipartUpload(ctx, abort))(t)
 	require.Equal(t, "NoSuchUpload", getErrorCode(h.s3.AbortMultipartUpload(ctx, abort)))
@@ -148,17 +224,27 @@ func testCrashBeforeKnownOutcome(t *testing.T, h *harness) {
 	index := requireResult(client.New(t.Context(), client.Config{Endpoints: h.region.Endpoints}))(t)
 	defer index.Close()
 	// A context without a signer selects the access key "".
-	crashing := &gateway{index: index, blobs: blobStore(h.getPath("objects")), keys: accessKeys{byID: map[string]accessKey{"": {account: testAccount}}}}
+	crashing := &gateway{
+		index: index,
+		blobs: blobStore(h.getPath("objects")),
+		keys:  accessKeys{byID: map[string]accessKey{"": {account: testAccount}}},
+	}
 	for _, key := range []string{"never-offered", "committed"} {
-		require.Error(t, crashing.storeContent(t.Context(), *testBucket, key, strings.NewReader(key), func(stored blob, owner label) error {
-			if key == "committed" {
-				requireResult(index.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
-					Account: owner.Account, Bucket: owner.Bucket, Key: key, CommitDeadline: owner.CommitDeadline,
-					Size: stored.size, Etag: stored.etag, Location: []byte(stored.location),
-				}))(t)
-			}
-			return errors.New("simulated crash")
-		}))
+		require.Error(t, crashing.storeContent(
+			t.Context(),
+			*testBucket,
+			key,
+			strings.NewReader(key),
+			func(stored blob, owner label) error {
+				if key == "committed" {
+					requireResult(index.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
+						Account: owner.Account, Bucket: owner.Bucket, Key: key, CommitDeadline: owner.CommitDeadline,
+						Size: stored.size, Etag: stored.etag, Location: []byte(stored.location),
+					}))(t)
+				}
+				return errors.New("simulated crash")
+			},
+		))
 	}
 	h.waitUntilFileCount(1)
 	require.Equal(t, "committed", requireResult(h.readObject("committed", s3.GetObjectInput{}))(t))

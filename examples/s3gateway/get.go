@@ -41,15 +41,34 @@ func (g *gateway) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.
 
 func (g *gateway) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
 	_, output, err := g.selectContent(ctx, &s3.GetObjectInput{
-		Bucket: input.Bucket, Key: input.Key, VersionId: input.VersionId, PartNumber: input.PartNumber, Range: input.Range,
-		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch, IfModifiedSince: input.IfModifiedSince, IfUnmodifiedSince: input.IfUnmodifiedSince,
+		Bucket:            input.Bucket,
+		Key:               input.Key,
+		VersionId:         input.VersionId,
+		PartNumber:        input.PartNumber,
+		Range:             input.Range,
+		IfMatch:           input.IfMatch,
+		IfNoneMatch:       input.IfNoneMatch,
+		IfModifiedSince:   input.IfModifiedSince,
+		IfUnmodifiedSince: input.IfUnmodifiedSince,
 	})
 	return &s3.HeadObjectOutput{
-		VersionId: output.VersionId, DeleteMarker: output.DeleteMarker, ETag: output.ETag, LastModified: output.LastModified,
-		AcceptRanges: output.AcceptRanges, ContentLength: output.ContentLength, ContentRange: output.ContentRange, PartsCount: output.PartsCount,
-		ContentType: output.ContentType, ContentDisposition: output.ContentDisposition, ContentEncoding: output.ContentEncoding,
-		ContentLanguage: output.ContentLanguage, CacheControl: output.CacheControl, ExpiresString: output.ExpiresString,
-		StorageClass: output.StorageClass, Metadata: output.Metadata, TagCount: output.TagCount,
+		VersionId:          output.VersionId,
+		DeleteMarker:       output.DeleteMarker,
+		ETag:               output.ETag,
+		LastModified:       output.LastModified,
+		AcceptRanges:       output.AcceptRanges,
+		ContentLength:      output.ContentLength,
+		ContentRange:       output.ContentRange,
+		PartsCount:         output.PartsCount,
+		ContentType:        output.ContentType,
+		ContentDisposition: output.ContentDisposition,
+		ContentEncoding:    output.ContentEncoding,
+		ContentLanguage:    output.ContentLanguage,
+		CacheControl:       output.CacheControl,
+		ExpiresString:      output.ExpiresString,
+		StorageClass:       output.StorageClass,
+		Metadata:           output.Metadata,
+		TagCount:           output.TagCount,
 	}, err
 }
 
@@ -63,16 +82,26 @@ func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (
 		if failure.Reason == cellindexv1.Error_NO_SUCH_KEY && !failure.DeleteMarker {
 			getExchange(ctx).Response.Header.Set("x-amz-delete-marker", "false")
 		}
-		return selection{}, &s3.GetObjectOutput{DeleteMarker: omitZero(failure.DeleteMarker), VersionId: omitZero(failure.VersionId)}, convertError(err)
+		errorOutput := &s3.GetObjectOutput{
+			DeleteMarker: omitZero(failure.DeleteMarker),
+			VersionId:    omitZero(failure.VersionId),
+		}
+		return selection{}, errorOutput, convertError(err)
 	}
 	selected := selection{objectVersion: objectVersion{*input.Bucket, response.Object}}
 	conditionErr := backend.EvaluatePreconditions(selected.Etag, selected.getHTTPTime(), backend.PreConditions{
-		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch, IfModSince: input.IfModifiedSince, IfUnmodeSince: input.IfUnmodifiedSince,
+		IfMatch:       input.IfMatch,
+		IfNoneMatch:   input.IfNoneMatch,
+		IfModSince:    input.IfModifiedSince,
+		IfUnmodeSince: input.IfUnmodifiedSince,
 	})
 	if len(response.Parts) > 0 {
 		selected.offset, selected.length, selected.isPartial = response.Parts[0].Offset, response.Parts[0].Size, true
 	} else {
-		selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(selected.Size, aws.ToString(input.Range))
+		selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(
+			selected.Size,
+			aws.ToString(input.Range),
+		)
 	}
 	headers := selected.buildHeaders()
 	if selected.VersionId == nullVersionID {

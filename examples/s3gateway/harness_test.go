@@ -89,8 +89,16 @@ func (h *harness) waitUntil(description string, condition func() bool) {
 }
 
 func (h *harness) startRegion() {
-	dev := exec.Command(h.binary, "dev", "--data-dir", h.getPath("region"), "--nodes", "3", "--racks", "3", "--cells", "2",
-		"--base-port", "0", "--garbage-grace-period", "1s")
+	dev := exec.Command(
+		h.binary,
+		"dev",
+		"--data-dir", h.getPath("region"),
+		"--nodes", "3",
+		"--racks", "3",
+		"--cells", "2",
+		"--base-port", "0",
+		"--garbage-grace-period", "1s",
+	)
 	dev.Stderr = h.t.Output()
 	require.NoError(h.t, dev.Start())
 	h.t.Cleanup(func() { assert.NoError(h.t, errors.Join(dev.Process.Signal(syscall.SIGTERM), dev.Wait())) })
@@ -102,10 +110,17 @@ func (h *harness) startRegion() {
 
 func (h *harness) startGateway() {
 	selected := options{
-		listenAddress: "127.0.0.1:0", endpoints: strings.Join(h.region.Endpoints, ","),
-		dataDirectory: h.getPath("objects"), credentialsFile: h.getPath("credentials"), collectInterval: 200 * time.Millisecond,
+		listenAddress:   "127.0.0.1:0",
+		endpoints:       strings.Join(h.region.Endpoints, ","),
+		dataDirectory:   h.getPath("objects"),
+		credentialsFile: h.getPath("credentials"),
+		collectInterval: 200 * time.Millisecond,
 	}
-	require.NoError(h.t, os.WriteFile(selected.credentialsFile, []byte("ACME acme-secret acme\nOTHER other-secret other\n"), 0o600))
+	require.NoError(h.t, os.WriteFile(
+		selected.credentialsFile,
+		[]byte("ACME acme-secret acme\nOTHER other-secret other\n"),
+		0o600,
+	))
 	addresses, result := make(chan net.Addr), make(chan error)
 	go func() { result <- runGateway(h.t.Context(), selected, func(address net.Addr) { addresses <- address }) }()
 	select {
@@ -128,7 +143,13 @@ func (h *harness) newS3Client(accessKey, secret string) *s3.Client {
 }
 
 func (h *harness) runCLI(arguments ...string) []byte {
-	return runCommand(h.t, exec.Command(h.binary, append(arguments, "--output", "json", "--endpoints", strings.Join(h.region.Endpoints, ","))...))
+	return runCommand(
+		h.t,
+		exec.Command(
+			h.binary,
+			append(arguments, "--output", "json", "--endpoints", strings.Join(h.region.Endpoints, ","))...,
+		),
+	)
 }
 
 func (h *harness) countFiles(directories ...string) (count int) {
@@ -164,17 +185,29 @@ func (h *harness) readObject(key string, input s3.GetObjectInput) (string, error
 
 // emptyBucket alternates listing and deleting versions, as S3 clients do.
 func (h *harness) emptyBucket() {
-	for pages := s3.NewListObjectVersionsPaginator(h.s3, &s3.ListObjectVersionsInput{Bucket: testBucket}); pages.HasMorePages(); {
+	pages := s3.NewListObjectVersionsPaginator(h.s3, &s3.ListObjectVersionsInput{Bucket: testBucket})
+	for pages.HasMorePages() {
 		page := requireResult(pages.NextPage(h.t.Context()))(h.t)
 		var deletion types.Delete
 		for _, version := range page.Versions {
-			deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{Key: version.Key, VersionId: version.VersionId})
+			deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{
+				Key:       version.Key,
+				VersionId: version.VersionId,
+			})
 		}
 		for _, marker := range page.DeleteMarkers {
-			deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{Key: marker.Key, VersionId: marker.VersionId})
+			deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{
+				Key:       marker.Key,
+				VersionId: marker.VersionId,
+			})
 		}
 		if len(deletion.Objects) > 0 {
-			require.Empty(h.t, requireResult(h.s3.DeleteObjects(h.t.Context(), &s3.DeleteObjectsInput{Bucket: testBucket, Delete: &deletion}))(h.t).Errors)
+			require.Empty(h.t,
+				requireResult(h.s3.DeleteObjects(h.t.Context(), &s3.DeleteObjectsInput{
+					Bucket: testBucket,
+					Delete: &deletion,
+				}))(h.t).Errors,
+			)
 		}
 	}
 }

@@ -33,10 +33,25 @@ type options struct {
 func main() {
 	var selected options
 	flag.StringVar(&selected.listenAddress, "listen", "127.0.0.1:9000", "`HOST:PORT` to serve S3 on, without TLS")
-	flag.StringVar(&selected.endpoints, "endpoints", "127.0.0.1:7001", "addresses of any nodes of the region, as `HOST:PORT,...`")
+	flag.StringVar(
+		&selected.endpoints,
+		"endpoints",
+		"127.0.0.1:7001",
+		"addresses of any nodes of the region, as `HOST:PORT,...`",
+	)
 	flag.StringVar(&selected.dataDirectory, "data-dir", "", "`DIR` for object bytes (required)")
-	flag.StringVar(&selected.credentialsFile, "credentials", "", "`FILE` with one \"ACCESS_KEY SECRET_KEY ACCOUNT\" per line (required)")
-	flag.StringVar(&selected.certsDirectory, "certs-dir", "", "`DIR` with ca.crt, tls.crt and tls.key, if the region uses TLS")
+	flag.StringVar(
+		&selected.credentialsFile,
+		"credentials",
+		"",
+		"`FILE` with one \"ACCESS_KEY SECRET_KEY ACCOUNT\" per line (required)",
+	)
+	flag.StringVar(
+		&selected.certsDirectory,
+		"certs-dir",
+		"",
+		"`DIR` with ca.crt, tls.crt and tls.key, if the region uses TLS",
+	)
 	flag.DurationVar(&selected.collectInterval, "collect-interval", time.Minute, "time between garbage collections")
 	flag.Parse()
 
@@ -69,7 +84,11 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	if err != nil {
 		return err
 	}
-	index, err := client.New(ctx, client.Config{Endpoints: strings.Split(selected.endpoints, ","), TLS: tlsConfig, CallTimeout: callTimeout})
+	index, err := client.New(ctx, client.Config{
+		Endpoints:   strings.Split(selected.endpoints, ","),
+		TLS:         tlsConfig,
+		CallTimeout: callTimeout,
+	})
 	if err != nil {
 		return err
 	}
@@ -87,7 +106,10 @@ func loadTLSConfig(directory string) (*tls.Config, error) {
 	if directory == "" {
 		return nil, nil
 	}
-	certificate, certificateErr := tls.LoadX509KeyPair(filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key"))
+	certificate, certificateErr := tls.LoadX509KeyPair(
+		filepath.Join(directory, "tls.crt"),
+		filepath.Join(directory, "tls.key"),
+	)
 	authority, authorityErr := os.ReadFile(filepath.Join(directory, "ca.crt"))
 	if err := errors.Join(certificateErr, authorityErr); err != nil {
 		return nil, err

@@ -17,17 +17,37 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-func (g *gateway) CreateMultipartUpload(ctx context.Context, input s3response.CreateMultipartUploadInput) (s3response.InitiateMultipartUploadResult, error) {
+func (g *gateway) CreateMultipartUpload(
+	ctx context.Context,
+	input s3response.CreateMultipartUploadInput,
+) (s3response.InitiateMultipartUploadResult, error) {
 	tags, err := parseTaggingHeader(input.Tagging)
 	if err != nil {
 		return s3response.InitiateMultipartUploadResult{}, err
 	}
-	headers := contentHeaders{input.CacheControl, input.ContentDisposition, input.ContentEncoding, input.ContentLanguage, input.Expires, input.StorageClass}
+	headers := contentHeaders{
+		input.CacheControl,
+		input.ContentDisposition,
+		input.ContentEncoding,
+		input.ContentLanguage,
+		input.Expires,
+		input.StorageClass,
+	}
 	response, err := g.index.CreateMultipartUpload(ctx, &cellindexv1.CreateMultipartUploadRequest{
-		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key,
-		ContentType: aws.ToString(input.ContentType), SystemMetadata: headers.convert(), UserMetadata: input.Metadata, Tags: tags,
+		Account:        g.getAccount(ctx),
+		Bucket:         *input.Bucket,
+		Key:            *input.Key,
+		ContentType:    aws.ToString(input.ContentType),
+		SystemMetadata: headers.convert(),
+		UserMetadata:   input.Metadata,
+		Tags:           tags,
 	})
-	return s3response.InitiateMultipartUploadResult{Bucket: *input.Bucket, Key: *input.Key, UploadId: response.GetUploadId()}, convertError(err)
+	result := s3response.InitiateMultipartUploadResult{
+		Bucket:   *input.Bucket,
+		Key:      *input.Key,
+		UploadId: response.GetUploadId(),
+	}
+	return result, convertError(err)
 }
 
 // writePart completes request with the description of content, and executes it.
@@ -41,12 +61,20 @@ func (g *gateway) writePart(ctx context.Context, request *cellindexv1.UploadPart
 }
 
 func (g *gateway) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
-	request := &cellindexv1.UploadPartRequest{Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId, PartNumber: *input.PartNumber}
+	request := &cellindexv1.UploadPartRequest{
+		Bucket:     *input.Bucket,
+		Key:        *input.Key,
+		UploadId:   *input.UploadId,
+		PartNumber: *input.PartNumber,
+	}
 	err := g.writePart(ctx, request, input.Body)
 	return &s3.UploadPartOutput{ETag: quoteETag(request.Etag)}, err
 }
 
-func (g *gateway) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyInput) (output s3response.CopyPartResult, err error) {
+func (g *gateway) UploadPartCopy(
+	ctx context.Context,
+	input *s3.UploadPartCopyInput,
+) (output s3response.CopyPartResult, err error) {
 	source, err := g.findCopySource(ctx, *input.CopySource, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
@@ -63,7 +91,12 @@ func (g *gateway) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyIn
 		return output, err
 	}
 	defer content.Close()
-	request := &cellindexv1.UploadPartRequest{Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId, PartNumber: *input.PartNumber}
+	request := &cellindexv1.UploadPartRequest{
+		Bucket:     *input.Bucket,
+		Key:        *input.Key,
+		UploadId:   *input.UploadId,
+		PartNumber: *input.PartNumber,
+	}
 	err = g.writePart(ctx, request, content)
 	return s3response.CopyPartResult{
 		ETag: quoteETag(request.Etag), LastModified: time.Now(), CopySourceVersionId: omitNullVersion(source.VersionId),
@@ -87,16 +120,26 @@ func parseCopyRange(sourceSize int64, header string) (offset, length int64, err 
 	return offset, length, err
 }
 
-func (g *gateway) CompleteMultipartUpload(ctx context.Context, input *s3.CompleteMultipartUploadInput) (_ s3response.CompleteMultipartUploadResult, versionID string, _ error) {
+func (g *gateway) CompleteMultipartUpload(
+	ctx context.Context,
+	input *s3.CompleteMultipartUploadInput,
+) (_ s3response.CompleteMultipartUploadResult, versionID string, _ error) {
 	request := &cellindexv1.CompleteMultipartUploadRequest{
 		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
 		IfMatch: getConditions(ctx).ifMatch, IfNoneMatch: getConditions(ctx).ifNoneMatch,
 	}
 	for _, part := range input.MultipartUpload.Parts {
-		request.Parts = append(request.Parts, &cellindexv1.CompletedPart{PartNumber: aws.ToInt32(part.PartNumber), Etag: aws.ToString(part.ETag)})
+		request.Parts = append(request.Parts, &cellindexv1.CompletedPart{
+			PartNumber: aws.ToInt32(part.PartNumber),
+			Etag:       aws.ToString(part.ETag),
+		})
 	}
 	response, err := g.index.CompleteMultipartUpload(ctx, request)
-	result := s3response.CompleteMultipartUploadResult{Bucket: input.Bucket, Key: input.Key, ETag: quoteETag(response.GetEtag())}
+	result := s3response.CompleteMultipartUploadResult{
+		Bucket: input.Bucket,
+		Key:    input.Key,
+		ETag:   quoteETag(response.GetEtag()),
+	}
 	return result, omitNullVersion(response.GetVersionId()), convertError(err)
 }
 
@@ -118,12 +161,20 @@ func (g *gateway) ListParts(ctx context.Context, input *s3.ListPartsInput) (s3re
 		PartNumberMarker: int32(marker), MaxParts: input.MaxParts,
 	})
 	result := s3response.ListPartsResult{
-		Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId, PartNumberMarker: int(marker), MaxParts: int(aws.ToInt32(input.MaxParts)),
-		IsTruncated: page.GetIsTruncated(), NextPartNumberMarker: int(page.GetNextPartNumberMarker()),
+		Bucket:               *input.Bucket,
+		Key:                  *input.Key,
+		UploadID:             *input.UploadId,
+		PartNumberMarker:     int(marker),
+		MaxParts:             int(aws.ToInt32(input.MaxParts)),
+		IsTruncated:          page.GetIsTruncated(),
+		NextPartNumberMarker: int(page.GetNextPartNumberMarker()),
 	}
 	for _, part := range page.GetParts() {
 		result.Parts = append(result.Parts, s3response.Part{
-			PartNumber: int(part.PartNumber), Size: part.Size, ETag: *quoteETag(part.Etag), LastModified: *convertTime(part.LastModifiedMs),
+			PartNumber:   int(part.PartNumber),
+			Size:         part.Size,
+			ETag:         *quoteETag(part.Etag),
+			LastModified: *convertTime(part.LastModifiedMs),
 		})
 	}
 	return result, convertError(err)

@@ -17,7 +17,12 @@ import (
 // storeContent makes content durable under a label, then calls offer to put its
 // location into the index. After a failed offer the blob stays, because the write
 // may have committed; the collector finds out.
-func (g *gateway) storeContent(ctx context.Context, bucket, key string, content io.Reader, offer func(blob, label) error) error {
+func (g *gateway) storeContent(
+	ctx context.Context,
+	bucket, key string,
+	content io.Reader,
+	offer func(blob, label) error,
+) error {
 	stored, err := g.blobs.receiveBlob(content)
 	if err != nil {
 		return err
@@ -42,7 +47,11 @@ func (g *gateway) storeContent(ctx context.Context, bucket, key string, content 
 }
 
 // writeObject completes request with the description of content, and executes it.
-func (g *gateway) writeObject(ctx context.Context, request *cellindexv1.PutObjectRequest, content io.Reader) (response *cellindexv1.PutObjectResponse, err error) {
+func (g *gateway) writeObject(
+	ctx context.Context,
+	request *cellindexv1.PutObjectRequest,
+	content io.Reader,
+) (response *cellindexv1.PutObjectResponse, err error) {
 	err = g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, owner label) (err error) {
 		request.Account, request.BucketId, request.CommitDeadline = owner.Account, owner.BucketID, owner.CommitDeadline
 		request.Location, request.Size, request.Etag = []byte(stored.location), stored.size, stored.etag
@@ -57,10 +66,23 @@ func (g *gateway) PutObject(ctx context.Context, input s3response.PutObjectInput
 	if err != nil {
 		return s3response.PutObjectOutput{}, err
 	}
-	headers := contentHeaders{input.CacheControl, input.ContentDisposition, input.ContentEncoding, input.ContentLanguage, input.Expires, input.StorageClass}
+	headers := contentHeaders{
+		input.CacheControl,
+		input.ContentDisposition,
+		input.ContentEncoding,
+		input.ContentLanguage,
+		input.Expires,
+		input.StorageClass,
+	}
 	request := &cellindexv1.PutObjectRequest{
-		Bucket: *input.Bucket, Key: *input.Key, IfMatch: aws.ToString(input.IfMatch), IfNoneMatch: aws.ToString(input.IfNoneMatch),
-		ContentType: aws.ToString(input.ContentType), SystemMetadata: headers.convert(), UserMetadata: input.Metadata, Tags: tags,
+		Bucket:         *input.Bucket,
+		Key:            *input.Key,
+		IfMatch:        aws.ToString(input.IfMatch),
+		IfNoneMatch:    aws.ToString(input.IfNoneMatch),
+		ContentType:    aws.ToString(input.ContentType),
+		SystemMetadata: headers.convert(),
+		UserMetadata:   input.Metadata,
+		Tags:           tags,
 	}
 	response, err := g.writeObject(ctx, request, input.Body)
 	return s3response.PutObjectOutput{
@@ -69,12 +91,21 @@ func (g *gateway) PutObject(ctx context.Context, input s3response.PutObjectInput
 }
 
 // findCopySource returns the version that an x-amz-copy-source header names.
-func (g *gateway) findCopySource(ctx context.Context, header string, conditions backend.PreConditions) (objectVersion, error) {
+func (g *gateway) findCopySource(
+	ctx context.Context,
+	header string,
+	conditions backend.PreConditions,
+) (objectVersion, error) {
 	bucket, key, versionID, err := backend.ParseCopySource(header)
 	if err != nil {
 		return objectVersion{}, err
 	}
-	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{Account: g.getAccount(ctx), Bucket: bucket, Key: key, VersionId: versionID})
+	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+		Account:   g.getAccount(ctx),
+		Bucket:    bucket,
+		Key:       key,
+		VersionId: versionID,
+	})
 	if err != nil {
 		return objectVersion{}, convertError(err)
 	}
@@ -83,7 +114,10 @@ func (g *gateway) findCopySource(ctx context.Context, header string, conditions 
 }
 
 // CopyObject copies the bytes too, because a location belongs to one key.
-func (g *gateway) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (output s3response.CopyObjectOutput, err error) {
+func (g *gateway) CopyObject(
+	ctx context.Context,
+	input s3response.CopyObjectInput,
+) (output s3response.CopyObjectOutput, err error) {
 	source, err := g.findCopySource(ctx, *input.CopySource, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
@@ -105,7 +139,10 @@ func (g *gateway) CopyObject(ctx context.Context, input s3response.CopyObjectInp
 	defer content.Close()
 	response, err := g.writeObject(ctx, request, content)
 	return s3response.CopyObjectOutput{
-		CopyObjectResult:    &s3response.CopyObjectResult{ETag: quoteETag(request.Etag), LastModified: convertTime(response.GetLastModifiedMs())},
+		CopyObjectResult: &s3response.CopyObjectResult{
+			ETag:         quoteETag(request.Etag),
+			LastModified: convertTime(response.GetLastModifiedMs()),
+		},
 		CopySourceVersionId: omitZero(omitNullVersion(source.VersionId)),
 		VersionId:           omitZero(omitNullVersion(response.GetVersionId())),
 	}, err
@@ -120,16 +157,32 @@ func isUnchangedSelfCopy(source objectVersion, input s3response.CopyObjectInput)
 		cmp.Or(string(input.StorageClass), defaultStorageClass) == sourceClass
 }
 
-func buildCopyRequest(source *cellindexv1.Object, input s3response.CopyObjectInput) (request *cellindexv1.PutObjectRequest, err error) {
+func buildCopyRequest(
+	source *cellindexv1.Object,
+	input s3response.CopyObjectInput,
+) (request *cellindexv1.PutObjectRequest, err error) {
 	request = &cellindexv1.PutObjectRequest{
-		Bucket: *input.Bucket, Key: *input.Key, IfMatch: aws.ToString(input.IfMatch), IfNoneMatch: aws.ToString(input.IfNoneMatch),
-		ContentType: source.ContentType, SystemMetadata: cmp.Or(source.SystemMetadata, &cellindexv1.SystemMetadata{}),
-		UserMetadata: source.UserMetadata, Tags: source.Tags,
+		Bucket:         *input.Bucket,
+		Key:            *input.Key,
+		IfMatch:        aws.ToString(input.IfMatch),
+		IfNoneMatch:    aws.ToString(input.IfNoneMatch),
+		ContentType:    source.ContentType,
+		SystemMetadata: cmp.Or(source.SystemMetadata, &cellindexv1.SystemMetadata{}),
+		UserMetadata:   source.UserMetadata,
+		Tags:           source.Tags,
 	}
 	request.SystemMetadata.StorageClass = string(input.StorageClass)
 	if input.MetadataDirective == types.MetadataDirectiveReplace {
-		headers := contentHeaders{input.CacheControl, input.ContentDisposition, input.ContentEncoding, input.ContentLanguage, input.Expires, input.StorageClass}
-		request.ContentType, request.SystemMetadata, request.UserMetadata = aws.ToString(input.ContentType), headers.convert(), input.Metadata
+		headers := contentHeaders{
+			input.CacheControl,
+			input.ContentDisposition,
+			input.ContentEncoding,
+			input.ContentLanguage,
+			input.Expires,
+			input.StorageClass,
+		}
+		request.ContentType = aws.ToString(input.ContentType)
+		request.SystemMetadata, request.UserMetadata = headers.convert(), input.Metadata
 	}
 	if input.TaggingDirective == types.TaggingDirectiveReplace {
 		request.Tags, err = parseTaggingHeader(input.Tagging)

@@ -33,8 +33,26 @@ const (
 // need escaping in URLs or XML, and one file of three parts.
 func buildTree() map[string]string {
 	names := []string{
-		"plain", "two  spaces ", " leading", "a+b", "100%25", "q?x=1&y#z", `<tag>&amp;"'`, `back\slash`, ".hidden", "...", "-dash", "*[glob]{}",
-		"semi;colon:@=$,", "~^`|", "caf\u00e9", "nai\u0308ve", "日本語", "עברית", "\U0001f600", strings.Repeat("long", 50),
+		"plain",
+		"two  spaces ",
+		" leading",
+		"a+b",
+		"100%25",
+		"q?x=1&y#z",
+		`<tag>&amp;"'`,
+		`back\slash`,
+		".hidden",
+		"...",
+		"-dash",
+		"*[glob]{}",
+		"semi;colon:@=$,",
+		"~^`|",
+		"caf\u00e9",
+		"nai\u0308ve",
+		"日本語",
+		"עברית",
+		"\U0001f600",
+		strings.Repeat("long", 50),
 	}
 	large := make([]byte, 2*partSize+12_345)
 	rand.Read(large)
@@ -54,7 +72,9 @@ func (h *harness) disruptUpload(upload func() error) {
 		defer finished.Store(true)
 		return upload()
 	})
-	h.waitUntil("the upload has started", func() bool { return finished.Load() || h.countFiles(blobsDirectory) > transferCount })
+	h.waitUntil("the upload has started", func() bool {
+		return finished.Load() || h.countFiles(blobsDirectory) > transferCount
+	})
 	source := h.locateBucket()
 	h.runCLI("bucket", "move", testAccount+"/"+*testBucket)
 	destination := h.locateBucket()
@@ -64,7 +84,12 @@ func (h *harness) disruptUpload(upload func() error) {
 	require.NoError(h.t, group.Wait())
 	require.NotEqual(h.t, source, destination)
 	require.Less(h.t, uploadedCount, treeFileCount, "the upload finished before the faults")
-	h.t.Logf("moved the bucket from %s to %s and killed its leader within the first %d files", source, destination, uploadedCount)
+	h.t.Logf(
+		"moved the bucket from %s to %s and killed its leader within the first %d files",
+		source,
+		destination,
+		uploadedCount,
+	)
 }
 
 func (h *harness) locateBucket() string {
@@ -97,13 +122,24 @@ func (h *harness) uploadInParts(key, content string) error {
 	var completed types.CompletedMultipartUpload
 	for chunk := range slices.Chunk([]byte(content), partSize) {
 		number := new(int32(len(completed.Parts) + 1))
-		part, err := h.s3.UploadPart(ctx, &s3.UploadPartInput{Bucket: testBucket, Key: &key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(chunk)})
+		part, err := h.s3.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket:     testBucket,
+			Key:        &key,
+			UploadId:   upload.UploadId,
+			PartNumber: number,
+			Body:       bytes.NewReader(chunk),
+		})
 		if err != nil {
 			return err
 		}
 		completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
 	}
-	_, err = h.s3.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: testBucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &completed})
+	_, err = h.s3.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket:          testBucket,
+		Key:             &key,
+		UploadId:        upload.UploadId,
+		MultipartUpload: &completed,
+	})
 	return err
 }
 
@@ -146,9 +182,18 @@ func TestSyncTreeWithSDKDuringMoveAndFailover(t *testing.T) {
 
 // newRcloneCommand configures the remote "gateway:", and nothing from the user's environment.
 func (h *harness) newRcloneCommand(arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(h.t.Context(), "rclone", append(arguments, "--config=", fmt.Sprint("--transfers=", transferCount))...)
+	command := exec.CommandContext(
+		h.t.Context(),
+		"rclone",
+		append(arguments, "--config=", fmt.Sprint("--transfers=", transferCount))...,
+	)
 	for _, setting := range []string{
-		"TYPE=s3", "PROVIDER=Other", "ENDPOINT=" + h.gatewayURL, "ACCESS_KEY_ID=ACME", "SECRET_ACCESS_KEY=acme-secret", "UPLOAD_CUTOFF=5M",
+		"TYPE=s3",
+		"PROVIDER=Other",
+		"ENDPOINT=" + h.gatewayURL,
+		"ACCESS_KEY_ID=ACME",
+		"SECRET_ACCESS_KEY=acme-secret",
+		"UPLOAD_CUTOFF=5M",
 	} {
 		command.Env = append(command.Env, "RCLONE_CONFIG_GATEWAY_"+setting)
 	}
@@ -170,7 +215,13 @@ func TestSyncTreeWithRcloneDuringMoveAndFailover(t *testing.T) {
 	upload := h.newRcloneCommand("sync", source, remote)
 	upload.Stderr = t.Output()
 	h.disruptUpload(upload.Run)
-	require.Contains(t, *requireResult(h.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: testBucket, Key: new("large.bin")}))(t).ETag, "-3")
+	require.Contains(t,
+		*requireResult(h.s3.HeadObject(t.Context(), &s3.HeadObjectInput{
+			Bucket: testBucket,
+			Key:    new("large.bin"),
+		}))(t).ETag,
+		"-3",
+	)
 
 	runCommand(t, h.newRcloneCommand("sync", remote, destination))
 	runCommand(t, exec.Command("diff", "-r", source, destination))

@@ -98,7 +98,12 @@ func (w *restoreWriter) proposeStep() {
 			return ownership.ErrRefused
 		}
 		e.buckets.Invalidate(index.Revision(e.sequence))
-		return e.evaluator.ApplyRestore(e.journal.wrapTransaction(transaction), l.newWriteScope(key, record), w.restore, changes)
+		return e.evaluator.ApplyRestore(
+			e.journal.wrapTransaction(transaction),
+			l.newWriteScope(key, record),
+			w.restore,
+			changes,
+		)
 	}))
 }
 

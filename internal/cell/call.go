@@ -140,7 +140,10 @@ func (c *Cell) newRedirect(state *ownership.State, key routing.Key) Result {
 	failure := cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v does not own routing key %v", state.Cell, key)
 	if record := state.FindRecord(key); record != nil {
 		failure.Redirect = &cellindexv1.Redirect{
-			Span: record.Span.Proto(), Cell: uint32(record.Cell), Epoch: uint64(record.Epoch), Proof: state.FindProof(key),
+			Span:  record.Span.Proto(),
+			Cell:  uint32(record.Cell),
+			Epoch: uint64(record.Epoch),
+			Proof: state.FindProof(key),
 		}
 	}
 	return Result{Error: failure}

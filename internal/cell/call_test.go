@@ -118,7 +118,10 @@ func TestFullDiskRefusesOnlyNewData(t *testing.T) {
 		f.requireFailure(refused, cellindexv1.Error_DISK_FULL)
 		f.requireSuccess(committed)
 		f.requireSuccess(f.newGet(bucketKey, "a"))
-		f.requireSuccess(f.newCall(bucketKey, (&cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: "a"}).Envelope()))
+		f.requireSuccess(f.newCall(
+			bucketKey,
+			(&cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: "a"}).Envelope(),
+		))
 		f.IsDiskFull.Store(false)
 		f.requireSuccess(refused)
 	})
@@ -139,7 +142,9 @@ func TestReportNamesLargestAndBusiestBuckets(t *testing.T) {
 				celltest.Submit(f.FindLeader(), f.newGet(key, "a"))
 			}
 		}
-		f.WaitUntil("the leader has scanned its buckets", func() bool { return f.FindLeader().Report().Contents != nil })
+		f.WaitUntil("the leader has scanned its buckets", func() bool {
+			return f.FindLeader().Report().Contents != nil
+		})
 
 		actual := f.FindLeader().Report()
 		require.Equal(t, busyKey[:], actual.Load.BusiestBuckets[0].Bucket.RoutingKey)

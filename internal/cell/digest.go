@@ -40,7 +40,12 @@ type DigestScope struct {
 // ComputeDigest hashes the stored values in scope.
 func (v MoveView) ComputeDigest(scope DigestScope) (*Digest, error) {
 	digest := NewDigest()
-	if err := v.addRangeToDigest(digest, v.view.NewPacedReader(copyUrgency), getCursorRange(scope.StartCursor, scope.EndCursor)); err != nil {
+	err := v.addRangeToDigest(
+		digest,
+		v.view.NewPacedReader(copyUrgency),
+		getCursorRange(scope.StartCursor, scope.EndCursor),
+	)
+	if err != nil {
 		return nil, err
 	}
 	for operation, err := range scope.JournaledKeys.All() {
@@ -87,7 +92,10 @@ func (v MoveView) addRangeToDigest(digest *Digest, reader kv.Reader, keys kv.Ran
 // written after since.Sequence. Each list is a DigestScope.JournaledKeys of about batchSize bytes.
 func (v MoveView) ScanJournaledKeys(since ownership.Progress, batchSize int, visit func(kv.Batch) error) error {
 	copied := kv.Range{Start: kv.PrefixEnd([]byte{dedup.Keyspace}), End: []byte(since.Cursor)}
-	journaled := kv.Range{Start: encodeJournalKey(v.move, since.Sequence+1), End: kv.PrefixEnd(encodeMoveKey(journalKeyspace, v.move))}
+	journaled := kv.Range{
+		Start: encodeJournalKey(v.move, since.Sequence+1),
+		End:   kv.PrefixEnd(encodeMoveKey(journalKeyspace, v.move)),
+	}
 	list := newKeyList()
 	err := kv.Scan(v.view, journaled, func(_, changes []byte) error {
 		if err := appendChangesIn(list, changes, copied); err != nil || len(list.deletions) < batchSize {

@@ -33,7 +33,9 @@ func (f *fixture) countEntries(calls []*cell.Call) uint64 {
 func (f *fixture) newDeletion(key routing.Key, objectCount, minKeySize int) *cell.Call {
 	request := &cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket}
 	for i := range objectCount {
-		request.Objects = append(request.Objects, &cellindexv1.ObjectIdentifier{Key: fmt.Sprintf("%0*d", minKeySize, i)})
+		request.Objects = append(request.Objects, &cellindexv1.ObjectIdentifier{
+			Key: fmt.Sprintf("%0*d", minKeySize, i),
+		})
 	}
 	return new(f.newCall(key, request.Envelope()))
 }
@@ -41,7 +43,10 @@ func (f *fixture) newDeletion(key routing.Key, objectCount, minKeySize int) *cel
 func TestRetryResultsCountTowardTheEntrySize(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		unversioned := routing.Key{2}
-		f.requireSuccess(f.newCall(unversioned, (&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope()))
+		f.requireSuccess(f.newCall(
+			unversioned,
+			(&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope(),
+		))
 		var calls []*cell.Call
 		for range 8 {
 			calls = append(calls, f.newDeletion(unversioned, 1000, 1024))
@@ -56,7 +61,9 @@ func TestGarbageRecordsCountTowardTheEntrySize(t *testing.T) {
 		var deletions []*cell.Call
 		for bucketIndex := range byte(bucketCount) {
 			key := routing.Key{2, bucketIndex}
-			calls := []*cell.Call{new(f.newCall(key, (&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope()))}
+			calls := []*cell.Call{
+				new(f.newCall(key, (&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope())),
+			}
 			for i := range objectCount {
 				put := f.newPut(key, strconv.Itoa(i))
 				put.Request.GetPutObject().Location = make([]byte, 1024)
@@ -67,6 +74,10 @@ func TestGarbageRecordsCountTowardTheEntrySize(t *testing.T) {
 		for bucketIndex := range byte(bucketCount) {
 			deletions = append(deletions, f.newDeletion(routing.Key{2, bucketIndex}, objectCount, 1))
 		}
-		require.GreaterOrEqual(t, f.countEntries(deletions), uint64(4), "each deletion creates about 256 KiB of garbage records")
+		require.GreaterOrEqual(t,
+			f.countEntries(deletions),
+			uint64(4),
+			"each deletion creates about 256 KiB of garbage records",
+		)
 	})
 }

@@ -45,16 +45,23 @@ func runInCell(t *testing.T, test func(*testing.T, *fixture)) {
 
 func startFixture(t testing.TB, id routing.CellID, spans ...routing.Span) *fixture {
 	f := &fixture{t: t}
-	f.ReplicatedCell = celltest.Start(t, celltest.Options{ID: id, Spans: spans, Lead: func(_ context.Context, _ *replicatest.Node, leader *cell.Leader) {
-		f.leader.Store(leader)
-	}})
+	f.ReplicatedCell = celltest.Start(t, celltest.Options{
+		ID:    id,
+		Spans: spans,
+		Lead: func(_ context.Context, _ *replicatest.Node, leader *cell.Leader) {
+			f.leader.Store(leader)
+		},
+	})
 	f.WaitUntil("the leader's tasks run", func() bool { return f.leader.Load() != nil })
 	return f
 }
 
 func (f *fixture) createBucket(key routing.Key) {
 	f.requireSuccess(f.newCall(key, (&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope()))
-	f.requireSuccess(f.newCall(key, (&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: bucket, Enabled: true}).Envelope()))
+	f.requireSuccess(f.newCall(
+		key,
+		(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: bucket, Enabled: true}).Envelope(),
+	))
 }
 
 // newCall gives a mutation an ID and a deadline, as the client library does.

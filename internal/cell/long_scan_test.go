@@ -21,7 +21,11 @@ func (f *fixture) executeRequest(body cellindexv1.RequestBody) *cellindexv1.Resp
 
 func (f *fixture) deleteAll(objects []*cellindexv1.ObjectIdentifier) (results []*cellindexv1.DeleteResult) {
 	for batch := range slices.Chunk(objects, 1000) {
-		response := f.executeRequest(&cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket, Objects: batch})
+		response := f.executeRequest(&cellindexv1.DeleteObjectsRequest{
+			Account: account,
+			Bucket:  bucket,
+			Objects: batch,
+		})
 		results = append(results, response.GetDeleteObjects().Results...)
 	}
 	return results

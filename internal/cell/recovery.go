@@ -33,7 +33,12 @@ func ParseReplicaState(writes kv.Batch, incarnation ownership.Incarnation) (owne
 	if err != nil {
 		incarnation = 0
 	}
-	return ownership.ReplicaState{State: state, Receipts: receipts, Incarnation: incarnation, Sequence: latest.sequence}, nil
+	return ownership.ReplicaState{
+		State:       state,
+		Receipts:    receipts,
+		Incarnation: incarnation,
+		Sequence:    latest.sequence,
+	}, nil
 }
 
 // RecoveryEffects returns the writes with which a new incarnation of a cell starts.

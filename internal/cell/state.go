@@ -70,7 +70,11 @@ func readReceipt(reader valueReader, move ownership.Move) (ownership.Receipt, er
 }
 
 func writeReceipt(writer kv.Writer, move ownership.Move, receipt ownership.Receipt) error {
-	message := &peerpb.MoveReceipt{Progress: receipt.Proto(), TimeOffset: int64(receipt.TimeOffset), SourceIncarnation: uint64(receipt.SourceIncarnation)}
+	message := &peerpb.MoveReceipt{
+		Progress:          receipt.Proto(),
+		TimeOffset:        int64(receipt.TimeOffset),
+		SourceIncarnation: uint64(receipt.SourceIncarnation),
+	}
 	return writeMessage(writer, encodeMoveKey(receiptKeyspace, move), message)
 }
 

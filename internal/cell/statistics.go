@@ -57,7 +57,9 @@ func (l *Leader) measureLoad(calls callCounts, interval time.Duration) error {
 		RetainedResultCount:    uint64(l.load.resultCount.Load()),
 	}
 	state := l.applied.Load()
-	buckets := slices.DeleteFunc(l.load.takeBuckets(), func(bucket trackedBucket) bool { return state.FindOwned(bucket.key) == nil })
+	buckets := slices.DeleteFunc(l.load.takeBuckets(), func(bucket trackedBucket) bool {
+		return state.FindOwned(bucket.key) == nil
+	})
 	slices.SortFunc(buckets, func(a, b trackedBucket) int { return cmp.Compare(b.getWeight(), a.getWeight()) })
 
 	view := l.cell.config.Store.NewView()
@@ -108,7 +110,10 @@ func (l *Leader) addSpanContents(contents *peerpb.CellContents, record ownership
 	if garbage.RecordCount > 0 {
 		contents.GarbageRecordCount += garbage.RecordCount
 		contents.GarbageBytes += garbage.Bytes
-		contents.OldestGarbageAge = max(contents.OldestGarbageAge, int64(l.readClock()+record.TimeOffset-garbage.OldestTime))
+		contents.OldestGarbageAge = max(
+			contents.OldestGarbageAge,
+			int64(l.readClock()+record.TimeOffset-garbage.OldestTime),
+		)
 	}
 	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) { addBucket(contents, bucket) })
 }
@@ -126,7 +131,11 @@ func addBucket(contents *peerpb.CellContents, bucket index.BucketSummary) {
 		rank--
 	}
 	if rank < reportedBucketCount {
-		contents.LargestBuckets = slices.Insert(largest[:min(len(largest), reportedBucketCount-1)], rank, describeBucket(bucket))
+		contents.LargestBuckets = slices.Insert(
+			largest[:min(len(largest), reportedBucketCount-1)],
+			rank,
+			describeBucket(bucket),
+		)
 	}
 }
 

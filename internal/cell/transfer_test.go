@@ -94,8 +94,18 @@ func TestCopyEqualsSourceWhateverTheWritesAroundTheCursor(t *testing.T) {
 			key, object := []routing.Key{bucketKey, neighbor.First}[random.IntN(2)], fmt.Sprint(random.IntN(8))
 			call := []cell.Call{
 				m.source.newPut(key, object),
-				m.source.newCall(key, (&cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: object}).Envelope()),
-				m.source.newCall(key, (&cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: object}).Envelope()),
+				m.source.newCall(
+					key,
+					(&cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: object}).Envelope(),
+				),
+				m.source.newCall(
+					key,
+					(&cellindexv1.CreateMultipartUploadRequest{
+						Account: account,
+						Bucket:  bucket,
+						Key:     object,
+					}).Envelope(),
+				),
 			}[random.IntN(3)]
 			response := m.source.requireSuccess(call)
 			if key == bucketKey {
@@ -181,7 +191,10 @@ func TestSourceOutageDoesNotShortenTheGracePeriod(t *testing.T) {
 		m.fenceSource()
 		m.activateDestination(m.handOff())
 
-		fetch := m.destination.newCall(bucketKey, (&cellindexv1.FetchGarbageRequest{Span: testMove.Span.Proto()}).Envelope())
+		fetch := m.destination.newCall(
+			bucketKey,
+			(&cellindexv1.FetchGarbageRequest{Span: testMove.Span.Proto()}).Envelope(),
+		)
 		require.Empty(t, m.destination.requireSuccess(fetch).GetFetchGarbage().Records)
 		time.Sleep(3 * celltest.GarbageGracePeriod)
 		require.Len(t, m.destination.requireSuccess(fetch).GetFetchGarbage().Records, 1)
@@ -234,10 +247,15 @@ func (m *transfer) copyObjects() (batches []cell.Batch) {
 	m.source.requireSuccess(m.source.newPut(bucketKey, "journaled"))
 	view := m.source.leader.Load().OpenView(testMove)
 	defer view.Close()
-	require.NoError(m.t, view.CopyRound(m.progress, cell.CopyLimits{BatchSize: 1, TableSize: 1 << 20}, cell.NewDigest(), func(batch cell.Batch) error {
-		batches = append(batches, batch)
-		return nil
-	}))
+	require.NoError(m.t, view.CopyRound(
+		m.progress,
+		cell.CopyLimits{BatchSize: 1, TableSize: 1 << 20},
+		cell.NewDigest(),
+		func(batch cell.Batch) error {
+			batches = append(batches, batch)
+			return nil
+		},
+	))
 	require.Greater(m.t, len(batches), 2)
 	return batches
 }

@@ -54,13 +54,23 @@ func printLocation(output io.Writer, location *cellindexv1.AccountLocation) erro
 	cells := table{{"CELL", "HEALTH", "HEALTHY VOTERS", "LEADER", "VOTERS"}}
 	calls := table{{"CELL", "METHOD", "CALLS/S", "P50", "P99", "FAILED"}}
 	for _, cell := range location.Cells {
-		cells.addRow(cell.Id, status.FormatHealth(cell.Health),
-			fmt.Sprintf("%d of %d", cell.HealthyVoterCount, len(cell.Voters)), cell.Leader, strings.Join(cell.Voters, ","))
+		cells.addRow(
+			cell.Id,
+			status.FormatHealth(cell.Health),
+			fmt.Sprintf("%d of %d", cell.HealthyVoterCount, len(cell.Voters)),
+			cell.Leader,
+			strings.Join(cell.Voters, ","),
+		)
 		for _, summary := range cell.Calls {
 			text := status.FormatCalls(summary)
 			calls.addRow(cell.Id, summary.Method, text.Rate, text.P50, text.P99, text.Failures)
 		}
 	}
 	return printSections(output,
-		omitEmptyTables(cells, tabulateProblems(location.Problems, false), calls, tabulateRateLimits(location.RateLimits)))
+		omitEmptyTables(
+			cells,
+			tabulateProblems(location.Problems, false),
+			calls,
+			tabulateRateLimits(location.RateLimits),
+		))
 }

@@ -22,7 +22,11 @@ const (
 
 // callAnyEndpoint runs call once, against the first of the endpoints that shows
 // itself to be a node of a region.
-func callAnyEndpoint[Response any](ctx context.Context, env *environment, call func(*grpc.ClientConn) (Response, error)) (response Response, err error) {
+func callAnyEndpoint[Response any](
+	ctx context.Context,
+	env *environment,
+	call func(*grpc.ClientConn) (Response, error),
+) (response Response, err error) {
 	pool := env.newPool()
 	defer pool.Close()
 	err = newUsageError("--endpoints", "", "at least one HOST:PORT")
@@ -66,7 +70,9 @@ func checkEndpoint(ctx context.Context, pool *transport.Pool, address string) (*
 		return nil, err
 	}
 	// No map is newer than this version, so the response is empty.
-	request := &cellindexv1.GetRoutingMapRequest{KnownVersion: &cellindexv1.RoutingMapVersion{ControlEpoch: math.MaxUint64}}
+	request := &cellindexv1.GetRoutingMapRequest{
+		KnownVersion: &cellindexv1.RoutingMapVersion{ControlEpoch: math.MaxUint64},
+	}
 	if _, err := cellindexv1.NewRoutingServiceClient(connection).GetRoutingMap(ctx, request); err != nil {
 		return nil, fmt.Errorf("%s: %w", address, simplifyRPCError(err))
 	}

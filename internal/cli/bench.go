@@ -134,7 +134,11 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 	}
 	defer clients.Close()
 	if o.collectsGarbage {
-		config.GarbageCollector = bench.NewGarbageCollector(routing.MustParseMap(clients[0].Map()), config.Dataset, o.share)
+		config.GarbageCollector = bench.NewGarbageCollector(
+			routing.MustParseMap(clients[0].Map()),
+			config.Dataset,
+			o.share,
+		)
 	}
 
 	result, err := bench.Run(ctx, clients, config)

@@ -32,17 +32,29 @@ func newBucketLocateCommand(env *environment) *cobra.Command {
 not exist. If the cell does not answer, the result comes from the routing map.`,
 		Example: "  cellindex bucket locate acme/photos --output json",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(env, bucketAddress, func(ctx context.Context, region *client.Client, address dataAddress) error {
-			location, err := locateBucket(ctx, region, address)
-			if err != nil {
-				return err
-			}
-			if !location.Confirmed {
-				fmt.Fprintf(env.stderr, "Warning: %s did not answer within %v; the result comes from the routing map.\n", location.Cell, locateTimeout)
-			}
-			rows := table{{"CELL", "NODES", "ROUTING KEY"}, {location.Cell, strings.Join(location.Nodes, ","), location.RoutingKey}}
-			return printResult(env, location, rows.print)
-		}),
+		RunE: newDataRunner(
+			env,
+			bucketAddress,
+			func(ctx context.Context, region *client.Client, address dataAddress) error {
+				location, err := locateBucket(ctx, region, address)
+				if err != nil {
+					return err
+				}
+				if !location.Confirmed {
+					fmt.Fprintf(
+						env.stderr,
+						"Warning: %s did not answer within %v; the result comes from the routing map.\n",
+						location.Cell,
+						locateTimeout,
+					)
+				}
+				rows := table{
+					{"CELL", "NODES", "ROUTING KEY"},
+					{location.Cell, strings.Join(location.Nodes, ","), location.RoutingKey},
+				}
+				return printResult(env, location, rows.print)
+			},
+		),
 	}
 }
 
@@ -57,7 +69,11 @@ func locateBucket(ctx context.Context, region *client.Client, address dataAddres
 		return bucketLocation{}, err
 	}
 	routes, cell := routing.MustParseMap(region.Map()), region.Locate(address.account, address.bucket)
-	location := bucketLocation{Cell: cell.String(), RoutingKey: routes.Hasher().Key(address.account, address.bucket).String(), Confirmed: confirmed}
+	location := bucketLocation{
+		Cell:       cell.String(),
+		RoutingKey: routes.Hasher().Key(address.account, address.bucket).String(),
+		Confirmed:  confirmed,
+	}
 	for _, node := range routes.CellNodes(cell) {
 		location.Nodes = append(location.Nodes, node.Name)
 	}

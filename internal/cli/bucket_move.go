@@ -30,15 +30,29 @@ Exit codes: 0 moved, 1 error or canceled, 2 invalid usage, 3 refused, 4 wait tim
 				return err
 			}
 			request.Account, request.Bucket = address.account, address.bucket
-			return options.runMoveRequest(command.Context(), env, cellindexv1.Move_SUCCEEDED, func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
-				move, err := moves.MoveBucket(command.Context(), request)
-				return move, explainRefusal(env, "move of "+address.formatBucket(), err)
-			})
+			return options.runMoveRequest(
+				command.Context(),
+				env,
+				cellindexv1.Move_SUCCEEDED,
+				func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
+					move, err := moves.MoveBucket(command.Context(), request)
+					return move, explainRefusal(env, "move of "+address.formatBucket(), err)
+				},
+			)
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&request.Destination, "to", "", "Destination `CELL` (default: the least used cell with enough space)")
-	flags.Var((*byteSize)(&request.BytesPerSecond), "rate-limit", "Bytes to copy per second, before compression (default: no limit)")
+	flags.StringVar(
+		&request.Destination,
+		"to",
+		"",
+		"Destination `CELL` (default: the least used cell with enough space)",
+	)
+	flags.Var(
+		(*byteSize)(&request.BytesPerSecond),
+		"rate-limit",
+		"Bytes to copy per second, before compression (default: no limit)",
+	)
 	options.addFlags(flags)
 	return command
 }
@@ -60,11 +74,14 @@ func (o *waitOptions) runMoveRequest(
 			if move, err = moves.GetMove(ctx, request); err != nil {
 				return "", false, err
 			}
-			return fmt.Sprintf("%s to %s: %s, %s", move.Id, move.Destination, status.FormatEnum(move.State), describeMoveProgress(move)), move.EndTime != nil, nil
+			state := status.FormatEnum(move.State)
+			progress = fmt.Sprintf("%s to %s: %s, %s", move.Id, move.Destination, state, describeMoveProgress(move))
+			return progress, move.EndTime != nil, nil
 		}); err != nil {
 			return err
 		}
-		if err := printResult(env, move, buildMoveTable(move).print); err != nil || move.EndTime == nil || move.State == expected {
+		err = printResult(env, move, buildMoveTable(move).print)
+		if err != nil || move.EndTime == nil || move.State == expected {
 			return err
 		}
 		if move.State == cellindexv1.Move_CANCELED {

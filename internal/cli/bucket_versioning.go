@@ -31,18 +31,25 @@ A bucket never returns to unversioned. Suspending keeps the existing versions.`,
 			}
 			return nil
 		},
-		RunE: newDataRunner(env, bucketAddress, func(ctx context.Context, region *client.Client, address dataAddress) error {
-			if change != nil {
-				change.Account, change.Bucket = address.account, address.bucket
-				if _, err := region.PutBucketVersioning(ctx, change); err != nil {
+		RunE: newDataRunner(
+			env,
+			bucketAddress,
+			func(ctx context.Context, region *client.Client, address dataAddress) error {
+				if change != nil {
+					change.Account, change.Bucket = address.account, address.bucket
+					if _, err := region.PutBucketVersioning(ctx, change); err != nil {
+						return err
+					}
+				}
+				response, err := region.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+					Account: address.account,
+					Bucket:  address.bucket,
+				})
+				if err != nil {
 					return err
 				}
-			}
-			response, err := region.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: address.account, Bucket: address.bucket})
-			if err != nil {
-				return err
-			}
-			return printResult(env, response.Bucket, printLine(formatVersioning(response.Bucket)))
-		}),
+				return printResult(env, response.Bucket, printLine(formatVersioning(response.Bucket)))
+			},
+		),
 	}
 }

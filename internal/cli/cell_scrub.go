@@ -21,15 +21,27 @@ rebuilt. The command exits 1 unless every replica answers with the same digest.`
 		Args:    requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, cell := command.Context(), arguments[0]
-			response, err := callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.ScrubCellResponse, error) {
-				return cellindexv1.NewRecoveryServiceClient(connection).ScrubCell(ctx, &cellindexv1.ScrubCellRequest{Cell: cell})
-			})
+			response, err := callAnyEndpoint(
+				ctx,
+				env,
+				func(connection *grpc.ClientConn) (*cellindexv1.ScrubCellResponse, error) {
+					return cellindexv1.NewRecoveryServiceClient(connection).ScrubCell(
+						ctx,
+						&cellindexv1.ScrubCellRequest{Cell: cell},
+					)
+				},
+			)
 			if err != nil {
 				return err
 			}
 			rows := table{{"NODE", "REPLICA", "INDEX", "DIGEST"}}
 			for _, replica := range response.Replicas {
-				rows.addRow(replica.Node, fmt.Sprint(replica.Id), fmt.Sprint(response.Index), cmp.Or(replica.Digest, "no answer"))
+				rows.addRow(
+					replica.Node,
+					fmt.Sprint(replica.Id),
+					fmt.Sprint(response.Index),
+					cmp.Or(replica.Digest, "no answer"),
+				)
 			}
 			if err := printResult(env, response, rows.print); err != nil || response.Consistent {
 				return err

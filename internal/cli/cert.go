@@ -29,7 +29,11 @@ Whoever holds ca.key can issue any certificate, so keep it off the nodes.`,
 			if err := security.SaveAuthority(directory, authority); err != nil {
 				return err
 			}
-			return printResult(env, map[string]string{"directory": directory}, printLine("Created a certificate authority in "+directory))
+			return printResult(
+				env,
+				map[string]string{"directory": directory},
+				printLine("Created a certificate authority in "+directory),
+			)
 		},
 	}
 	command.Flags().DurationVar(&validity, "validity", 10*year, "Time until the authority expires")
@@ -66,7 +70,12 @@ Roles:
 			if err := security.IssueToDirectory(directory, authority, request); err != nil {
 				return err
 			}
-			summary := fmt.Sprintf("Issued %s certificate %q in %s", request.Identity.Role, request.Identity.Name, directory)
+			summary := fmt.Sprintf(
+				"Issued %s certificate %q in %s",
+				request.Identity.Role,
+				request.Identity.Name,
+				directory,
+			)
 			return printResult(env, map[string]string{"directory": directory}, printLine(summary))
 		},
 	}
@@ -75,7 +84,12 @@ Roles:
 	flags.StringVar((*string)(&request.Identity.Role), "role", "", "`ROLE`: node, frontend, operator or viewer")
 	flags.StringVar(&request.Identity.Name, "name", "", "`NAME` of the holder, as it appears in the audit log")
 	flags.StringSliceVar(&request.Hosts, "hosts", nil, "DNS names and IP addresses on which the holder serves")
-	flags.StringSliceVar(&request.Identity.Accounts, "accounts", nil, "Limit a front end to these accounts (default: all accounts)")
+	flags.StringSliceVar(
+		&request.Identity.Accounts,
+		"accounts",
+		nil,
+		"Limit a front end to these accounts (default: all accounts)",
+	)
 	flags.DurationVar(&request.Validity, "validity", year, "Time until the certificate expires")
 	requireFlags(command, "ca-dir", "role", "name")
 	return command

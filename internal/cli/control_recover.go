@@ -26,13 +26,19 @@ intact, or while half of the nodes are unreachable.`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx := command.Context()
-			recovery, err := callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.ControlRecovery, error) {
-				return cellindexv1.NewAdminServiceClient(connection).RecoverControl(ctx, request)
-			})
+			recovery, err := callAnyEndpoint(
+				ctx,
+				env,
+				func(connection *grpc.ClientConn) (*cellindexv1.ControlRecovery, error) {
+					return cellindexv1.NewAdminServiceClient(connection).RecoverControl(ctx, request)
+				},
+			)
 			if err != nil {
 				return explainRefusal(env, "recovery", err)
 			}
-			return printResult(env, recovery, func(output io.Writer) error { return printControlRecovery(output, recovery, request.DryRun) })
+			return printResult(env, recovery, func(output io.Writer) error {
+				return printControlRecovery(output, recovery, request.DryRun)
+			})
 		},
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "Print the plan without applying it")
@@ -45,12 +51,20 @@ func printControlRecovery(output io.Writer, recovery *cellindexv1.ControlRecover
 		verb = "Would create"
 	}
 	summary := table{
-		{fmt.Sprintf("%s control epoch %d on %s, with %d reservations and %d moves.",
-			verb, recovery.ControlEpoch, strings.Join(recovery.Voters, ", "), recovery.ReservationCount, recovery.MoveCount)},
+		{fmt.Sprintf(
+			"%s control epoch %d on %s, with %d reservations and %d moves.",
+			verb,
+			recovery.ControlEpoch,
+			strings.Join(recovery.Voters, ", "),
+			recovery.ReservationCount,
+			recovery.MoveCount,
+		)},
 		{describeAutomation(recovery.Automation)},
 	}
 	if recovery.SettingsLost {
-		summary.addRow("These are the defaults, because no node has a copy of the settings. Repeat any pause, setting or drain.")
+		summary.addRow(
+			"These are the defaults, because no node has a copy of the settings. Repeat any pause, setting or drain.",
+		)
 	}
 	if len(recovery.Operations) == 0 {
 		return summary.print(output)

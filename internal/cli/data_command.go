@@ -39,7 +39,11 @@ func parseDataAddress(argument string, form addressForm) (dataAddress, error) {
 }
 
 // newDataRunner returns a RunE that parses the first argument, connects and calls run.
-func newDataRunner(env *environment, form addressForm, run func(context.Context, *client.Client, dataAddress) error) func(*cobra.Command, []string) error {
+func newDataRunner(
+	env *environment,
+	form addressForm,
+	run func(context.Context, *client.Client, dataAddress) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		address, err := parseDataAddress(arguments[0], form)
 		if err != nil {

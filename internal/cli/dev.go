@@ -31,7 +31,10 @@ and command. A process that dies is not restarted; run its command to do so.`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if env.credentials != nil {
-				return newUsageError("--certs-dir", env.certsDirectory, "none; --tls makes dev issue its own certificates")
+				return newUsageError(
+					"--certs-dir", env.certsDirectory,
+					"none; --tls makes dev issue its own certificates",
+				)
 			}
 			if err := inheritLayout(&config, command.Flags().Changed); err != nil {
 				return err
@@ -44,10 +47,25 @@ and command. A process that dies is not restarted; run its command to do so.`,
 	flags.IntVar(&config.NodeCount, "nodes", config.NodeCount, "`COUNT` of data nodes")
 	flags.IntVar(&config.RackCount, "racks", config.RackCount, "`COUNT` of racks")
 	flags.IntVar(&config.CellCount, "cells", config.CellCount, "`COUNT` of data cells")
-	flags.IntVar(&config.BasePort, "base-port", config.BasePort, "`PORT` of the router; each node takes the next two; 0 selects free ports")
-	flags.DurationVar(&config.GarbageGracePeriod, "garbage-grace-period", config.GarbageGracePeriod, "`DURATION` for which garbage records are withheld")
+	flags.IntVar(
+		&config.BasePort,
+		"base-port",
+		config.BasePort,
+		"`PORT` of the router; each node takes the next two; 0 selects free ports",
+	)
+	flags.DurationVar(
+		&config.GarbageGracePeriod,
+		"garbage-grace-period",
+		config.GarbageGracePeriod,
+		"`DURATION` for which garbage records are withheld",
+	)
 	flags.BoolVar(&config.TLS, "tls", false, "Use mutual TLS, with an operator certificate in DIR/certs/operator")
-	flags.StringArrayVar(&config.NodeArguments, "node-flag", nil, "`FLAG` to pass to every node, such as --node-flag=--cache-size=1GiB; repeatable")
+	flags.StringArrayVar(
+		&config.NodeArguments,
+		"node-flag",
+		nil,
+		"`FLAG` to pass to every node, such as --node-flag=--cache-size=1GiB; repeatable",
+	)
 	return command
 }
 

@@ -20,7 +20,10 @@ func newMoveListCommand(env *environment) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return env.withControl(command.Context(), func(control *controlConnection) error {
-				response, err := cellindexv1.NewMoveServiceClient(control).ListMoves(command.Context(), &cellindexv1.ListMovesRequest{})
+				response, err := cellindexv1.NewMoveServiceClient(control).ListMoves(
+					command.Context(),
+					&cellindexv1.ListMovesRequest{},
+				)
 				if err != nil {
 					return err
 				}
@@ -40,9 +43,14 @@ A move that is already handed off cannot be canceled, and the command exits with
 		Example: "  cellindex move cancel move-k3t7qzv2ab",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return options.runMoveRequest(command.Context(), env, cellindexv1.Move_CANCELED, func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
-				return moves.CancelMove(command.Context(), &cellindexv1.CancelMoveRequest{Id: arguments[0]})
-			})
+			return options.runMoveRequest(
+				command.Context(),
+				env,
+				cellindexv1.Move_CANCELED,
+				func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
+					return moves.CancelMove(command.Context(), &cellindexv1.CancelMoveRequest{Id: arguments[0]})
+				},
+			)
 		},
 	}
 	options.addFlags(command.Flags())

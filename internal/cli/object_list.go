@@ -39,20 +39,29 @@ func newObjectListCommand(env *environment) *cobra.Command {
 arrive. Each page of 1,000 is a snapshot; the whole listing is not.`,
 		Example: "  cellindex object list acme/photos/2026/ --delimiter /",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(env, prefixAddress, func(ctx context.Context, region *client.Client, address dataAddress) error {
-			go resources.TuneGarbageCollector(ctx)
-			listing.region, listing.address, listing.prefix = region, address, address.key+listing.prefix
-			output := bufio.NewWriterSize(env.stdout, 64<<10)
-			var printer listingPrinter = &listingTable{output: output, includeVersions: listing.includeVersions}
-			if env.outputFormat == "json" {
-				printer = &listingJSON{output: output, includeVersions: listing.includeVersions}
-			}
-			return cmp.Or(listing.printPages(ctx, cmp.Or(int(maxKeys), math.MaxInt), printer), output.Flush())
-		}),
+		RunE: newDataRunner(
+			env,
+			prefixAddress,
+			func(ctx context.Context, region *client.Client, address dataAddress) error {
+				go resources.TuneGarbageCollector(ctx)
+				listing.region, listing.address, listing.prefix = region, address, address.key+listing.prefix
+				output := bufio.NewWriterSize(env.stdout, 64<<10)
+				var printer listingPrinter = &listingTable{output: output, includeVersions: listing.includeVersions}
+				if env.outputFormat == "json" {
+					printer = &listingJSON{output: output, includeVersions: listing.includeVersions}
+				}
+				return cmp.Or(listing.printPages(ctx, cmp.Or(int(maxKeys), math.MaxInt), printer), output.Flush())
+			},
+		),
 	}
 	flags := command.Flags()
 	flags.StringVar(&listing.prefix, "prefix", "", "List only keys that start with `PREFIX`")
-	flags.StringVar(&listing.delimiter, "delimiter", "", "Group keys by the text up to the first `DELIMITER` after the prefix")
+	flags.StringVar(
+		&listing.delimiter,
+		"delimiter",
+		"",
+		"Group keys by the text up to the first `DELIMITER` after the prefix",
+	)
 	flags.StringVar(&listing.keyMarker, "start-after", "", "List only entries after `KEY`")
 	flags.Uint32Var(&maxKeys, "max-keys", 0, "Stop after `COUNT` entries (default all)")
 	flags.BoolVar(&listing.includeVersions, "versions", false, "List every version and delete marker")

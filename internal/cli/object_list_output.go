@@ -34,7 +34,14 @@ func (t *listingTable) printRow(row listingRow) {
 	if t.includeVersions {
 		fmt.Fprintf(t.output, "%-16s  %-10s  ", row.versionID, row.state)
 	}
-	fmt.Fprintf(t.output, "%-20s  %14s  %-32s  %s\n", row.lastModified, row.size, escapeText(row.etag), escapeText(row.key))
+	fmt.Fprintf(
+		t.output,
+		"%-20s  %14s  %-32s  %s\n",
+		row.lastModified,
+		row.size,
+		escapeText(row.etag),
+		escapeText(row.key),
+	)
 }
 
 func (t *listingTable) printHeader() {

@@ -46,7 +46,11 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 }
 
 func newRootCommand(env *environment) *cobra.Command {
-	root := newGroupCommand("cellindex", "Run and operate a cell-partitioned object metadata index", newCommands(env)...)
+	root := newGroupCommand(
+		"cellindex",
+		"Run and operate a cell-partitioned object metadata index",
+		newCommands(env)...,
+	)
 	root.Long = root.Short + `.
 
 The global flags and those of a node or router can also be set by a CELLINDEX_*

@@ -29,7 +29,11 @@ func TestCommandLineErrorsNameTheExpectedValue(t *testing.T) {
 		{"status --endpoints " + listener.Addr().String(), "addresses of nodes, not of routers", exitFailure},
 	} {
 		var stderr bytes.Buffer
-		require.Equal(t, int(test.expectedCode), Run(t.Context(), strings.Fields(test.commandLine), io.Discard, &stderr), test.commandLine)
+		require.Equal(t,
+			int(test.expectedCode),
+			Run(t.Context(), strings.Fields(test.commandLine), io.Discard, &stderr),
+			test.commandLine,
+		)
 		require.Contains(t, stderr.String(), test.expected)
 	}
 }

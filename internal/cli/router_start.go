@@ -53,7 +53,12 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:7000", "`HOST:PORT` to serve on")
-	command.Flags().StringVar(&mapCacheFile, "map-cache", "", "`FILE` that keeps the routing map, so that the router starts while the endpoints are down")
+	command.Flags().StringVar(
+		&mapCacheFile,
+		"map-cache",
+		"",
+		"`FILE` that keeps the routing map, so that the router starts while the endpoints are down",
+	)
 	return command
 }
 

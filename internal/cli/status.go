@@ -36,7 +36,9 @@ obtains a status; scripts should read "health" from the JSON output.`,
 			if err != nil {
 				return err
 			}
-			return printResult(env, region, func(output io.Writer) error { return printStatus(output, region, showAll) })
+			return printResult(env, region, func(output io.Writer) error {
+				return printStatus(output, region, showAll)
+			})
 		},
 	}
 	command.Flags().BoolVar(&showAll, "all", false, "List every problem, cell and node, also in a large region")
@@ -57,9 +59,14 @@ func printStatus(output io.Writer, region *cellindexv1.RegionStatus, showAll boo
 }
 
 func formatHeadline(region *cellindexv1.RegionStatus) string {
-	headline := fmt.Sprintf("%s: %d of %d cells serve, %d of %d nodes answer", strings.ToUpper(status.FormatHealth(region.Health)),
-		countIf(region.Cells, (*cellindexv1.CellStatus).GetServing), len(region.Cells),
-		countIf(region.Nodes, (*cellindexv1.NodeStatus).GetReachable), len(region.Nodes))
+	headline := fmt.Sprintf(
+		"%s: %d of %d cells serve, %d of %d nodes answer",
+		strings.ToUpper(status.FormatHealth(region.Health)),
+		countIf(region.Cells, (*cellindexv1.CellStatus).GetServing),
+		len(region.Cells),
+		countIf(region.Nodes, (*cellindexv1.NodeStatus).GetReachable),
+		len(region.Nodes),
+	)
 	if region.AffectedAccountFraction > 0 {
 		headline += fmt.Sprintf(", about %.1f%% of accounts are affected", 100*region.AffectedAccountFraction)
 	}
@@ -101,10 +108,30 @@ func tabulateSummary(region *cellindexv1.RegionStatus) table {
 		cellCounts[cell.Health]++
 	}
 	return table{
-		{"Region:", fmt.Sprintf("%s, routing map %s, as seen from %s", region.RegionId, region.RoutingMapVersion, region.Observer)},
-		{"Control cell:", fmt.Sprintf("%s, %d of %d voters healthy", status.FormatHealth(region.Control.GetHealth()), region.Control.GetHealthyVoterCount(), len(region.Control.GetVoters()))},
-		{"Data cells:", fmt.Sprintf("%d healthy, %d degraded, %d unavailable",
-			cellCounts[cellindexv1.Health_HEALTH_HEALTHY], cellCounts[cellindexv1.Health_HEALTH_DEGRADED], cellCounts[cellindexv1.Health_HEALTH_UNAVAILABLE])},
+		{
+			"Region:",
+			fmt.Sprintf(
+				"%s, routing map %s, as seen from %s",
+				region.RegionId,
+				region.RoutingMapVersion,
+				region.Observer,
+			),
+		},
+		{
+			"Control cell:",
+			fmt.Sprintf(
+				"%s, %d of %d voters healthy",
+				status.FormatHealth(region.Control.GetHealth()),
+				region.Control.GetHealthyVoterCount(),
+				len(region.Control.GetVoters()),
+			),
+		},
+		{"Data cells:", fmt.Sprintf(
+			"%d healthy, %d degraded, %d unavailable",
+			cellCounts[cellindexv1.Health_HEALTH_HEALTHY],
+			cellCounts[cellindexv1.Health_HEALTH_DEGRADED],
+			cellCounts[cellindexv1.Health_HEALTH_UNAVAILABLE],
+		)},
 		{"Worst node failure:", formatFailureImpact(region.WorstNodeFailure)},
 		{"Worst rack failure:", formatFailureImpact(region.WorstRackFailure)},
 		{"Cell overlap:", "two cells share at most " + english.Plural(int(region.MaxCellOverlap), "node", "")},
@@ -115,7 +142,12 @@ func formatFailureImpact(impact *cellindexv1.FailureImpact) string {
 	if len(impact.GetCells()) == 0 {
 		return "would stop no cell"
 	}
-	return fmt.Sprintf("%s would stop %s, affecting about %.1f%% of accounts", impact.Subject, english.Plural(len(impact.Cells), "cell", ""), 100*impact.AccountFraction)
+	return fmt.Sprintf(
+		"%s would stop %s, affecting about %.1f%% of accounts",
+		impact.Subject,
+		english.Plural(len(impact.Cells), "cell", ""),
+		100*impact.AccountFraction,
+	)
 }
 
 func tabulateCells(region *cellindexv1.RegionStatus) table {
@@ -155,7 +187,16 @@ func tabulateNodes(nodes []*cellindexv1.NodeStatus) table {
 		if node.Drained {
 			replicas = "drained, safe to stop"
 		}
-		rows.addRow(node.Name, node.Rack, node.Address, replicas, fmt.Sprint(node.LeaderCount), diskFree, unflushed, uptime)
+		rows.addRow(
+			node.Name,
+			node.Rack,
+			node.Address,
+			replicas,
+			fmt.Sprint(node.LeaderCount),
+			diskFree,
+			unflushed,
+			uptime,
+		)
 	}
 	return rows
 }

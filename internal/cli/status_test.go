@@ -13,17 +13,34 @@ import (
 func TestStatusOfALargeRegionFitsOneScreen(t *testing.T) {
 	region := &cellindexv1.RegionStatus{
 		RegionId: "east", Observer: "node-1", RoutingMapVersion: "1.9", Health: cellindexv1.Health_HEALTH_UNAVAILABLE,
-		Control:                 &cellindexv1.CellStatus{Health: cellindexv1.Health_HEALTH_DEGRADED, HealthyVoterCount: 2, Voters: []string{"a", "b", "c"}},
-		Cells:                   []*cellindexv1.CellStatus{{Health: cellindexv1.Health_HEALTH_UNAVAILABLE}, {Health: cellindexv1.Health_HEALTH_DEGRADED, Serving: true}},
-		Problems:                []*cellindexv1.Problem{{Code: "cell_unavailable", Subject: "cell-001", Message: "no leader has a majority"}},
+		Control: &cellindexv1.CellStatus{
+			Health:            cellindexv1.Health_HEALTH_DEGRADED,
+			HealthyVoterCount: 2,
+			Voters:            []string{"a", "b", "c"},
+		},
+		Cells: []*cellindexv1.CellStatus{
+			{Health: cellindexv1.Health_HEALTH_UNAVAILABLE},
+			{Health: cellindexv1.Health_HEALTH_DEGRADED, Serving: true},
+		},
+		Problems: []*cellindexv1.Problem{
+			{Code: "cell_unavailable", Subject: "cell-001", Message: "no leader has a majority"},
+		},
 		AffectedAccountFraction: 0.75,
-		WorstNodeFailure:        &cellindexv1.FailureImpact{Subject: "node-7", Cells: []string{"cell-002"}, AccountFraction: 0.75},
+		WorstNodeFailure: &cellindexv1.FailureImpact{
+			Subject:         "node-7",
+			Cells:           []string{"cell-002"},
+			AccountFraction: 0.75,
+		},
 	}
 	for i := range 1000 {
 		node := &cellindexv1.NodeStatus{Name: fmt.Sprint("node-", i), Reachable: i%10 != 0}
 		region.Nodes = append(region.Nodes, node)
 		if !node.Reachable {
-			region.Problems = append(region.Problems, &cellindexv1.Problem{Code: "node_unreachable", Subject: node.Name, Message: "no answer"})
+			region.Problems = append(region.Problems, &cellindexv1.Problem{
+				Code:    "node_unreachable",
+				Subject: node.Name,
+				Message: "no answer",
+			})
 		}
 	}
 

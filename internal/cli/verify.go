@@ -66,7 +66,12 @@ see "verify record" and "verify check".`,
 	flags.StringArrayVar(&config.Region.NodeArguments, "node-flag", nil,
 		"`FLAG` for every node, such as --read-lease; repeatable")
 	addExperimentFlags(flags, &config)
-	command.AddCommand(newVerifyRecordCommand(env), newVerifyCheckCommand(env), newVerifyRestoresCommand(env), newVerifyBlastRadiusCommand(env))
+	command.AddCommand(
+		newVerifyRecordCommand(env),
+		newVerifyCheckCommand(env),
+		newVerifyRestoresCommand(env),
+		newVerifyBlastRadiusCommand(env),
+	)
 	return command
 }
 

@@ -88,5 +88,6 @@ func checkReplicas(ctx context.Context, env *environment) ([]check.Violation, er
 	defer region.Close()
 	ctx, cancel := context.WithTimeout(ctx, verify.AuditTimeout)
 	defer cancel()
-	return verify.CheckReplicas(ctx, routing.MustParseMap(region.Map()), transport.Dialer{TLS: env.credentials.ClientConfig}), nil
+	dialer := transport.Dialer{TLS: env.credentials.ClientConfig}
+	return verify.CheckReplicas(ctx, routing.MustParseMap(region.Map()), dialer), nil
 }

@@ -29,7 +29,11 @@ func newVersionCommand(env *environment) *cobra.Command {
 			version := getBuildVersion()
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			result := map[string]string{"version": version, "go": runtime.Version(), "platform": platform}
-			return printResult(env, result, printLine(fmt.Sprintf("cellindex %s (%s, %s)", version, runtime.Version(), platform)))
+			return printResult(
+				env,
+				result,
+				printLine(fmt.Sprintf("cellindex %s (%s, %s)", version, runtime.Version(), platform)),
+			)
 		},
 	}
 }

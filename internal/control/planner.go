@@ -100,7 +100,11 @@ func (r *region) newPlanner(leavingNodes ...string) *planner {
 		cells = append(cells, describePlacement(cell, reserved, r.costs.GetCellWork(cell.ID)))
 	}
 	for _, pending := range r.state.PendingCells {
-		cells = append(cells, placement.CellPlacement{ID: routing.CellID(pending.Id), Nodes: pending.Nodes, Pinned: true})
+		cells = append(cells, placement.CellPlacement{
+			ID:     routing.CellID(pending.Id),
+			Nodes:  pending.Nodes,
+			Pinned: true,
+		})
 	}
 	layout := placement.NewLayout(r.describeNodes(isDataNode, leavingNodes...), cells[1:], int(r.state.ReplicaCount))
 	return &planner{region: r, leavingNodes: leavingNodes, dataLayout: layout, controlCell: cells[0]}

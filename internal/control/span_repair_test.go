@@ -45,7 +45,9 @@ func newRepairLeader(t *testing.T, states ...*ownership.State) *leader {
 
 func TestRepairOfEmptySpansRequiresEachOwnerToBeNamed(t *testing.T) {
 	l := newRepairLeader(t, ownership.NewState(1), ownership.NewState(2), ownership.NewState(3))
-	plan, err := l.repairSpans(t.Context(), &cellindexv1.RepairSpansRequest{LossyOwners: []string{"cell-001", "cell-002"}})
+	plan, err := l.repairSpans(t.Context(), &cellindexv1.RepairSpansRequest{
+		LossyOwners: []string{"cell-001", "cell-002"},
+	})
 	require.NoError(t, err)
 	require.False(t, plan.Applied)
 	require.Equal(t, []string{"cell-001", "cell-002", "cell-003"}, plan.LossyOwners)
@@ -53,7 +55,11 @@ func TestRepairOfEmptySpansRequiresEachOwnerToBeNamed(t *testing.T) {
 
 func TestRepairIgnoresTheReportOfADeposedLeader(t *testing.T) {
 	spans := routing.SplitEvenly(3)
-	l := newRepairLeader(t, ownership.NewState(1, spans[0]), ownership.NewState(2, spans[1]), ownership.NewState(3, spans[2]))
+	l := newRepairLeader(t,
+		ownership.NewState(1, spans[0]),
+		ownership.NewState(2, spans[1]),
+		ownership.NewState(3, spans[2]),
+	)
 	l.reportOwnership(ownership.NewState(3))
 	plan, err := l.repairSpans(t.Context(), &cellindexv1.RepairSpansRequest{DryRun: true})
 	require.NoError(t, err)

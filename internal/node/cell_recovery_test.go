@@ -61,11 +61,19 @@ func testVersionIDsAfterRecovery(t *testing.T, clockError time.Duration) {
 		r.b.config.WallClock = r.a.config.WallClock
 		r.startAll()
 		bucket := r.findBucket(testCell)
-		_, err := r.client.PutBucketVersioning(t.Context(), &cellindexv1.PutBucketVersioningRequest{Account: testAccount, Bucket: bucket, Enabled: true})
+		_, err := r.client.PutBucketVersioning(t.Context(), &cellindexv1.PutBucketVersioningRequest{
+			Account: testAccount,
+			Bucket:  bucket,
+			Enabled: true,
+		})
 		require.NoError(t, err)
 		putVersion := func() string {
 			require.NoError(t, r.putObject(testCell, "key"))
-			response, err := r.client.GetObject(t.Context(), &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "key"})
+			response, err := r.client.GetObject(t.Context(), &cellindexv1.GetObjectRequest{
+				Account: testAccount,
+				Bucket:  bucket,
+				Key:     "key",
+			})
 			require.NoError(t, err)
 			return response.Object.VersionId
 		}
@@ -198,12 +206,16 @@ func TestServingCellStopsWhenTheMapLeadsToALaterIncarnation(t *testing.T) {
 		descriptor := replica.NewDescriptor(testCell, &peerpb.Member{Node: r.w.name, Address: r.w.address})
 		descriptor.Incarnation++
 		require.NoError(t, r.w.node.host.BootstrapReplica(t.Context(), descriptor, effects))
-		recreated, err := r.routingMap.Apply(routing.Change{SetCells: []routing.Cell{{ID: testCell, Nodes: []string{r.w.name}}}})
+		recreated, err := r.routingMap.Apply(routing.Change{
+			SetCells: []routing.Cell{{ID: testCell, Nodes: []string{r.w.name}}},
+		})
 		require.NoError(t, err)
 		require.NoError(t, r.w.node.maps.Set(recreated))
 
 		for _, machine := range []*testMachine{r.a, r.b, r.c} {
-			r.waitUntil("the old replica is archived", func() bool { return len(machine.listDirectory("/data/archive")) == 1 })
+			r.waitUntil("the old replica is archived", func() bool {
+				return len(machine.listDirectory("/data/archive")) == 1
+			})
 		}
 	})
 }

@@ -70,7 +70,11 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Validate reports every invalid setting.
 func (c Config) Validate() error {
-	errs := []error{validateName("node name", c.Name), validateName("rack", c.Rack), validateDialAddress("advertised address", cmp.Or(c.AdvertiseAddress, c.ListenAddress))}
+	errs := []error{
+		validateName("node name", c.Name),
+		validateName("rack", c.Rack),
+		validateDialAddress("advertised address", cmp.Or(c.AdvertiseAddress, c.ListenAddress)),
+	}
 	for _, address := range c.JoinAddresses {
 		errs = append(errs, validateDialAddress("join address", address))
 	}
@@ -80,7 +84,10 @@ func (c Config) Validate() error {
 	if c.ScrubInterval != 0 && c.ScrubInterval < time.Second {
 		errs = append(errs, fmt.Errorf("scrub interval is %s, expected at least 1s", c.ScrubInterval))
 	}
-	errs = append(errs, validateRate("snapshot", c.SnapshotBytesPerSecond), validateRate("scrub", c.ScrubBytesPerSecond))
+	errs = append(errs,
+		validateRate("snapshot", c.SnapshotBytesPerSecond),
+		validateRate("scrub", c.ScrubBytesPerSecond),
+	)
 	return errors.Join(errs...)
 }
 
@@ -94,7 +101,11 @@ func validateRate(setting string, bytesPerSecond int64) error {
 
 func validateName(setting, name string) error {
 	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s is %q, expected 1 to 63 letters, digits, dots, underscores or hyphens, starting with a letter or digit", setting, name)
+		return fmt.Errorf(
+			"%s is %q, expected 1 to 63 letters, digits, dots, underscores or hyphens, starting with a letter or digit",
+			setting,
+			name,
+		)
 	}
 	return nil
 }

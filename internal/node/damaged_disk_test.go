@@ -75,7 +75,11 @@ func TestOldCopyDoesNotElectALaggingReplicaWhileAWitnessIsReachable(t *testing.T
 		r.w.powerOff()
 		r.b.powerOff()
 		r.b.start()
-		require.Equal(t, peerpb.ReplicaReport_SUSPECT, r.b.findReplica(testCell).State, "suspicion must outlast the witness")
+		require.Equal(t,
+			peerpb.ReplicaReport_SUSPECT,
+			r.b.findReplica(testCell).State,
+			"suspicion must outlast the witness",
+		)
 
 		r.w.start()
 		r.a.start()
@@ -137,8 +141,12 @@ func TestDamagedReplicaIsRebuiltAndItsNeighborIsNot(t *testing.T) {
 				return bytes.ReplaceAll(content, []byte("first-key"), []byte("wrong-key"))
 			})
 		},
-		"missing log":   func(t *testing.T, r *testRegion) { require.NoError(t, r.b.disk.RemoveAll(testReplicaPath+"/log")) },
-		"missing store": func(t *testing.T, r *testRegion) { require.NoError(t, r.b.disk.RemoveAll(testReplicaPath+"/store")) },
+		"missing log": func(t *testing.T, r *testRegion) {
+			require.NoError(t, r.b.disk.RemoveAll(testReplicaPath+"/log"))
+		},
+		"missing store": func(t *testing.T, r *testRegion) {
+			require.NoError(t, r.b.disk.RemoveAll(testReplicaPath+"/store"))
+		},
 		"files of another node": func(t *testing.T, r *testRegion) {
 			require.NoError(t, r.b.disk.RemoveAll(testReplicaPath))
 			_, err := vfs.Clone(r.c.disk.copySyncedData(), r.b.disk, testReplicaPath, testReplicaPath)

@@ -33,16 +33,18 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 	disk := &testDisk{content: content}
 	disk.FS = errorfs.Wrap(content, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		fault := disk.fault.Load()
-		if fault != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(operation.Path, fault.pathPart) {
+		if fault != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite &&
+			strings.Contains(operation.Path, fault.pathPart) {
 			return fault.inject()
 		}
-		if prefix := disk.unreadablePrefix.Load(); prefix != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, *prefix) {
+		prefix := disk.unreadablePrefix.Load()
+		if prefix != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, *prefix) {
 			disk.unreadablePrefix.Store(nil)
 			return syscall.EIO
 		}
 		isFirstBlock := operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 &&
 			strings.HasSuffix(operation.Path, ".sst")
-		prefix := disk.corruptTablePrefix.Load()
+		prefix = disk.corruptTablePrefix.Load()
 		if prefix != nil && isFirstBlock && strings.HasPrefix(operation.Path, *prefix) {
 			return syscall.EIO
 		}

@@ -70,7 +70,11 @@ func TestFullMinorityFailsNoCallAndFullMajorityRefusesOnlyNewData(t *testing.T) 
 		r.b.disk.usedBytes.Store(testDiskBytes - 1<<30)
 		time.Sleep(2 * time.Second)
 		require.ErrorIs(t, r.putObject(testCell, "refused"), cellindexv1.Error_DISK_FULL)
-		_, err := r.client.DeleteObject(t.Context(), &cellindexv1.DeleteObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "deleted"})
+		_, err := r.client.DeleteObject(t.Context(), &cellindexv1.DeleteObjectRequest{
+			Account: testAccount,
+			Bucket:  r.findBucket(testCell),
+			Key:     "deleted",
+		})
 		require.NoError(t, err)
 		r.requireKeys(testCell, "kept")
 
@@ -83,7 +87,9 @@ func TestRebuildSparesAFailingReplicaThatRecoversAndIsNeeded(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		r.b.disk.fault.Store(&writeFault{"/log", func() error { return syscall.EIO }})
 		require.NoError(t, r.putObject(testCell, "key"))
-		r.waitUntil("the rebuild has begun", func() bool { return r.a.findReplica(testCell).Status.Cell.Replacement != nil })
+		r.waitUntil("the rebuild has begun", func() bool {
+			return r.a.findReplica(testCell).Status.Cell.Replacement != nil
+		})
 
 		r.c.powerOff()
 		r.c.wipeDisk()

@@ -27,11 +27,20 @@ func (r *testRegion) getMovedSpan() routing.Span {
 }
 
 func (r *testRegion) moveTestBucket() {
-	order := ownership.Move{ID: "move", Span: r.getMovedSpan(), Source: testCell, Destination: destinationCell, Epoch: 2}
+	order := ownership.Move{
+		ID:          "move",
+		Span:        r.getMovedSpan(),
+		Source:      testCell,
+		Destination: destinationCell,
+		Epoch:       2,
+	}
 	r.waitUntil("the move has finished", func() bool {
 		status, err := peer.CallLeader(r.t.Context(), r.w.node.caller, peer.TargetIn(r.routingMap, testCell),
 			func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.TransferStatus, error) {
-				return peerpb.NewTransferServiceClient(connection).ReconcileMove(ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto()})
+				return peerpb.NewTransferServiceClient(connection).ReconcileMove(
+					ctx,
+					&peerpb.ReconcileMoveRequest{Move: order.Proto()},
+				)
 			})
 		require.NoError(r.t, err)
 		return status.State == peerpb.TransferStatus_FINISHED
@@ -64,9 +73,16 @@ func (r *testRegion) recoverFromC(id routing.CellID) *cellindexv1.CellRecoveryPl
 	return plan
 }
 
-func (r *testRegion) requireOutcome(plan *cellindexv1.CellRecoveryPlan, outcome cellindexv1.SpanRecovery_Outcome, awaitedCell string) {
+func (r *testRegion) requireOutcome(
+	plan *cellindexv1.CellRecoveryPlan,
+	outcome cellindexv1.SpanRecovery_Outcome,
+	awaitedCell string,
+) {
 	r.t.Helper()
-	require.Equal(r.t, []*cellindexv1.SpanRecovery{{Span: r.getMovedSpan().Proto(), Outcome: outcome, AwaitedCell: awaitedCell}}, plan.Spans)
+	require.Equal(r.t,
+		[]*cellindexv1.SpanRecovery{{Span: r.getMovedSpan().Proto(), Outcome: outcome, AwaitedCell: awaitedCell}},
+		plan.Spans,
+	)
 }
 
 func TestSourceThatLostItsHandoffDoesNotServeTheBucket(t *testing.T) {
@@ -92,7 +108,10 @@ func TestDestinationThatLostItsActivationOwnsTheEmptySpan(t *testing.T) {
 	runInRegion(t, 2, func(t *testing.T, r *testRegion) {
 		r.loseMove(destinationCell)
 		plan := r.recoverFromC(destinationCell)
-		_, err := r.client.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: testAccount, Bucket: r.findBucket(testCell)})
+		_, err := r.client.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{
+			Account: testAccount,
+			Bucket:  r.findBucket(testCell),
+		})
 		require.NoError(t, err)
 		require.NoError(t, r.putObject(testCell, "new"))
 		r.requireKeys(testCell, "new")
@@ -105,7 +124,9 @@ func TestSourceKeepsTheOnlyCopyIfBothCellsLostTheMove(t *testing.T) {
 		t.Run(cells[0].String()+" first", func(t *testing.T) {
 			runInRegion(t, 2, func(t *testing.T, r *testRegion) {
 				r.loseMove(cells...)
-				moved, err := r.routingMap.Apply(routing.Change{SetRoutes: []routing.Route{{Span: r.getMovedSpan(), Cell: destinationCell, Epoch: 2}}})
+				moved, err := r.routingMap.Apply(routing.Change{
+					SetRoutes: []routing.Route{{Span: r.getMovedSpan(), Cell: destinationCell, Epoch: 2}},
+				})
 				require.NoError(t, err)
 				require.NoError(t, r.a.node.maps.Set(moved))
 

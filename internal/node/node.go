@@ -85,7 +85,14 @@ func Start(config Config) (*Node, error) {
 	}
 	n := &Node{config: config.withDefaults(), startTime: time.Now()}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	for _, step := range []func() error{n.openDirectory, n.openNetwork, n.openHost, n.registerServices, n.openBackups, n.serveHTTP} {
+	for _, step := range []func() error{
+		n.openDirectory,
+		n.openNetwork,
+		n.openHost,
+		n.registerServices,
+		n.openBackups,
+		n.serveHTTP,
+	} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
@@ -95,8 +102,13 @@ func Start(config Config) (*Node, error) {
 	n.runInBackground(n.gossip.Run)
 	n.runInBackground(n.bindOnFirstMap)
 	n.runInBackground(func(ctx context.Context) { n.control.KeepRegistered(ctx, n.self, n.config.JoinAddresses) })
-	n.config.Logger.Info("node started", "address", n.self.Address, "rack", n.self.Rack, "region", n.directory.RegionID(),
-		"cache_size_bytes", n.config.CacheSizeBytes)
+	n.config.Logger.Info(
+		"node started",
+		"address", n.self.Address,
+		"rack", n.self.Rack,
+		"region", n.directory.RegionID(),
+		"cache_size_bytes", n.config.CacheSizeBytes,
+	)
 	return n, nil
 }
 
@@ -179,7 +191,11 @@ func (n *Node) openNetwork() error {
 	if err != nil {
 		return err
 	}
-	n.self = routing.Node{Name: n.config.Name, Rack: n.config.Rack, Address: cmp.Or(n.config.AdvertiseAddress, n.server.Address())}
+	n.self = routing.Node{
+		Name:    n.config.Name,
+		Rack:    n.config.Rack,
+		Address: cmp.Or(n.config.AdvertiseAddress, n.server.Address()),
+	}
 	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig}
 	n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, gossip.IdentifyCaller(n.self))
 	n.pool = transport.NewPool(n.dialer)
@@ -206,7 +222,11 @@ func (n *Node) openAuditOutput() (io.Writer, error) {
 }
 
 func (n *Node) openHost() (err error) {
-	n.engine = storage.NewEngine(storage.EngineConfig{FS: n.config.FS, CacheSize: n.config.CacheSizeBytes, Logger: n.config.Logger})
+	n.engine = storage.NewEngine(storage.EngineConfig{
+		FS:        n.config.FS,
+		CacheSize: n.config.CacheSizeBytes,
+		Logger:    n.config.Logger,
+	})
 	n.runOnExit(n.engine.Close)
 	n.shipping = shipping.NewService(shipping.Config{
 		FS: n.config.FS, Dialer: n.dialer, BytesPerSecond: n.config.SnapshotBytesPerSecond,

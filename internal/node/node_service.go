@@ -39,7 +39,8 @@ func (n *Node) Report() *peerpb.NodeReport {
 		},
 	}
 	for _, replicaReport := range report.Replicas {
-		if dataCell := n.cells.Load(routing.CellID(replicaReport.CellId)); dataCell != nil && replicaReport.Status != nil {
+		dataCell := n.cells.Load(routing.CellID(replicaReport.CellId))
+		if dataCell != nil && replicaReport.Status != nil {
 			replicaReport.Cell = dataCell.Report()
 		}
 	}
@@ -69,7 +70,10 @@ func (s *nodeService) GetNodeReport(
 	return report, nil
 }
 
-func (s *nodeService) PushRoutingMap(ctx context.Context, update *cellindexv1.RoutingMapUpdate) (*peerpb.PushRoutingMapResponse, error) {
+func (s *nodeService) PushRoutingMap(
+	ctx context.Context,
+	update *cellindexv1.RoutingMapUpdate,
+) (*peerpb.PushRoutingMapResponse, error) {
 	if err := s.applyMapUpdate(ctx, update); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
@@ -90,18 +94,29 @@ func (s *nodeService) applyMapUpdate(ctx context.Context, update *cellindexv1.Ro
 	return s.node.maps.Set(routingMap)
 }
 
-func (s *nodeService) BootstrapReplica(ctx context.Context, request *peerpb.BootstrapReplicaRequest) (*peerpb.BootstrapReplicaResponse, error) {
+func (s *nodeService) BootstrapReplica(
+	ctx context.Context,
+	request *peerpb.BootstrapReplicaRequest,
+) (*peerpb.BootstrapReplicaResponse, error) {
 	if err := s.node.directory.BindRegion(ctx, request.RegionId); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if request.StagedStore != nil {
 		path := s.node.backups.GetStagedPath(request.StagedStore)
-		return &peerpb.BootstrapReplicaResponse{}, s.node.host.RestoreReplica(ctx, request.Cell, path, request.InitialEffects)
+		return &peerpb.BootstrapReplicaResponse{}, s.node.host.RestoreReplica(
+			ctx,
+			request.Cell,
+			path,
+			request.InitialEffects,
+		)
 	}
 	return &peerpb.BootstrapReplicaResponse{}, s.node.host.BootstrapReplica(ctx, request.Cell, request.InitialEffects)
 }
 
-func (s *nodeService) ChangeCell(ctx context.Context, request *peerpb.ChangeCellRequest) (*peerpb.CellDescriptor, error) {
+func (s *nodeService) ChangeCell(
+	ctx context.Context,
+	request *peerpb.ChangeCellRequest,
+) (*peerpb.CellDescriptor, error) {
 	if err := s.checkRegion(request.RegionId); err != nil {
 		return nil, err
 	}
@@ -120,11 +135,21 @@ func applyChange(ctx context.Context, leader *replica.Replica, request *peerpb.C
 	epoch := request.ControlEpoch
 	// A leadership transfer commits nothing, so this is its only check of the epoch.
 	if minEpoch := max(leader.Descriptor().ControlEpoch, replica.NoControlEpoch+1); epoch < minEpoch {
-		return fmt.Errorf("%w: control_epoch is %d, expected at least %d", replica.ErrStaleControlEpoch, epoch, minEpoch)
+		return fmt.Errorf(
+			"%w: control_epoch is %d, expected at least %d",
+			replica.ErrStaleControlEpoch,
+			epoch,
+			minEpoch,
+		)
 	}
 	switch change := request.Change.(type) {
 	case *peerpb.ChangeCellRequest_ReplaceMember_:
-		_, err := leader.ReplaceMember(ctx, epoch, change.ReplaceMember.GetOldReplicaId(), change.ReplaceMember.GetTarget())
+		_, err := leader.ReplaceMember(
+			ctx,
+			epoch,
+			change.ReplaceMember.GetOldReplicaId(),
+			change.ReplaceMember.GetTarget(),
+		)
 		return err
 	case *peerpb.ChangeCellRequest_CancelReplacement_:
 		return leader.CancelReplacement(ctx, epoch)
@@ -140,7 +165,10 @@ func applyChange(ctx context.Context, leader *replica.Replica, request *peerpb.C
 	return status.Error(codes.InvalidArgument, "change is absent, or newer than this node")
 }
 
-func (s *nodeService) CompareReplicas(ctx context.Context, request *peerpb.CompareReplicasRequest) (*peerpb.DigestReport, error) {
+func (s *nodeService) CompareReplicas(
+	ctx context.Context,
+	request *peerpb.CompareReplicasRequest,
+) (*peerpb.DigestReport, error) {
 	cell := routing.CellID(request.CellId)
 	report, err := s.node.host.ScrubCell(ctx, cell)
 	if err != nil {
@@ -149,7 +177,10 @@ func (s *nodeService) CompareReplicas(ctx context.Context, request *peerpb.Compa
 	return report, nil
 }
 
-func (s *nodeService) DeleteCell(_ context.Context, request *peerpb.DeleteCellRequest) (*peerpb.DeleteCellResponse, error) {
+func (s *nodeService) DeleteCell(
+	_ context.Context,
+	request *peerpb.DeleteCellRequest,
+) (*peerpb.DeleteCellResponse, error) {
 	if err := s.checkRegion(request.RegionId); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,8 @@ func (m *testMachine) replaceMember(controlEpoch, oldReplicaID uint64, target *t
 	_, err := m.newServiceClient().ChangeCell(m.region.t.Context(), &peerpb.ChangeCellRequest{
 		RegionId: m.region.routingMap.RegionID(), CellId: uint32(testCell), ControlEpoch: controlEpoch,
 		Change: &peerpb.ChangeCellRequest_ReplaceMember_{ReplaceMember: &peerpb.ChangeCellRequest_ReplaceMember{
-			OldReplicaId: oldReplicaID, Target: &peerpb.Member{Node: target.name, Rack: target.describe().Rack, Address: target.address},
+			OldReplicaId: oldReplicaID,
+			Target:       &peerpb.Member{Node: target.name, Rack: target.describe().Rack, Address: target.address},
 		}},
 	})
 	return err
@@ -58,7 +59,10 @@ func TestReplicaRemovedWhileItsNodeWasDownIsDeleted(t *testing.T) {
 func TestDeleteCellIsRefusedWhileTheCellOwnsASpan(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		for _, machine := range []*testMachine{r.a, r.b} {
-			_, err := machine.newServiceClient().DeleteCell(t.Context(), &peerpb.DeleteCellRequest{RegionId: r.routingMap.RegionID(), CellId: uint32(testCell)})
+			_, err := machine.newServiceClient().DeleteCell(t.Context(), &peerpb.DeleteCellRequest{
+				RegionId: r.routingMap.RegionID(),
+				CellId:   uint32(testCell),
+			})
 			require.ErrorContains(t, err, "cell-001 owns the span")
 		}
 	})
@@ -84,9 +88,15 @@ func TestNodeOfAnotherRegionAtAMembersAddressIsIgnored(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.NotZero(t, r.a.findReplica(testCell).Status.LeaderReplicaId)
 		actual := r.c.findReplica(testCell).Status
-		require.Equal(t, []uint64{0, expected.Term, expected.LastIndex}, []uint64{actual.LeaderReplicaId, actual.Term, actual.LastIndex})
+		require.Equal(t, []uint64{0, expected.Term, expected.LastIndex}, []uint64{
+			actual.LeaderReplicaId,
+			actual.Term,
+			actual.LastIndex,
+		})
 
-		_, err := r.c.newServiceClient().PushRoutingMap(t.Context(), &cellindexv1.RoutingMapUpdate{Full: other.routingMap.Proto()})
+		_, err := r.c.newServiceClient().PushRoutingMap(t.Context(), &cellindexv1.RoutingMapUpdate{
+			Full: other.routingMap.Proto(),
+		})
 		require.ErrorContains(t, err, `belongs to region "test-region", not to region "other-region"`)
 	})
 }

@@ -31,7 +31,11 @@ func (n *Node) handleObservability(mux *http.ServeMux) {
 	} {
 		mux.Handle(pattern, security.RequirePermission(security.Observe, handler))
 	}
-	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+	for name, handler := range map[string]http.HandlerFunc{
+		"":        pprof.Index,
+		"profile": pprof.Profile,
+		"trace":   pprof.Trace,
+	} {
 		mux.Handle("GET /debug/pprof/"+name, security.RequirePermission(security.Administer, handler))
 	}
 }

@@ -31,7 +31,10 @@ type recoveryService struct {
 	node *Node
 }
 
-func (s *recoveryService) RecoverCell(ctx context.Context, request *cellindexv1.RecoverCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
+func (s *recoveryService) RecoverCell(
+	ctx context.Context,
+	request *cellindexv1.RecoverCellRequest,
+) (*cellindexv1.CellRecoveryPlan, error) {
 	routingMap, reports, err := status.CollectWithNewestMap(ctx, s.node.pool, s.node.maps)
 	if err != nil {
 		return nil, err
@@ -41,13 +44,19 @@ func (s *recoveryService) RecoverCell(ctx context.Context, request *cellindexv1.
 		return nil, err
 	}
 	if cell == routing.ControlCell {
-		return nil, grpcstatus.Error(codes.FailedPrecondition, "the control cell is rebuilt without data loss by cellindex control recover")
+		return nil, grpcstatus.Error(
+			codes.FailedPrecondition,
+			"the control cell is rebuilt without data loss by cellindex control recover",
+		)
 	}
 	region := recovery.Region{Pool: s.node.pool, Map: routingMap, Cells: status.ObserveCells(routingMap, reports)}
 	return region.RecoverCell(ctx, cell, request)
 }
 
-func (s *recoveryService) ScrubCell(ctx context.Context, request *cellindexv1.ScrubCellRequest) (*cellindexv1.ScrubCellResponse, error) {
+func (s *recoveryService) ScrubCell(
+	ctx context.Context,
+	request *cellindexv1.ScrubCellRequest,
+) (*cellindexv1.ScrubCellResponse, error) {
 	routingMap := s.node.maps.Current()
 	cell, err := s.resolveCell(routingMap, request.Cell)
 	if err != nil {
@@ -55,15 +64,24 @@ func (s *recoveryService) ScrubCell(ctx context.Context, request *cellindexv1.Sc
 	}
 	target := peer.TargetIn(routingMap, cell)
 	target.AttemptTimeout, target.MaxAttemptCount = scrubTimeout, maxScrubAttemptCount
-	report, err := peer.CallLeader(ctx, s.node.caller, target, func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.DigestReport, error) {
-		return peerpb.NewNodeServiceClient(connection).CompareReplicas(ctx, &peerpb.CompareReplicasRequest{CellId: uint32(cell)})
-	})
+	report, err := peer.CallLeader(
+		ctx,
+		s.node.caller,
+		target,
+		func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.DigestReport, error) {
+			return peerpb.NewNodeServiceClient(connection).CompareReplicas(
+				ctx,
+				&peerpb.CompareReplicasRequest{CellId: uint32(cell)},
+			)
+		},
+	)
 	if err != nil {
 		return nil, err
 	}
 	response := &cellindexv1.ScrubCellResponse{Index: report.Index, Consistent: true}
 	for _, answer := range report.Digests {
-		response.Consistent = response.Consistent && len(answer.Digest) > 0 && bytes.Equal(answer.Digest, report.Digests[0].Digest)
+		response.Consistent = response.Consistent && len(answer.Digest) > 0 &&
+			bytes.Equal(answer.Digest, report.Digests[0].Digest)
 		response.Replicas = append(response.Replicas, &cellindexv1.ScrubCellResponse_Replica{
 			Id: answer.ReplicaId, Node: answer.Node, Digest: hex.EncodeToString(answer.Digest),
 		})

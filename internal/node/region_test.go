@@ -140,7 +140,8 @@ func (m *testMachine) describe() routing.Node {
 // findReplica returns nil if the node has no replica of the cell.
 func (m *testMachine) findReplica(id routing.CellID) *peerpb.ReplicaReport {
 	reports := m.node.Report().Replicas
-	if index := slices.IndexFunc(reports, func(report *peerpb.ReplicaReport) bool { return report.CellId == uint32(id) }); index >= 0 {
+	index := slices.IndexFunc(reports, func(report *peerpb.ReplicaReport) bool { return report.CellId == uint32(id) })
+	if index >= 0 {
 		return reports[index]
 	}
 	return nil
@@ -148,7 +149,9 @@ func (m *testMachine) findReplica(id routing.CellID) *peerpb.ReplicaReport {
 
 func (m *testMachine) waitForState(id routing.CellID, expected peerpb.ReplicaReport_State) {
 	m.region.t.Helper()
-	m.region.waitUntil(fmt.Sprintf("%s on %s is %s", id, m.name, expected), func() bool { return m.findReplica(id).GetState() == expected })
+	m.region.waitUntil(fmt.Sprintf("%s on %s is %s", id, m.name, expected), func() bool {
+		return m.findReplica(id).GetState() == expected
+	})
 }
 
 func (m *testMachine) listDirectory(path string) []string {
@@ -176,7 +179,10 @@ func (r *testRegion) initialize(cellCount int) {
 	r.waitUntilHealthy()
 	r.connectClient()
 	for _, dataCell := range r.routingMap.DataCells() {
-		_, err := r.client.CreateBucket(r.t.Context(), &cellindexv1.CreateBucketRequest{Account: testAccount, Bucket: r.findBucket(dataCell.ID)})
+		_, err := r.client.CreateBucket(r.t.Context(), &cellindexv1.CreateBucketRequest{
+			Account: testAccount,
+			Bucket:  r.findBucket(dataCell.ID),
+		})
 		require.NoError(r.t, err)
 	}
 }
@@ -190,7 +196,9 @@ func (r *testRegion) describeNodes() (nodes []routing.Node) {
 
 func (r *testRegion) pushMap(machines ...*testMachine) {
 	for _, machine := range machines {
-		_, err := (&nodeService{node: machine.node}).PushRoutingMap(r.t.Context(), &cellindexv1.RoutingMapUpdate{Full: r.routingMap.Proto()})
+		_, err := (&nodeService{node: machine.node}).PushRoutingMap(r.t.Context(), &cellindexv1.RoutingMapUpdate{
+			Full: r.routingMap.Proto(),
+		})
 		require.NoError(r.t, err)
 	}
 }
@@ -202,7 +210,11 @@ func (r *testRegion) bootstrapCell(route routing.Route) {
 	}
 	effects, err := cell.InitialEffects(route.Cell, time.Hour, route.Span)
 	require.NoError(r.t, err)
-	request := &peerpb.BootstrapReplicaRequest{RegionId: r.routingMap.RegionID(), Cell: replica.NewDescriptor(route.Cell, members...), InitialEffects: effects}
+	request := &peerpb.BootstrapReplicaRequest{
+		RegionId:       r.routingMap.RegionID(),
+		Cell:           replica.NewDescriptor(route.Cell, members...),
+		InitialEffects: effects,
+	}
 	for _, machine := range []*testMachine{r.a, r.b, r.c} {
 		_, err := (&nodeService{node: machine.node}).BootstrapReplica(r.t.Context(), request.CloneVT())
 		require.NoError(r.t, err)
@@ -210,7 +222,10 @@ func (r *testRegion) bootstrapCell(route routing.Route) {
 }
 
 func (r *testRegion) connectClient() {
-	connected, err := client.New(r.t.Context(), client.Config{Endpoints: []string{r.w.address}, Network: r.network.NewEndpoint("client")})
+	connected, err := client.New(r.t.Context(), client.Config{
+		Endpoints: []string{r.w.address},
+		Network:   r.network.NewEndpoint("client"),
+	})
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { require.NoError(r.t, connected.Close()) })
 	r.client = connected
@@ -219,7 +234,8 @@ func (r *testRegion) connectClient() {
 // findBucket returns the name of a bucket that a cell owns.
 func (r *testRegion) findBucket(id routing.CellID) string {
 	for i := 0; ; i++ {
-		if name := fmt.Sprint("bucket-", i); r.routingMap.Lookup(r.routingMap.Hasher().Key(testAccount, name)).Cell == id {
+		name := fmt.Sprint("bucket-", i)
+		if r.routingMap.Lookup(r.routingMap.Hasher().Key(testAccount, name)).Cell == id {
 			return name
 		}
 	}
@@ -228,13 +244,23 @@ func (r *testRegion) findBucket(id routing.CellID) string {
 func (r *testRegion) putObject(id routing.CellID, key string) error {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 10*time.Second)
 	defer cancel()
-	_, err := r.client.PutObject(ctx, &cellindexv1.PutObjectRequest{Account: testAccount, Bucket: r.findBucket(id), Key: key, Size: 1, Etag: "etag", Location: []byte(rand.Text())})
+	_, err := r.client.PutObject(ctx, &cellindexv1.PutObjectRequest{
+		Account:  testAccount,
+		Bucket:   r.findBucket(id),
+		Key:      key,
+		Size:     1,
+		Etag:     "etag",
+		Location: []byte(rand.Text()),
+	})
 	return err
 }
 
 func (r *testRegion) requireKeys(id routing.CellID, expected ...string) {
 	r.t.Helper()
-	response, err := r.client.ListObjects(r.t.Context(), &cellindexv1.ListObjectsRequest{Account: testAccount, Bucket: r.findBucket(id)})
+	response, err := r.client.ListObjects(r.t.Context(), &cellindexv1.ListObjectsRequest{
+		Account: testAccount,
+		Bucket:  r.findBucket(id),
+	})
 	require.NoError(r.t, err)
 	var actual []string
 	for _, object := range response.Objects {
@@ -277,12 +303,17 @@ func (r *testRegion) waitForRebuild(machine *testMachine, id routing.CellID) {
 	r.t.Helper()
 	r.waitUntil("the node has a new replica", func() bool { return machine.findReplica(id).GetReplicaId() > 3 })
 	r.waitUntilHealthy()
-	r.waitUntil("the old files are deleted", func() bool { return len(machine.listDirectory("/data/replicas")) == len(r.routingMap.DataCells()) })
+	r.waitUntil("the old files are deleted", func() bool {
+		return len(machine.listDirectory("/data/replicas")) == len(r.routingMap.DataCells())
+	})
 	require.True(r.t, r.scrubCell(id).Consistent)
 }
 
 func (r *testRegion) scrubCell(id routing.CellID) *cellindexv1.ScrubCellResponse {
-	response, err := (&recoveryService{node: r.w.node}).ScrubCell(r.t.Context(), &cellindexv1.ScrubCellRequest{Cell: id.String()})
+	response, err := (&recoveryService{node: r.w.node}).ScrubCell(
+		r.t.Context(),
+		&cellindexv1.ScrubCellRequest{Cell: id.String()},
+	)
 	require.NoError(r.t, err)
 	return response
 }

@@ -58,7 +58,10 @@ func TestShutdownTransfersLeadershipAndRefusesItAfterwards(t *testing.T) {
 			require.Equal(t, "b", cell.Leader)
 		}
 
-		require.ErrorContains(t, r.b.node.host.FindReplica(testCell).TransferLeadership(t.Context(), 1), "did not take over")
+		require.ErrorContains(t,
+			r.b.node.host.FindReplica(testCell).TransferLeadership(t.Context(), 1),
+			"did not take over",
+		)
 		require.NoError(t, r.a.node.Shutdown(t.Context()))
 		require.NoError(t, r.putObject(testCell, "key"))
 	})
@@ -68,7 +71,9 @@ func (r *testRegion) waitForCommittedAddress(machine *testMachine) {
 	r.t.Helper()
 	r.waitUntil("the cell has committed "+machine.address, func() bool {
 		members := machine.findReplica(testCell).Status.GetCell().GetMembers()
-		return slices.ContainsFunc(members, func(member *peerpb.Member) bool { return member.Address == machine.address && member.ReplicaId <= 3 })
+		return slices.ContainsFunc(members, func(member *peerpb.Member) bool {
+			return member.Address == machine.address && member.ReplicaId <= 3
+		})
 	})
 }
 

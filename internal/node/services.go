@@ -36,7 +36,12 @@ func (n *Node) registerServices() error {
 	// Moves have their own connections, so that their bulk data delays no other call.
 	movePool := transport.NewPool(n.dialer)
 	n.runOnExit(movePool.Close)
-	n.moves = move.NewService(move.Config{GetMap: n.maps.Current, Pool: movePool, Caller: peer.NewCaller(movePool), Logger: n.config.Logger})
+	n.moves = move.NewService(move.Config{
+		GetMap: n.maps.Current,
+		Pool:   movePool,
+		Caller: peer.NewCaller(movePool),
+		Logger: n.config.Logger,
+	})
 
 	n.server.HandleCalls(callpb.Protocol, callpb.MaxCallSize, n.calls.Accept)
 	n.server.Handle(replicahost.RaftProtocol, n.acceptRaftStream)
@@ -57,7 +62,10 @@ func (n *Node) registerServices() error {
 	peerpb.RegisterShippingServiceServer(server, n.shipping)
 	peerpb.RegisterTransferServiceServer(server, n.moves)
 	healthServer := health.NewServer()
-	healthServer.SetServingStatus(cellindexv1.IndexService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
+	healthServer.SetServingStatus(
+		cellindexv1.IndexService_ServiceDesc.ServiceName,
+		grpc_health_v1.HealthCheckResponse_SERVING,
+	)
 	grpc_health_v1.RegisterHealthServer(server, healthServer)
 	reflection.Register(server)
 	return nil

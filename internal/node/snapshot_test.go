@@ -93,7 +93,10 @@ func TestSlowSnapshotConvergesUnderWrites(t *testing.T) {
 			time.Sleep(time.Second)
 			require.NoError(t, r.putObject(testCell, fmt.Sprint("concurrent-", i)))
 		}
-		require.Zero(t, r.b.findReplica(testCell).Status.AppliedIndex, "the rate limit must still hold the snapshot back")
+		require.Zero(t,
+			r.b.findReplica(testCell).Status.AppliedIndex,
+			"the rate limit must still hold the snapshot back",
+		)
 		r.waitForRebuild(r.b, testCell)
 		require.EqualValues(t, 1, r.b.findReplica(testCell).Status.Counters.SnapshotsInstalled)
 	})

@@ -24,7 +24,11 @@ import (
 	"github.com/vokara/cellindex/internal/control/bootstrap"
 )
 
-var storedRegionOutput = flag.String("write-stored-region", "", "new `FILE` for a region in the current format; never replace an existing one")
+var storedRegionOutput = flag.String(
+	"write-stored-region",
+	"",
+	"new `FILE` for a region in the current format; never replace an existing one",
+)
 
 // transcriptName is the archive member that holds read requests and their
 // responses, alternating, as length-delimited messages. Every other member is
@@ -54,7 +58,10 @@ func TestStoredRegionsOpen(t *testing.T) {
 			}
 			for _, machine := range r.listMachines() {
 				for _, report := range machine.node.Report().Replicas {
-					require.Zero(t, report.Status.Counters.SnapshotsInstalled, "a replica was rebuilt instead of opened")
+					require.Zero(t,
+						report.Status.Counters.SnapshotsInstalled,
+						"a replica was rebuilt instead of opened",
+					)
 				}
 			}
 			require.NoError(t, r.putObject(testCell, "after-upgrade"))
@@ -72,10 +79,13 @@ func TestWriteStoredRegion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newTestRegion(t)
 		r.startAll()
-		_, err := (&bootstrap.Service{Pool: r.w.node.pool}).InitializeRegion(t.Context(), &cellindexv1.InitializeRegionRequest{
-			Addresses: []string{r.a.address, r.b.address, r.c.address, r.w.address},
-			CellCount: 3, ReplicaCount: 3, ShardsPerAccount: 64, GarbageGracePeriodNanoseconds: int64(time.Hour),
-		})
+		_, err := (&bootstrap.Service{Pool: r.w.node.pool}).InitializeRegion(
+			t.Context(),
+			&cellindexv1.InitializeRegionRequest{
+				Addresses: []string{r.a.address, r.b.address, r.c.address, r.w.address},
+				CellCount: 3, ReplicaCount: 3, ShardsPerAccount: 64, GarbageGracePeriodNanoseconds: int64(time.Hour),
+			},
+		)
 		require.NoError(t, err)
 		r.adoptStoredMap()
 		r.writeTranscript(archive, r.writeEveryRecordKind())
@@ -121,7 +131,11 @@ func (r *testRegion) writeEveryRecordKind() []*cellindexv1.Request {
 	reads = append(reads, r.fillBucket(movedBucket)...)
 	connection, err := r.w.node.pool.Get(r.findMachine(r.getStatus().Control.Leader).address)
 	require.NoError(r.t, err)
-	_, err = cellindexv1.NewMoveServiceClient(connection).MoveBucket(r.t.Context(), &cellindexv1.MoveBucketRequest{Account: testAccount, Bucket: movedBucket, Destination: "cell-003"})
+	_, err = cellindexv1.NewMoveServiceClient(connection).MoveBucket(r.t.Context(), &cellindexv1.MoveBucketRequest{
+		Account:     testAccount,
+		Bucket:      movedBucket,
+		Destination: "cell-003",
+	})
 	require.NoError(r.t, err)
 	key := r.routingMap.Hasher().Key(testAccount, movedBucket)
 	r.waitUntil("the bucket has moved", func() bool { return r.w.node.maps.Current().Lookup(key).Cell == 3 })
@@ -135,13 +149,33 @@ func (r *testRegion) fillBucket(bucket string) []*cellindexv1.Request {
 	const etag = "9e107d9d372bb6826bd81d3542a419d6"
 	putObject := func(key, location string) {
 		r.sendRequest(&cellindexv1.PutObjectRequest{
-			Account: testAccount, Bucket: bucket, Key: key, Size: 7, Etag: etag, Location: []byte(location), ContentType: "image/jpeg",
-			UserMetadata: map[string]string{"camera": "front"}, Tags: []*cellindexv1.Tag{{Key: "class", Value: "hot"}},
+			Account:      testAccount,
+			Bucket:       bucket,
+			Key:          key,
+			Size:         7,
+			Etag:         etag,
+			Location:     []byte(location),
+			ContentType:  "image/jpeg",
+			UserMetadata: map[string]string{"camera": "front"},
+			Tags:         []*cellindexv1.Tag{{Key: "class", Value: "hot"}},
 		})
 	}
 	startUpload := func(key string) string {
-		id := r.sendRequest(&cellindexv1.CreateMultipartUploadRequest{Account: testAccount, Bucket: bucket, Key: key}).GetCreateMultipartUpload().UploadId
-		r.sendRequest(&cellindexv1.UploadPartRequest{Account: testAccount, Bucket: bucket, Key: key, UploadId: id, PartNumber: 1, Size: 9, Etag: etag, Location: []byte(key)})
+		id := r.sendRequest(&cellindexv1.CreateMultipartUploadRequest{
+			Account: testAccount,
+			Bucket:  bucket,
+			Key:     key,
+		}).GetCreateMultipartUpload().UploadId
+		r.sendRequest(&cellindexv1.UploadPartRequest{
+			Account:    testAccount,
+			Bucket:     bucket,
+			Key:        key,
+			UploadId:   id,
+			PartNumber: 1,
+			Size:       9,
+			Etag:       etag,
+			Location:   []byte(key),
+		})
 		return id
 	}
 	r.sendRequest(&cellindexv1.CreateBucketRequest{Account: testAccount, Bucket: bucket})
@@ -152,14 +186,28 @@ func (r *testRegion) fillBucket(bucket string) []*cellindexv1.Request {
 	putObject("versioned", "current-version")
 	r.sendRequest(&cellindexv1.DeleteObjectRequest{Account: testAccount, Bucket: bucket, Key: "deleted"})
 	r.sendRequest(&cellindexv1.CompleteMultipartUploadRequest{
-		Account: testAccount, Bucket: bucket, Key: "multipart", UploadId: startUpload("multipart"), Parts: []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: etag}},
+		Account:  testAccount,
+		Bucket:   bucket,
+		Key:      "multipart",
+		UploadId: startUpload("multipart"),
+		Parts:    []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: etag}},
 	})
 	return []*cellindexv1.Request{
-		(&cellindexv1.ListPartsRequest{Account: testAccount, Bucket: bucket, Key: "open", UploadId: startUpload("open")}).Envelope(),
+		(&cellindexv1.ListPartsRequest{
+			Account:  testAccount,
+			Bucket:   bucket,
+			Key:      "open",
+			UploadId: startUpload("open"),
+		}).Envelope(),
 		(&cellindexv1.ListMultipartUploadsRequest{Account: testAccount, Bucket: bucket}).Envelope(),
 		(&cellindexv1.ListObjectVersionsRequest{Account: testAccount, Bucket: bucket}).Envelope(),
 		(&cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "versioned"}).Envelope(),
-		(&cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "versioned", VersionId: "null"}).Envelope(),
+		(&cellindexv1.GetObjectRequest{
+			Account:   testAccount,
+			Bucket:    bucket,
+			Key:       "versioned",
+			VersionId: "null",
+		}).Envelope(),
 		(&cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "multipart"}).Envelope(),
 		(&cellindexv1.GetBucketUsageRequest{Account: testAccount, Bucket: bucket}).Envelope(),
 	}

@@ -51,7 +51,11 @@ func registerConnect(mux connectMux, service cellindexv1.IndexServiceServer) {
 	registerMethod(mux, cellindexv1.IndexService_ListBuckets_FullMethodName, service.ListBuckets)
 	registerMethod(mux, cellindexv1.IndexService_CreateMultipartUpload_FullMethodName, service.CreateMultipartUpload)
 	registerMethod(mux, cellindexv1.IndexService_UploadPart_FullMethodName, service.UploadPart)
-	registerMethod(mux, cellindexv1.IndexService_CompleteMultipartUpload_FullMethodName, service.CompleteMultipartUpload)
+	registerMethod(
+		mux,
+		cellindexv1.IndexService_CompleteMultipartUpload_FullMethodName,
+		service.CompleteMultipartUpload,
+	)
 	registerMethod(mux, cellindexv1.IndexService_AbortMultipartUpload_FullMethodName, service.AbortMultipartUpload)
 	registerMethod(mux, cellindexv1.IndexService_ListParts_FullMethodName, service.ListParts)
 	registerMethod(mux, cellindexv1.IndexService_ListMultipartUploads_FullMethodName, service.ListMultipartUploads)

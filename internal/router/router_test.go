@@ -32,7 +32,8 @@ import (
 func executeStub(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	switch request.GetGetObject().GetKey() {
 	case "k":
-		return (&cellindexv1.GetObjectResponse{Object: &cellindexv1.Object{Key: "k", Size: 7, Location: []byte("A")}}).Envelope(), nil
+		object := &cellindexv1.Object{Key: "k", Size: 7, Location: []byte("A")}
+		return (&cellindexv1.GetObjectResponse{Object: object}).Envelope(), nil
 	case "slow":
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -42,13 +43,21 @@ func executeStub(ctx context.Context, request *cellindexv1.Request) (*cellindexv
 }
 
 // startRouter returns the address of a router, and a function that stops it.
-func startRouter(t testing.TB, execute indexservice.ExecuteFunc, identity *security.Credentials) (address string, stop func()) {
+func startRouter(
+	t testing.TB,
+	execute indexservice.ExecuteFunc,
+	identity *security.Credentials,
+) (address string, stop func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() {
-		result <- Serve(ctx, listener, Config{Execute: execute, Credentials: identity, Logger: slog.New(slog.DiscardHandler)})
+		result <- Serve(ctx, listener, Config{
+			Execute:     execute,
+			Credentials: identity,
+			Logger:      slog.New(slog.DiscardHandler),
+		})
 	}()
 	stop = sync.OnceFunc(func() {
 		cancel()
@@ -71,7 +80,12 @@ func newCaller(t testing.TB, address string, identity *security.Credentials) *ca
 	t.Cleanup(pool.Close)
 	conn, err := pool.Get(address)
 	require.NoError(t, err)
-	c := &caller{t, conn, &http.Client{Transport: &http.Transport{TLSClientConfig: identity.ClientConfig(), ForceAttemptHTTP2: true}}, "http://" + address}
+	c := &caller{
+		t,
+		conn,
+		&http.Client{Transport: &http.Transport{TLSClientConfig: identity.ClientConfig(), ForceAttemptHTTP2: true}},
+		"http://" + address,
+	}
 	t.Cleanup(c.http.CloseIdleConnections)
 	if identity != nil {
 		c.url = "https://" + address
@@ -80,7 +94,11 @@ func newCaller(t testing.TB, address string, identity *security.Credentials) *ca
 }
 
 func (c *caller) postJSON(method, body string, header http.Header) (status int, response string) {
-	request, err := http.NewRequest(http.MethodPost, c.url+"/cellindex.v1.IndexService/"+method, strings.NewReader(body))
+	request, err := http.NewRequest(
+		http.MethodPost,
+		c.url+"/cellindex.v1.IndexService/"+method,
+		strings.NewReader(body),
+	)
 	require.NoError(c.t, err)
 	request.Header.Set("Content-Type", "application/json")
 	maps.Copy(request.Header, header)
@@ -93,7 +111,10 @@ func (c *caller) postJSON(method, body string, header http.Header) (status int, 
 }
 
 func (c *caller) getObject(account, key string) error {
-	_, err := cellindexv1.NewIndexServiceClient(c.conn).GetObject(c.t.Context(), &cellindexv1.GetObjectRequest{Account: account, Key: key})
+	_, err := cellindexv1.NewIndexServiceClient(c.conn).GetObject(c.t.Context(), &cellindexv1.GetObjectRequest{
+		Account: account,
+		Key:     key,
+	})
 	return err
 }
 
@@ -105,8 +126,16 @@ func newPlaintextCaller(t *testing.T) *caller {
 func TestEveryMethodIsServedByBothProtocols(t *testing.T) {
 	c := newPlaintextCaller(t)
 	for _, method := range cellindexv1.IndexService_ServiceDesc.Methods {
-		err := c.conn.Invoke(t.Context(), "/cellindex.v1.IndexService/"+method.MethodName, &cellindexv1.Request{}, &cellindexv1.Response{})
-		require.True(t, cellindexv1.NewError(cellindexv1.Error_NO_SUCH_KEY, method.MethodName).EqualVT(cellindexv1.AsError(err)), err)
+		err := c.conn.Invoke(
+			t.Context(),
+			"/cellindex.v1.IndexService/"+method.MethodName,
+			&cellindexv1.Request{},
+			&cellindexv1.Response{},
+		)
+		require.True(t,
+			cellindexv1.NewError(cellindexv1.Error_NO_SUCH_KEY, method.MethodName).EqualVT(cellindexv1.AsError(err)),
+			err,
+		)
 
 		status, body := c.postJSON(method.MethodName, "{}", nil)
 		var actual struct{ Code, Message string }
@@ -131,7 +160,11 @@ func TestJSONCalls(t *testing.T) {
 	require.Contains(t, body, "expected application/json")
 
 	for _, contentType := range []string{"application/json", "application/json; charset=UTF-8"} {
-		for request, expected := range map[string]string{`{"ifMach": "e"}`: "ifMach", `{"size": "large"}`: "large", `{"key":`: "invalid_argument"} {
+		for request, expected := range map[string]string{
+			`{"ifMach": "e"}`:   "ifMach",
+			`{"size": "large"}`: "large",
+			`{"key":`:           "invalid_argument",
+		} {
 			status, body = c.postJSON("PutObject", request, http.Header{"Content-Type": {contentType}})
 			require.Equal(t, http.StatusBadRequest, status)
 			require.Contains(t, body, expected)
@@ -142,13 +175,17 @@ func TestJSONCalls(t *testing.T) {
 
 func TestHealthAndReflection(t *testing.T) {
 	c := newPlaintextCaller(t)
-	health, err := healthpb.NewHealthClient(c.conn).Check(t.Context(), &healthpb.HealthCheckRequest{Service: "cellindex.v1.IndexService"})
+	health, err := healthpb.NewHealthClient(c.conn).Check(t.Context(), &healthpb.HealthCheckRequest{
+		Service: "cellindex.v1.IndexService",
+	})
 	require.NoError(t, err)
 	require.Equal(t, healthpb.HealthCheckResponse_SERVING, health.Status)
 
 	stream, err := reflectionpb.NewServerReflectionClient(c.conn).ServerReflectionInfo(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}}))
+	require.NoError(t, stream.Send(&reflectionpb.ServerReflectionRequest{
+		MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{},
+	}))
 	services, err := stream.Recv()
 	require.NoError(t, err)
 	require.Contains(t, services.String(), "cellindex.v1.IndexService")
@@ -160,7 +197,11 @@ func TestCertificateRoleAndAccountsAreEnforced(t *testing.T) {
 	issueCredentials := func(role security.Role, accounts, hosts []string) *security.Credentials {
 		directory := t.TempDir()
 		identity := security.Identity{Name: "test", Role: role, Accounts: accounts}
-		require.NoError(t, security.IssueToDirectory(directory, authority, security.CertificateRequest{Identity: identity, Hosts: hosts, Validity: time.Hour}))
+		require.NoError(t, security.IssueToDirectory(directory, authority, security.CertificateRequest{
+			Identity: identity,
+			Hosts:    hosts,
+			Validity: time.Hour,
+		}))
 		issued, err := security.LoadCredentials(directory)
 		require.NoError(t, err)
 		return issued
@@ -179,17 +220,23 @@ func TestCertificateRoleAndAccountsAreEnforced(t *testing.T) {
 		status, _ := denied.postJSON("GetObject", fmt.Sprintf(`{"account": %q, "key": "k"}`, account), nil)
 		require.Equal(t, http.StatusForbidden, status)
 	}
-	require.ErrorIs(t, cellindexv1.AsError(newCaller(t, address, nil).getObject("acme", "k")), cellindexv1.Error_UNAVAILABLE)
+	require.ErrorIs(t,
+		cellindexv1.AsError(newCaller(t, address, nil).getObject("acme", "k")),
+		cellindexv1.Error_UNAVAILABLE,
+	)
 }
 
 func TestShutdownCompletesCallsInProgress(t *testing.T) {
 	started, release := make(chan struct{}), make(chan struct{})
-	address, stop := startRouter(t, func(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
-		started <- struct{}{}
-		<-release
-		response, err := executeStub(ctx, request)
-		return response, cmp.Or(err, ctx.Err())
-	}, nil)
+	address, stop := startRouter(t,
+		func(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+			started <- struct{}{}
+			<-release
+			response, err := executeStub(ctx, request)
+			return response, cmp.Or(err, ctx.Err())
+		},
+		nil,
+	)
 	c := newCaller(t, address, nil)
 	var group sync.WaitGroup
 	defer group.Wait()

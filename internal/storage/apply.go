@@ -34,7 +34,12 @@ func (p position) encode() []byte {
 
 func decodePosition(encoded []byte) (position, error) {
 	if len(encoded) != positionSize {
-		return position{}, fmt.Errorf("%w: the applied position has %d bytes, expected %d", kv.ErrCorruption, len(encoded), positionSize)
+		return position{}, fmt.Errorf(
+			"%w: the applied position has %d bytes, expected %d",
+			kv.ErrCorruption,
+			len(encoded),
+			positionSize,
+		)
 	}
 	return position{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])}, nil
 }
@@ -119,7 +124,8 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 			}
 		}
 	}
-	if err := s.stageOperation(batch, after, kv.Operation{Kind: kv.OperationSet, Key: appliedKey, Value: applied.encode()}); err != nil {
+	err := s.stageOperation(batch, after, kv.Operation{Kind: kv.OperationSet, Key: appliedKey, Value: applied.encode()})
+	if err != nil {
 		return err
 	}
 	s.state.Store(&during)

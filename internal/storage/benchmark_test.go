@@ -109,7 +109,10 @@ func newLeader(b *testing.B) *leader {
 // preloadDataset returns once compactions have stopped changing the store.
 func (l *leader) preloadDataset(b *testing.B, dataset *workload.Dataset) {
 	submit := func(request *cellindexv1.Request) {
-		l.submitCall(b, workload.Call{Request: request, Check: func(_ *cellindexv1.Response, err error) error { return err }})
+		l.submitCall(b, workload.Call{
+			Request: request,
+			Check:   func(_ *cellindexv1.Response, err error) error { return err },
+		})
 	}
 	type chunk struct {
 		bucketIndex int
@@ -119,7 +122,13 @@ func (l *leader) preloadDataset(b *testing.B, dataset *workload.Dataset) {
 	for bucketIndex, bucket := range dataset.Buckets {
 		submit((&cellindexv1.CreateBucketRequest{Account: bucket.Account, Bucket: bucket.Name}).Envelope())
 		if bucket.IsVersioned {
-			submit((&cellindexv1.PutBucketVersioningRequest{Account: bucket.Account, Bucket: bucket.Name, Enabled: true}).Envelope())
+			submit(
+				(&cellindexv1.PutBucketVersioningRequest{
+					Account: bucket.Account,
+					Bucket:  bucket.Name,
+					Enabled: true,
+				}).Envelope(),
+			)
 		}
 		for first := uint64(0); first < bucket.ObjectCount; first += callsPerBatch {
 			chunks = append(chunks, chunk{bucketIndex, first, min(first+callsPerBatch, bucket.ObjectCount)})
@@ -170,7 +179,11 @@ func (l *leader) executeBatch(b *testing.B) {
 	}
 }
 
-func (l *leader) timeRead(view *storage.View, scope index.Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+func (l *leader) timeRead(
+	view *storage.View,
+	scope index.Scope,
+	request *cellindexv1.Request,
+) (*cellindexv1.Response, error) {
 	startTime := time.Now()
 	response, err := l.reader.Read(view, scope, request)
 	if err == nil {

@@ -41,7 +41,9 @@ func (p *compactionPool) update(change func()) {
 	change()
 	slices.SortStableFunc(p.requests, compareUrgency)
 	for ; p.freeSlotCount > 0; p.freeSlotCount-- {
-		index := slices.IndexFunc(p.requests, func(r compactionRequest) bool { return p.withholdCount == 0 || r.scheduler.hasBacklog() })
+		index := slices.IndexFunc(p.requests, func(r compactionRequest) bool {
+			return p.withholdCount == 0 || r.scheduler.hasBacklog()
+		})
 		if index < 0 {
 			break
 		}
@@ -113,7 +115,12 @@ type storeScheduler struct {
 }
 
 func newStoreScheduler(pool *compactionPool) *storeScheduler {
-	return &storeScheduler{pool: pool, grants: make(chan *compactionGrant, 1), wake: make(chan struct{}, 1), closing: make(chan struct{})}
+	return &storeScheduler{
+		pool:    pool,
+		grants:  make(chan *compactionGrant, 1),
+		wake:    make(chan struct{}, 1),
+		closing: make(chan struct{}),
+	}
 }
 
 func (*storeScheduler) Register(int, pebble.DBForCompaction) {}
@@ -153,7 +160,8 @@ func (s *storeScheduler) Unregister() {
 // computeBacklogPercent does not use the concurrency that Pebble asks for, because
 // a waiting manual compaction raises that too.
 func computeBacklogPercent(metrics *pebble.Metrics) int64 {
-	depthPercent := 100 * (metrics.Levels[0].Sublevels - compactedSublevelCount) / (backlogSublevelCount - compactedSublevelCount)
+	excessSublevelCount := metrics.Levels[0].Sublevels - compactedSublevelCount
+	depthPercent := 100 * excessSublevelCount / (backlogSublevelCount - compactedSublevelCount)
 	debtPercent := 100 * (int64(metrics.Compact.EstimatedDebt) - normalDebtSize) / (backlogDebtSize - normalDebtSize)
 	return max(int64(depthPercent), debtPercent, 0)
 }

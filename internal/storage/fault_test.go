@@ -113,7 +113,9 @@ func TestPowerLossBetweenEveryTwoOperations(t *testing.T) {
 	require.NoError(t, steps.run(engine))
 	require.Greater(t, len(crashes), 50)
 	for _, crashed := range crashes {
-		t.Run("", func(t *testing.T) { requireStateAtAppliedIndex(t, openStore(t, crashed.disk), crashed.durableIndex) })
+		t.Run("", func(t *testing.T) {
+			requireStateAtAppliedIndex(t, openStore(t, crashed.disk), crashed.durableIndex)
+		})
 	}
 }
 
@@ -249,13 +251,22 @@ func TestFaultOnPebbleGoroutineFailsOnlyItsStore(t *testing.T) {
 		kinds := []errorfs.OpKind{errorfs.OpFileReadAt, errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData}
 		for _, kind := range kinds {
 			synctest.Test(t, func(t *testing.T) {
-				engine := newEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-					if operation.Kind == kind && isTablePath(operation.Path) && strings.HasPrefix(operation.Path, "/bad") {
-						return inject()
-					}
-					return nil
-				})))
-				require.ErrorContains(t, applyUntilError(openStoreIn(t, engine, "/bad")), expected, "operation %v", kind)
+				engine := newEngine(t, errorfs.Wrap(
+					vfs.NewMem(),
+					errorfs.InjectorFunc(func(operation errorfs.Op) error {
+						if operation.Kind == kind && isTablePath(operation.Path) &&
+							strings.HasPrefix(operation.Path, "/bad") {
+							return inject()
+						}
+						return nil
+					}),
+				))
+				require.ErrorContains(t,
+					applyUntilError(openStoreIn(t, engine, "/bad")),
+					expected,
+					"operation %v",
+					kind,
+				)
 				require.NoError(t, applyUntilError(openStoreIn(t, engine, storeDirectory)))
 			})
 		}

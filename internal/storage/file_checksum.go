@@ -24,7 +24,14 @@ func (c fileChecksum) verifyContent(file io.ReaderAt) error {
 	hash := crc32.NewIEEE()
 	size, err := io.Copy(hash, io.NewSectionReader(file, 0, c.Size))
 	if err == nil && (fileChecksum{size, hash.Sum32()}) != c {
-		return fmt.Errorf("%w: %d bytes have checksum %#x, expected %d with %#x", kv.ErrCorruption, size, hash.Sum32(), c.Size, c.Checksum)
+		return fmt.Errorf(
+			"%w: %d bytes have checksum %#x, expected %d with %#x",
+			kv.ErrCorruption,
+			size,
+			hash.Sum32(),
+			c.Size,
+			c.Checksum,
+		)
 	}
 	return err
 }

@@ -17,7 +17,11 @@ var (
 		return kv.Range{Start: keyGenerator.Draw(t, "start"), End: keyGenerator.Draw(t, "end")}
 	})
 	writeGenerator = rapid.Custom(func(t *rapid.T) kv.Operation {
-		kind := rapid.SampledFrom([]kv.OperationKind{kv.OperationSet, kv.OperationDelete, kv.OperationDeleteRange}).Draw(t, "kind")
+		kind := rapid.SampledFrom([]kv.OperationKind{
+			kv.OperationSet,
+			kv.OperationDelete,
+			kv.OperationDeleteRange,
+		}).Draw(t, "kind")
 		bounds, value := rangeGenerator.Draw(t, "bounds"), rapid.SliceOfN(rapid.Byte(), 0, 3).Draw(t, "value")
 		return kv.Operation{Kind: kind, Key: bounds.Start, Value: value, End: bounds.End}
 	})
@@ -46,7 +50,11 @@ func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
 					write.ApplyTo(&effects)
 				}
 				index, _ := store.Applied()
-				require.NoError(t, store.Apply(index+rapid.SampledFrom([]uint64{1, 2, 3, 0}).Draw(t, "entry count"), 1, effects))
+				require.NoError(t, store.Apply(
+					index+rapid.SampledFrom([]uint64{1, 2, 3, 0}).Draw(t, "entry count"),
+					1,
+					effects,
+				))
 			},
 			"flush":  func(t *rapid.T) { require.NoError(t, store.Flush()) },
 			"export": func(t *rapid.T) { exported, exportedModel = exportSnapshot(t, store), model.Clone() },

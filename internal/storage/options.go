@@ -71,7 +71,11 @@ func (s *Store) newOptions() *pebble.Options {
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	// Each level inherits the options of the one above.
-	options.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 32 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 32 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+	}
 	options.Experimental.SpanPolicyFunc = splitTablesAtBulkData
 	// Without a write-ahead log, a crash would undo an ingestion that waits among the memtables.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }

@@ -44,7 +44,10 @@ func (r *reclaimer) recordRangeDeletion(bounds kv.Range) {
 	if last := len(r.deletedRanges) - 1; last >= 0 && bytes.Equal(r.deletedRanges[last].End, bounds.Start) {
 		r.deletedRanges[last].End = bytes.Clone(bounds.End)
 	} else {
-		r.deletedRanges = append(r.deletedRanges, kv.Range{Start: bytes.Clone(bounds.Start), End: bytes.Clone(bounds.End)})
+		r.deletedRanges = append(r.deletedRanges, kv.Range{
+			Start: bytes.Clone(bounds.Start),
+			End:   bytes.Clone(bounds.End),
+		})
 	}
 	r.scheduleLocked()
 }
@@ -78,7 +81,8 @@ func (r *reclaimer) reclaimAfterDelay() {
 
 func (r *reclaimer) reclaimRanges(ranges []kv.Range) {
 	flushed, err := r.store.db.AsyncFlush()
-	if err != nil || concurrent.WaitForClose(r.store.health.closing, flushed) != nil || !concurrent.Sleep(r.store.health.closing, tableDeletionDelay) {
+	if err != nil || concurrent.WaitForClose(r.store.health.closing, flushed) != nil ||
+		!concurrent.Sleep(r.store.health.closing, tableDeletionDelay) {
 		return
 	}
 	if remaining, size := r.selectOccupied(ranges); r.shouldReclaim(size) {

@@ -29,7 +29,11 @@ func (v fileVerifiers) addChecksum(path string, expected fileChecksum) {
 // It uses no cache and pins no file. It must not overlap Close.
 func (s *Store) VerifyFiles(ctx context.Context, limiter *rate.Limiter) error {
 	// Staged files come first, because they become tables.
-	for _, listFiles := range []func() (fileVerifiers, error){s.listIncompleteTables, s.listTables, s.listMetadataFiles} {
+	for _, listFiles := range []func() (fileVerifiers, error){
+		s.listIncompleteTables,
+		s.listTables,
+		s.listMetadataFiles,
+	} {
 		if err := s.verifyListedFiles(ctx, listFiles, limiter); err != nil {
 			return err
 		}
@@ -37,7 +41,11 @@ func (s *Store) VerifyFiles(ctx context.Context, limiter *rate.Limiter) error {
 	return s.health.getFailure()
 }
 
-func (s *Store) verifyListedFiles(ctx context.Context, listFiles func() (fileVerifiers, error), limiter *rate.Limiter) error {
+func (s *Store) verifyListedFiles(
+	ctx context.Context,
+	listFiles func() (fileVerifiers, error),
+	limiter *rate.Limiter,
+) error {
 	verifiers, err := listFiles()
 	if err != nil {
 		return err

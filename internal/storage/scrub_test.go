@@ -46,7 +46,8 @@ func findLargestFile(t *testing.T, store *Store, namePart string) (path string, 
 	names, err := disk.List(store.directory)
 	require.NoError(t, err)
 	for _, name := range names {
-		if info, err := disk.Stat(disk.PathJoin(store.directory, name)); err == nil && strings.Contains(name, namePart) && info.Size() > size {
+		info, err := disk.Stat(disk.PathJoin(store.directory, name))
+		if err == nil && strings.Contains(name, namePart) && info.Size() > size {
 			path, size = disk.PathJoin(store.directory, name), info.Size()
 		}
 	}
@@ -90,7 +91,13 @@ func TestVerifyFilesCoversEveryPartOfEveryFile(t *testing.T) {
 			// No block with its trailer is shorter than the step.
 			for offset := size - 1; offset >= 0; offset -= 16 {
 				flipByte(t, store, path, offset)
-				require.ErrorIs(t, store.VerifyFiles(t.Context(), nil), kv.ErrCorruption, "offset %d of %s", offset, path)
+				require.ErrorIs(t,
+					store.VerifyFiles(t.Context(), nil),
+					kv.ErrCorruption,
+					"offset %d of %s",
+					offset,
+					path,
+				)
 				flipByte(t, store, path, offset)
 			}
 			require.NoError(t, disk.Rename(path, "/missing"))
@@ -107,7 +114,9 @@ func TestVerifyFilesReadsTheFileOfVirtualTables(t *testing.T) {
 	require.NoError(t, store.db.Excise(t.Context(), pebble.KeyRange{Start: makeKey(100), End: makeKey(200)}))
 	levels, err := store.db.SSTables()
 	require.NoError(t, err)
-	require.True(t, slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return table.Virtual }))
+	require.True(t, slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool {
+		return table.Virtual
+	}))
 	require.NoError(t, store.VerifyFiles(t.Context(), nil))
 
 	path, size := findLargestFile(t, store, ".sst")

@@ -178,7 +178,11 @@ func (r *ReceivedSnapshot) Ingest() error {
 	}
 	r.store.state.Store(&storeState{applied: r.store.state.Load().applied})
 	all := kv.AllKeys()
-	if _, err := r.store.db.IngestAndExcise(context.Background(), r.paths, nil, nil, pebble.KeyRange{Start: all.Start, End: all.End}); err != nil {
+	_, err := r.store.db.IngestAndExcise(context.Background(), r.paths, nil, nil, pebble.KeyRange{
+		Start: all.Start,
+		End:   all.End,
+	})
+	if err != nil {
 		r.store.health.fail(err)
 		return err
 	}

@@ -36,7 +36,12 @@ func encodeTable(t *testing.T, store *Store, first, end int, value string) []byt
 func splitTable(id byte, table []byte) (chunks []kv.TableChunk) {
 	offset := 0
 	for data := range slices.Chunk(table, len(table)/3+1) {
-		chunks = append(chunks, kv.TableChunk{Key: []byte{PartialTableKeyspace, id}, Offset: int64(offset), Data: data, IsLast: offset+len(data) == len(table)})
+		chunks = append(chunks, kv.TableChunk{
+			Key:    []byte{PartialTableKeyspace, id},
+			Offset: int64(offset),
+			Data:   data,
+			IsLast: offset+len(data) == len(table),
+		})
 		offset += len(data)
 	}
 	return chunks

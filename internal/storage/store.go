@@ -148,7 +148,8 @@ func (s *Store) Flush() error {
 // compactRange returns early if the store closes. It logs an error, which costs only speed or space.
 func (s *Store) compactRange(bounds kv.Range) {
 	const parallelize = false
-	if err := s.db.Compact(s.health.closing, bounds.Start, bounds.End, parallelize); err != nil && s.health.closing.Err() == nil {
+	err := s.db.Compact(s.health.closing, bounds.Start, bounds.End, parallelize)
+	if err != nil && s.health.closing.Err() == nil {
 		s.logger.Warn("compaction of deleted keys failed", "error", err)
 	}
 }

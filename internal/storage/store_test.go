@@ -144,7 +144,11 @@ func TestIdleStoreReclaimsDeletedRangesOnceTheyAreLarge(t *testing.T) {
 		require.Equal(t, 2*valueCount, deleteState(0, 2))
 		require.EqualValues(t, 1, store.FlushedIndex())
 		require.Equal(t, 2*valueCount-4, deleteState(2, 4))
-		require.Less(t, store.db.Metrics().Total().TableBytesCompacted, uint64(valueCount*valueSize), "the bulk data was rewritten")
+		require.Less(t,
+			store.db.Metrics().Total().TableBytesCompacted,
+			uint64(valueCount*valueSize),
+			"the bulk data was rewritten",
+		)
 	})
 }
 

@@ -29,7 +29,12 @@ type pageID struct {
 }
 
 func newThrottledFS(fs vfs.FS, bytesPerSecond, operationsPerSecond int64) *throttledFS {
-	return &throttledFS{FS: fs, bytesPerSecond: bytesPerSecond, operationsPerSecond: operationsPerSecond, arrivalTimes: map[pageID]time.Time{}}
+	return &throttledFS{
+		FS:                  fs,
+		bytesPerSecond:      bytesPerSecond,
+		operationsPerSecond: operationsPerSecond,
+		arrivalTimes:        map[pageID]time.Time{},
+	}
 }
 
 func (fs *throttledFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {

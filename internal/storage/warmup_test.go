@@ -90,20 +90,33 @@ func TestColdNodeReadsEachTableOnceInChunksAndLeadersFirst(t *testing.T) {
 	const storeCount, leaderCount = 8, 3
 	written, directories := writeColdStores(t, storeCount)
 	dataSize := int64(storeCount * *coldStoreMiB << 20)
-	for _, disk := range []*throttledFS{newThrottledFS(written, 50<<20, 500), newThrottledFS(written, 200<<20, 10_000)} {
+	for _, disk := range []*throttledFS{
+		newThrottledFS(written, 50<<20, 500),
+		newThrottledFS(written, 200<<20, 10_000),
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
 			stores := openColdStores(t, disk, directories, 2*dataSize)
 			var warming sync.WaitGroup
 			warming.Go(func() { stores[0].engine.WarmPageCache(t.Context()) })
 			readUntilWarm(t, stores[:leaderCount])
-			t.Logf("%d MiB/s: leaders are warm after %v and %+v", disk.bytesPerSecond>>20, time.Since(startTime), disk.getUsage())
+			t.Logf(
+				"%d MiB/s: leaders are warm after %v and %+v",
+				disk.bytesPerSecond>>20,
+				time.Since(startTime),
+				disk.getUsage(),
+			)
 			require.Less(t, disk.getUsage().byteCount, dataSize*(storeCount-1)/storeCount)
 
 			warming.Wait()
 			warmedUsage := disk.getUsage()
 			readUntilWarm(t, stores)
-			t.Logf("%d MiB/s: followers are warm after %v and %+v", disk.bytesPerSecond>>20, time.Since(startTime), disk.getUsage())
+			t.Logf(
+				"%d MiB/s: followers are warm after %v and %+v",
+				disk.bytesPerSecond>>20,
+				time.Since(startTime),
+				disk.getUsage(),
+			)
 			require.Equal(t, warmedUsage, disk.getUsage())
 			const operationsPerOpen = 20
 			require.Less(t, warmedUsage.operationCount, dataSize/warmupChunkSize*5/4+storeCount*operationsPerOpen)

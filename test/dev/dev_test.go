@@ -56,7 +56,10 @@ func TestDevRegion(t *testing.T) {
 	directory := t.TempDir()
 	region, stop := startDev(t, directory, "--nodes", "3", "--racks", "3", "--cells", "1", "--base-port", "0")
 	region.runCLI(t, "bucket", "create", "acme/photos")
-	code, body := region.postJSON(t, "PutObject", `{"account": "acme", "bucket": "photos", "key": "a.jpg", "size": 3, "etag": "e1", "location": "AQID"}`)
+	code, body := region.postJSON(t,
+		"PutObject",
+		`{"account": "acme", "bucket": "photos", "key": "a.jpg", "size": 3, "etag": "e1", "location": "AQID"}`,
+	)
 	require.Equal(t, http.StatusOK, code, body)
 
 	t.Run("every process serves gRPC with reflection and health checks", func(t *testing.T) {
@@ -79,7 +82,11 @@ func TestDevRegion(t *testing.T) {
 		for _, process := range append(region.Nodes, region.Router) {
 			if process.URL != "" || slices.Contains(cell.Voters, process.Name) {
 				require.NoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
-				require.Eventually(t, func() bool { return syscall.Kill(process.PID, 0) != nil }, devtest.Timeout, pollInterval)
+				require.Eventually(t,
+					func() bool { return syscall.Kill(process.PID, 0) != nil },
+					devtest.Timeout,
+					pollInterval,
+				)
 				startProcess(t, process.Command...)
 			}
 		}
@@ -122,7 +129,10 @@ func startDev(t *testing.T, directory string, flags ...string) (region regionDes
 }
 
 func (r regionDescription) runCLI(t *testing.T, arguments ...string) []byte {
-	command := exec.Command(devtest.GetBinary(t), append(arguments, "--endpoints", strings.Join(r.Endpoints, ","), "--output", "json")...)
+	command := exec.Command(
+		devtest.GetBinary(t),
+		append(arguments, "--endpoints", strings.Join(r.Endpoints, ","), "--output", "json")...,
+	)
 	command.Stderr = t.Output()
 	output, err := command.Output()
 	require.NoError(t, err, arguments)
@@ -142,7 +152,11 @@ func (r regionDescription) fetchCellStatus(t *testing.T) cellStatus {
 }
 
 func (r regionDescription) postJSON(t *testing.T, method, request string) (code int, body string) {
-	response, err := http.Post(r.Router.URL+"/cellindex.v1.IndexService/"+method, "application/json", strings.NewReader(request))
+	response, err := http.Post(
+		r.Router.URL+"/cellindex.v1.IndexService/"+method,
+		"application/json",
+		strings.NewReader(request),
+	)
 	return readResponse(t, response, err)
 }
 
@@ -156,7 +170,11 @@ func readResponse(t *testing.T, response *http.Response, err error) (code int, b
 
 func (r regionDescription) requireObject(t *testing.T) {
 	index := cellindexv1.NewIndexServiceClient(dialAddress(t, strings.TrimPrefix(r.Router.URL, "http://")))
-	response, err := index.GetObject(t.Context(), &cellindexv1.GetObjectRequest{Account: "acme", Bucket: "photos", Key: "a.jpg"}, grpc.WaitForReady(true))
+	response, err := index.GetObject(
+		t.Context(),
+		&cellindexv1.GetObjectRequest{Account: "acme", Bucket: "photos", Key: "a.jpg"},
+		grpc.WaitForReady(true),
+	)
 	require.NoError(t, err)
 	require.Equal(t, []byte{1, 2, 3}, response.Object.Location)
 }
@@ -171,7 +189,10 @@ func dialAddress(t *testing.T, address string) *grpc.ClientConn {
 func requireReflectionAndHealth(t *testing.T, address string) {
 	connection := dialAddress(t, address)
 	for _, service := range []string{"", "cellindex.v1.IndexService"} {
-		health, err := healthpb.NewHealthClient(connection).Check(t.Context(), &healthpb.HealthCheckRequest{Service: service})
+		health, err := healthpb.NewHealthClient(connection).Check(
+			t.Context(),
+			&healthpb.HealthCheckRequest{Service: service},
+		)
 		require.NoError(t, err, address)
 		require.Equal(t, healthpb.HealthCheckResponse_SERVING, health.Status, address)
 	}
@@ -179,9 +200,16 @@ func requireReflectionAndHealth(t *testing.T, address string) {
 	stream, err := reflectionpb.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&reflectionpb.ServerReflectionRequest{
-		MessageRequest: &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "cellindex.v1.IndexService"},
+		MessageRequest: &reflectionpb.ServerReflectionRequest_FileContainingSymbol{
+			FileContainingSymbol: "cellindex.v1.IndexService",
+		},
 	}))
 	reflected, err := stream.Recv()
 	require.NoError(t, err, address)
-	require.NotEmpty(t, reflected.GetFileDescriptorResponse().GetFileDescriptorProto(), "%s: %v", address, reflected.GetErrorResponse())
+	require.NotEmpty(t,
+		reflected.GetFileDescriptorResponse().GetFileDescriptorProto(),
+		"%s: %v",
+		address,
+		reflected.GetErrorResponse(),
+	)
 }

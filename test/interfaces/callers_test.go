@@ -36,7 +36,8 @@ func returnResult(response *cellindexv1.Response, err error) decoder {
 func newResponse(request cellindexv1.RequestBody) (*cellindexv1.Response, proto.Message) {
 	wrapped, envelope := request.Envelope().ProtoReflect(), &cellindexv1.Response{}
 	number := wrapped.WhichOneof(wrapped.Descriptor().Oneofs().Get(0)).Number()
-	return envelope, envelope.ProtoReflect().Mutable(envelope.ProtoReflect().Descriptor().Fields().ByNumber(number)).Message().Interface()
+	field := envelope.ProtoReflect().Descriptor().Fields().ByNumber(number)
+	return envelope, envelope.ProtoReflect().Mutable(field).Message().Interface()
 }
 
 func getMethodPath(request cellindexv1.RequestBody) string {
@@ -88,7 +89,8 @@ func decodeConnectError(body []byte) error {
 		Details []struct{ Debug json.RawMessage }
 	}
 	detail := &cellindexv1.Error{}
-	if json.Unmarshal(body, &failure) != nil || len(failure.Details) != 1 || protojson.Unmarshal(failure.Details[0].Debug, detail) != nil {
+	if json.Unmarshal(body, &failure) != nil || len(failure.Details) != 1 ||
+		protojson.Unmarshal(failure.Details[0].Debug, detail) != nil {
 		return fmt.Errorf("unexpected error body %q", body)
 	}
 	return detail
@@ -117,12 +119,24 @@ func buildArguments(request cellindexv1.RequestBody) []string {
 		}
 	case *cellindexv1.PutObjectRequest:
 		if request.SystemMetadata == nil {
-			return []string{"object", "put", bucket + "/" + request.Key, "--etag", request.Etag, "--location", string(request.Location)}
+			return []string{
+				"object",
+				"put",
+				bucket + "/" + request.Key,
+				"--etag", request.Etag,
+				"--location", string(request.Location),
+			}
 		}
 	case *cellindexv1.DeleteObjectRequest:
 		return []string{"object", "delete", bucket + "/" + request.Key, "--version-id", request.VersionId}
 	case *cellindexv1.ListObjectsRequest:
-		return []string{"object", "list", bucket + "/" + request.Prefix, "--delimiter", request.Delimiter, "--max-keys", fmt.Sprint(*request.MaxKeys)}
+		return []string{
+			"object",
+			"list",
+			bucket + "/" + request.Prefix,
+			"--delimiter", request.Delimiter,
+			"--max-keys", fmt.Sprint(*request.MaxKeys),
+		}
 	case *cellindexv1.ListObjectVersionsRequest:
 		return []string{"object", "list", bucket, "--versions", "--max-keys", fmt.Sprint(*request.MaxKeys)}
 	case *cellindexv1.CreateBucketRequest:

@@ -12,7 +12,11 @@ import (
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
-func (r *region) listAllBuckets(t *testing.T, timeout time.Duration, request *cellindexv1.ListBucketsRequest) (names []string, isPartial bool, err error) {
+func (r *region) listAllBuckets(
+	t *testing.T,
+	timeout time.Duration,
+	request *cellindexv1.ListBucketsRequest,
+) (names []string, isPartial bool, err error) {
 	for {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		page, err := r.client.ListBuckets(ctx, request)
@@ -46,14 +50,19 @@ func TestListBucketsMergesCellsAndNeverOmitsSilently(t *testing.T) {
 	// These changes fall into several of the runs that the listing has cached.
 	deleted, expected := created[:200], append(created[200:], "new")
 	r.executeRequest(&cellindexv1.CreateBucketRequest{Account: "large", Bucket: "new"})
-	r.load(len(deleted), func(i int) request { return &cellindexv1.DeleteBucketRequest{Account: "large", Bucket: deleted[i]} })
+	r.load(len(deleted), func(i int) request {
+		return &cellindexv1.DeleteBucketRequest{Account: "large", Bucket: deleted[i]}
+	})
 	actual, _, err = r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{Account: "large"})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 
 	expected = r.createBuckets("small", 9)
 	r.RequireCLI("bucket", "move", "small/"+expected[4])
-	actual, _, err = r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{Account: "small", MaxBuckets: 3})
+	actual, _, err = r.listAllBuckets(t, devtest.Timeout, &cellindexv1.ListBucketsRequest{
+		Account:    "small",
+		MaxBuckets: 3,
+	})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 
@@ -62,7 +71,10 @@ func TestListBucketsMergesCellsAndNeverOmitsSilently(t *testing.T) {
 	}
 	_, _, err = r.listAllBuckets(t, time.Second, &cellindexv1.ListBucketsRequest{Account: "small"})
 	require.ErrorIs(t, err, cellindexv1.Error_UNAVAILABLE)
-	_, isPartial, err := r.listAllBuckets(t, time.Second, &cellindexv1.ListBucketsRequest{Account: "small", AllowPartial: true})
+	_, isPartial, err := r.listAllBuckets(t, time.Second, &cellindexv1.ListBucketsRequest{
+		Account:      "small",
+		AllowPartial: true,
+	})
 	require.NoError(t, err)
 	require.True(t, isPartial)
 }

@@ -30,7 +30,14 @@ type (
 func formatKey(i int) string { return fmt.Sprintf("%06d/objects/2026/%09d.jpg", i/1000, i) }
 
 func newPut(bucket, key string) *cellindexv1.PutObjectRequest {
-	return &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Size: 52_311, Etag: etag, Location: []byte(rand.Text())}
+	return &cellindexv1.PutObjectRequest{
+		Account:  account,
+		Bucket:   bucket,
+		Key:      key,
+		Size:     52_311,
+		Etag:     etag,
+		Location: []byte(rand.Text()),
+	}
 }
 
 // newMaximalPut fills the key, location, metadata and tags to their limits.
@@ -59,9 +66,15 @@ func expectReason(expected cellindexv1.Error_Reason) func(response, error) bool 
 
 func newListShape(name string, bucket func() string, delimiter string, maxKeys int32, expectedCount int) callScenario {
 	return callScenario{name, func(int) request {
-		return &cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket(), Delimiter: delimiter, MaxKeys: &maxKeys}
+		return &cellindexv1.ListObjectsRequest{
+			Account:   account,
+			Bucket:    bucket(),
+			Delimiter: delimiter,
+			MaxKeys:   &maxKeys,
+		}
 	}, func(actual response, _ error) bool {
-		return len(actual.GetListObjects().GetObjects())+len(actual.GetListObjects().GetCommonPrefixes()) == expectedCount
+		page := actual.GetListObjects()
+		return len(page.GetObjects())+len(page.GetCommonPrefixes()) == expectedCount
 	}}
 }
 
@@ -74,7 +87,14 @@ func newBatchDeletion(bucket string, batchNumber int) request {
 }
 
 func (r *region) listShapes() []callScenario {
-	return slices.Concat(r.listObjectShapes(), r.listLargeShapes(), r.listPurgeShapes(), r.listBucketShapes(), r.listMultipartShapes(), r.listGarbageShapes())
+	return slices.Concat(
+		r.listObjectShapes(),
+		r.listLargeShapes(),
+		r.listPurgeShapes(),
+		r.listBucketShapes(),
+		r.listMultipartShapes(),
+		r.listGarbageShapes(),
+	)
 }
 
 func newSequentialPut(bucket string, i int) request { return newPut(bucket, formatKey(i)) }
@@ -84,7 +104,11 @@ func (r *region) declareSmallBucket() func() string {
 }
 
 func newSmallGetShape(bucket func() string) callScenario {
-	return callScenario{"GetObject/small", func(i int) request { return newGet(bucket(), formatKey(i%listedKeyCount)) }, hasObject}
+	return callScenario{
+		"GetObject/small",
+		func(i int) request { return newGet(bucket(), formatKey(i%listedKeyCount)) },
+		hasObject,
+	}
 }
 
 func newVersionListShape(name string, bucket func() string) callScenario {
@@ -96,11 +120,21 @@ func newVersionListShape(name string, bucket func() string) callScenario {
 func (r *region) listObjectShapes() []callScenario {
 	written := r.declareBucket("written", 0, nil)
 	small := r.declareSmallBucket()
-	maximal := r.declareBucket("maximal", listedKeyCount, func(bucket string, i int) request { return newMaximalPut(bucket, i) })
+	maximal := r.declareBucket("maximal", listedKeyCount, func(bucket string, i int) request {
+		return newMaximalPut(bucket, i)
+	})
 	return []callScenario{
 		newSmallGetShape(small),
-		{"GetObject/maximal", func(i int) request { return newGet(maximal(), newMaximalPut("", i%listedKeyCount).Key) }, hasObject},
-		{"GetObject/absent", func(int) request { return newGet(small(), absentKey) }, expectReason(cellindexv1.Error_NO_SUCH_KEY)},
+		{
+			"GetObject/maximal",
+			func(i int) request { return newGet(maximal(), newMaximalPut("", i%listedKeyCount).Key) },
+			hasObject,
+		},
+		{
+			"GetObject/absent",
+			func(int) request { return newGet(small(), absentKey) },
+			expectReason(cellindexv1.Error_NO_SUCH_KEY),
+		},
 		{"PutObject/sequential", func(i int) request { return newPut(written(), formatKey(i)) }, nil},
 		{"PutObject/random", func(int) request { return newPut(written(), rand.Text()) }, nil},
 		{"PutObject/maximal", func(i int) request { return newMaximalPut(written(), i) }, nil},
@@ -124,10 +158,19 @@ func (r *region) listObjectShapes() []callScenario {
 		newListShape("ListObjects/1000-maximal", maximal, "", 1000, 1000),
 		{"PutObjectTagging/maximal", func(i int) request {
 			put := newMaximalPut(maximal(), i%listedKeyCount)
-			return &cellindexv1.PutObjectTaggingRequest{Account: account, Bucket: put.Bucket, Key: put.Key, Tags: put.Tags}
+			return &cellindexv1.PutObjectTaggingRequest{
+				Account: account,
+				Bucket:  put.Bucket,
+				Key:     put.Key,
+				Tags:    put.Tags,
+			}
 		}, nil},
 		{"GetObjectTagging/maximal", func(i int) request {
-			return &cellindexv1.GetObjectTaggingRequest{Account: account, Bucket: maximal(), Key: newMaximalPut("", i%listedKeyCount).Key}
+			return &cellindexv1.GetObjectTaggingRequest{
+				Account: account,
+				Bucket:  maximal(),
+				Key:     newMaximalPut("", i%listedKeyCount).Key,
+			}
 		}, func(actual response, _ error) bool { return len(actual.GetGetObjectTagging().GetTags()) == 10 }},
 	}
 }
@@ -150,10 +193,13 @@ func (r *region) listLargeShapes() []callScenario {
 	})
 	return []callScenario{
 		newListShape("ListObjects/large-delimited", large, "/", 1000, min(*largeCount/1000, 1000)),
-		{"GetBucketUsage/large", func(int) request { return &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: large()} },
+		{
+			"GetBucketUsage/large",
+			func(int) request { return &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: large()} },
 			func(actual response, _ error) bool {
 				return actual.GetGetBucketUsage().GetObjectCount() == int64(*largeCount)
-			}},
+			},
+		},
 		newListShape("ListObjects/after-mass-deletion", emptied, "", 1000, *largeCount%1000+1),
 		{"GetObject/many-versions-current", func(int) request { return newGet(versioned(), "k") }, hasObject},
 		{"GetObject/many-versions-oldest", func(int) request {
@@ -162,7 +208,11 @@ func (r *region) listLargeShapes() []callScenario {
 			return get
 		}, hasObject},
 		{"PutObject/many-versions", func(int) request { return newPut(versioned(), "k") }, nil},
-		{"DeleteObject/many-versions-newest", func(int) request { return r.putAndBuildDeletion(versioned(), "k") }, nil},
+		{
+			"DeleteObject/many-versions-newest",
+			func(int) request { return r.putAndBuildDeletion(versioned(), "k") },
+			nil,
+		},
 		newListShape("ListObjects/many-versions", versioned, "", 1000, 1),
 		newVersionListShape("ListObjectVersions/many-versions", versioned),
 		newVersionListShape("ListObjectVersions/large", large),
@@ -171,7 +221,11 @@ func (r *region) listLargeShapes() []callScenario {
 
 func (r *region) declareVersionedBucket(name string) func() string {
 	return sync.OnceValue(func() string {
-		r.executeRequest(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: r.declareBucket(name, 0, nil)(), Enabled: true})
+		r.executeRequest(&cellindexv1.PutBucketVersioningRequest{
+			Account: account,
+			Bucket:  r.declareBucket(name, 0, nil)(),
+			Enabled: true,
+		})
 		return name
 	})
 }
@@ -182,7 +236,10 @@ func (r *region) newPurge(listing *cellindexv1.ListObjectVersionsRequest) *celli
 	listing.KeyMarker, listing.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
 	deletion := &cellindexv1.DeleteObjectsRequest{Account: account, Bucket: listing.Bucket}
 	for _, listed := range page.Versions {
-		deletion.Objects = append(deletion.Objects, &cellindexv1.ObjectIdentifier{Key: listed.Key, VersionId: listed.VersionId})
+		deletion.Objects = append(deletion.Objects, &cellindexv1.ObjectIdentifier{
+			Key:       listed.Key,
+			VersionId: listed.VersionId,
+		})
 	}
 	return deletion
 }
@@ -193,7 +250,11 @@ func (r *region) listPurgeShapes() []callScenario {
 	newPurgeShape := func(name string, keyCount int) callScenario {
 		return callScenario{name, func(batch int) request {
 			r.load(1000, func(i int) request { return newPut(bucket(), fmt.Sprint(batch, "/", i%keyCount)) })
-			return r.newPurge(&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket(), Prefix: fmt.Sprint(batch, "/")})
+			return r.newPurge(&cellindexv1.ListObjectVersionsRequest{
+				Account: account,
+				Bucket:  bucket(),
+				Prefix:  fmt.Sprint(batch, "/"),
+			})
 		}, func(actual response, _ error) bool { return len(actual.GetDeleteObjects().GetResults()) == 1000 }}
 	}
 	purgedKey := sync.OnceValue(func() string {
@@ -207,7 +268,11 @@ func (r *region) listPurgeShapes() []callScenario {
 	return []callScenario{
 		newPurgeShape("DeleteObjects/versions-of-1000-keys", 1000),
 		newPurgeShape("DeleteObjects/1000-versions-of-one-key", 1),
-		{"DeleteObject/after-purge-of-many-versions", func(int) request { return r.putAndBuildDeletion(bucket(), purgedKey()) }, nil},
+		{
+			"DeleteObject/after-purge-of-many-versions",
+			func(int) request { return r.putAndBuildDeletion(bucket(), purgedKey()) },
+			nil,
+		},
 	}
 }
 
@@ -221,7 +286,9 @@ func (r *region) listBucketShapes() []callScenario {
 	formatBucket := func(i int) string { return fmt.Sprint("bucket-", i) }
 	declareAccount := func(name string, bucketCount int) func() string {
 		return sync.OnceValue(func() string {
-			r.load(bucketCount, func(i int) request { return &cellindexv1.CreateBucketRequest{Account: name, Bucket: formatBucket(i)} })
+			r.load(bucketCount, func(i int) request {
+				return &cellindexv1.CreateBucketRequest{Account: name, Bucket: formatBucket(i)}
+			})
 			return name
 		})
 	}
@@ -229,9 +296,17 @@ func (r *region) listBucketShapes() []callScenario {
 	hasFullPage := func(actual response, _ error) bool { return len(actual.GetListBuckets().GetBuckets()) == 100 }
 	return []callScenario{
 		{"ListBuckets/100", func(int) request { return &cellindexv1.ListBucketsRequest{Account: few()} }, hasFullPage},
-		{"ListBuckets/100-of-many-buckets", func(int) request { return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 100} }, hasFullPage},
+		{
+			"ListBuckets/100-of-many-buckets",
+			func(int) request { return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 100} },
+			hasFullPage,
+		},
 		{"ListBuckets/10000-of-many-buckets", func(i int) request {
-			return &cellindexv1.ListBucketsRequest{Account: many(), MaxBuckets: 10_000, ContinuationToken: formatBucket(i % 8)}
+			return &cellindexv1.ListBucketsRequest{
+				Account:           many(),
+				MaxBuckets:        10_000,
+				ContinuationToken: formatBucket(i % 8),
+			}
 		}, func(actual response, _ error) bool { return len(actual.GetListBuckets().GetBuckets()) == 10_000 }},
 		{"ListBuckets/after-each-creation", func(i int) request {
 			r.executeRequest(&cellindexv1.CreateBucketRequest{Account: many(), Bucket: formatBucket(*largeCount + i)})
@@ -264,8 +339,17 @@ func (r *region) listBucketShapes() []callScenario {
 // uploadParts returns the request that completes a new upload.
 func (r *region) uploadParts(bucket string, partCount int) *cellindexv1.CompleteMultipartUploadRequest {
 	key := rand.Text()
-	uploadID := r.executeRequest(&cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: key}).GetCreateMultipartUpload().UploadId
-	completion := &cellindexv1.CompleteMultipartUploadRequest{Account: account, Bucket: bucket, Key: key, UploadId: uploadID}
+	uploadID := r.executeRequest(&cellindexv1.CreateMultipartUploadRequest{
+		Account: account,
+		Bucket:  bucket,
+		Key:     key,
+	}).GetCreateMultipartUpload().UploadId
+	completion := &cellindexv1.CompleteMultipartUploadRequest{
+		Account:  account,
+		Bucket:   bucket,
+		Key:      key,
+		UploadId: uploadID,
+	}
 	r.load(partCount, func(i int) request {
 		completion.Parts = append(completion.Parts, &cellindexv1.CompletedPart{PartNumber: int32(i + 1), Etag: etag})
 		return newPart(completion, i+1)
@@ -286,9 +370,13 @@ func (r *region) listMultipartShapes() []callScenario {
 		return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket(), Key: formatKey(i)}
 	}, nil}}
 	for _, uploadCount := range []int{1, 1000} {
-		uploads := r.declareBucket(fmt.Sprint("uploads-", uploadCount), uploadCount, func(bucket string, i int) request {
-			return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: formatKey(i)}
-		})
+		uploads := r.declareBucket(
+			fmt.Sprint("uploads-", uploadCount),
+			uploadCount,
+			func(bucket string, i int) request {
+				return &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: formatKey(i)}
+			},
+		)
 		shapes = append(shapes, callScenario{fmt.Sprint("ListMultipartUploads/", uploadCount), func(int) request {
 			return &cellindexv1.ListMultipartUploadsRequest{Account: account, Bucket: uploads()}
 		}, func(actual response, _ error) bool {
@@ -305,20 +393,36 @@ func (r *region) listPartShapes(bucket func() string, partCount int) []callScena
 		r.executeRequest(completion)
 		return completion.Key
 	}
-	open, completedKey, suffix := sync.OnceValue(upload), sync.OnceValue(writeObject), fmt.Sprintf("/%d-parts", partCount)
+	open := sync.OnceValue(upload)
+	completedKey := sync.OnceValue(writeObject)
+	suffix := fmt.Sprintf("/%d-parts", partCount)
 	return []callScenario{
 		{"UploadPart" + suffix, func(i int) request { return newPart(open(), 1+i%partCount) }, nil},
 		{"ListParts" + suffix, func(int) request {
-			return &cellindexv1.ListPartsRequest{Account: account, Bucket: bucket(), Key: open().Key, UploadId: open().UploadId}
+			return &cellindexv1.ListPartsRequest{
+				Account:  account,
+				Bucket:   bucket(),
+				Key:      open().Key,
+				UploadId: open().UploadId,
+			}
 		}, func(actual response, _ error) bool {
 			return len(actual.GetListParts().GetParts()) == min(partCount, 1000)
 		}},
-		{"CompleteMultipartUpload" + suffix, func(int) request { return upload() }, func(actual response, _ error) bool {
-			return actual.GetCompleteMultipartUpload().GetSize() == int64(partCount)*partSize
-		}},
+		{
+			"CompleteMultipartUpload" + suffix,
+			func(int) request { return upload() },
+			func(actual response, _ error) bool {
+				return actual.GetCompleteMultipartUpload().GetSize() == int64(partCount)*partSize
+			},
+		},
 		{"AbortMultipartUpload" + suffix, func(int) request {
 			aborted := upload()
-			return &cellindexv1.AbortMultipartUploadRequest{Account: account, Bucket: bucket(), Key: aborted.Key, UploadId: aborted.UploadId}
+			return &cellindexv1.AbortMultipartUploadRequest{
+				Account:  account,
+				Bucket:   bucket(),
+				Key:      aborted.Key,
+				UploadId: aborted.UploadId,
+			}
 		}, nil},
 		{"GetObject" + suffix, func(i int) request {
 			get := newGet(bucket(), completedKey())
@@ -364,11 +468,21 @@ func (r *region) listGarbageShapes() (shapes []callScenario) {
 		}})
 	}
 	for _, count := range []int{1, *largeCount} {
-		name := r.declareBucket(fmt.Sprint("resolve-", count), count, func(bucket string, i int) request { return newPut(bucket, formatKey(i%1000)) })
+		name := r.declareBucket(fmt.Sprint("resolve-", count), count, func(bucket string, i int) request {
+			return newPut(bucket, formatKey(i%1000))
+		})
 		shapes = append(shapes, callScenario{fmt.Sprintf("ResolveLocation/after-%d-writes", count), func(int) request {
-			bucket := r.executeRequest(&cellindexv1.GetBucketRequest{Account: account, Bucket: name()}).GetGetBucket().Bucket
+			bucket := r.executeRequest(&cellindexv1.GetBucketRequest{
+				Account: account,
+				Bucket:  name(),
+			}).GetGetBucket().Bucket
 			return &cellindexv1.ResolveLocationRequest{
-				Account: account, Bucket: bucket.Name, BucketId: bucket.BucketId, Key: formatKey(0), Location: []byte("unknown"), WriteDeadline: 1,
+				Account:       account,
+				Bucket:        bucket.Name,
+				BucketId:      bucket.BucketId,
+				Key:           formatKey(0),
+				Location:      []byte("unknown"),
+				WriteDeadline: 1,
 			}
 		}, func(actual response, _ error) bool {
 			return actual.GetResolveLocation().GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED

@@ -20,7 +20,8 @@ func TestHotBucketGetsACellOfItsOwn(t *testing.T) {
 	s := startIdleScenario(t)
 	client := s.NewClient()
 	locate := func(bucket string) string {
-		return routing.MustParseMap(client.Map()).Lookup(routing.MustParseMap(client.Map()).Hasher().Key("acme", bucket)).Cell.String()
+		routingMap := routing.MustParseMap(client.Map())
+		return routingMap.Lookup(routingMap.Hasher().Key("acme", bucket)).Cell.String()
 	}
 	initialCell, neighbor := locate("hot"), "neighbor"
 	for index := 0; locate(neighbor) != initialCell; index++ {

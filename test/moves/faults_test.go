@@ -92,10 +92,12 @@ func TestEachFaultAtEachStep(t *testing.T) {
 		"kill destination leader":    func(r faultyRegion) { r.terminateNodes(os.Kill, r.findLeader(destinationCell)) },
 		"cut off destination leader": func(r faultyRegion) { r.partitionNodes(r.findLeader(destinationCell), r.Nodes) },
 		"kill destination":           func(r faultyRegion) { r.terminateNodes(os.Kill, r.findVoters(destinationCell)) },
-		"partition the cells":        func(r faultyRegion) { r.partitionNodes(r.findVoters(sourceCell), r.findVoters(destinationCell)) },
-		"kill control cell":          func(r faultyRegion) { r.terminateNodes(os.Kill, r.findVoters(routing.ControlCell)) },
-		"cut off control cell":       func(r faultyRegion) { r.partitionNodes(r.findVoters(routing.ControlCell), r.Nodes) },
-		"power loss":                 func(r faultyRegion) { r.terminateNodes(faults.PowerLossSignal, r.Nodes) },
+		"partition the cells": func(r faultyRegion) {
+			r.partitionNodes(r.findVoters(sourceCell), r.findVoters(destinationCell))
+		},
+		"kill control cell":    func(r faultyRegion) { r.terminateNodes(os.Kill, r.findVoters(routing.ControlCell)) },
+		"cut off control cell": func(r faultyRegion) { r.partitionNodes(r.findVoters(routing.ControlCell), r.Nodes) },
+		"power loss":           func(r faultyRegion) { r.terminateNodes(faults.PowerLossSignal, r.Nodes) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startFaultyRegion(t, 2)
@@ -169,7 +171,12 @@ func TestRecoveredControlCellFinishesTheMove(t *testing.T) {
 func (r region) startWriteProbe(bucket string) (stop func() (longestDelay time.Duration)) {
 	connected := r.NewClient()
 	account, name, _ := strings.Cut(bucket, "/")
-	request := &cellindexv1.AbortMultipartUploadRequest{Account: account, Bucket: name, Key: "probe", UploadId: "0fffffffffffffff"}
+	request := &cellindexv1.AbortMultipartUploadRequest{
+		Account:  account,
+		Bucket:   name,
+		Key:      "probe",
+		UploadId: "0fffffffffffffff",
+	}
 	ctx, cancel := context.WithTimeout(r.t.Context(), time.Hour)
 	var probe errgroup.Group
 	var longestDelay time.Duration

@@ -48,7 +48,9 @@ func (r region) waitForState(id string, expected cellindexv1.Move_State) {
 	r.waitUntil(id+" is "+expected.String(), func() bool {
 		var listed cellindexv1.ListMovesResponse
 		return protojson.Unmarshal([]byte(r.RunCLI("move", "list", "--output", "json").Stdout), &listed) == nil &&
-			slices.ContainsFunc(listed.Moves, func(move *cellindexv1.Move) bool { return move.Id == id && move.State == expected })
+			slices.ContainsFunc(listed.Moves, func(move *cellindexv1.Move) bool {
+				return move.Id == id && move.State == expected
+			})
 	})
 }
 

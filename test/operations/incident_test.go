@@ -175,7 +175,11 @@ func TestStatusAndPrometheusNameTheCauseOfAnIncident(t *testing.T) {
 			problem := waitForProblem(region.Region, incident.code, subject)
 			t.Logf("status after %v: %s %s", time.Since(startTime), subject, problem.Message)
 			region.prometheus.waitForSeries(fmt.Sprintf(
-				`ALERTS{alertstate="firing", alertname=%q, code=%q, subject=%q}`, incident.alert, incident.code, subject))
+				`ALERTS{alertstate="firing", alertname=%q, code=%q, subject=%q}`,
+				incident.alert,
+				incident.code,
+				subject,
+			))
 			t.Logf("Prometheus after %v", time.Since(startTime))
 			require.Len(t, region.prometheus.querySeries(`count by (alertname) (ALERTS{alertstate="firing"})`), 1)
 		})

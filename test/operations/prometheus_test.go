@@ -49,7 +49,10 @@ func startPrometheus(t *testing.T, region *devtest.Region) *prometheusServer {
 	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
 
 	process := &devcluster.Process{Name: "prometheus", LogFile: filepath.Join(directory, "log"), Command: []string{
-		executable, "--config.file", configPath, "--storage.tsdb.path", directory, "--web.listen-address", "127.0.0.1:0",
+		executable,
+		"--config.file", configPath,
+		"--storage.tsdb.path", directory,
+		"--web.listen-address", "127.0.0.1:0",
 	}}
 	require.NoError(t, process.Start())
 	t.Cleanup(process.Kill)

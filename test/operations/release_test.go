@@ -16,8 +16,10 @@ func TestInstalledBinaryRunsRegionOutsideCheckout(t *testing.T) {
 	checkout, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	for name, script := range map[string]string{
-		"release archive": `make -C "$0" dist VERSION=test && tar -xzf "$0"/dist/cellindex-test-*.tar.gz --strip-components 1`,
-		"clone":           `git clone "file://$0" clone && GOBIN="$PWD" go -C clone install ./cmd/cellindex && rm -rf clone`,
+		"release archive": `make -C "$0" dist VERSION=test && ` +
+			`tar -xzf "$0"/dist/cellindex-test-*.tar.gz --strip-components 1`,
+		"clone": `git clone "file://$0" clone && ` +
+			`GOBIN="$PWD" go -C clone install ./cmd/cellindex && rm -rf clone`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())

@@ -36,7 +36,10 @@ type secureRegion struct {
 
 func TestSecureRegion(t *testing.T) {
 	region := &secureRegion{
-		Region:      devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{NodeCount: 3, CellCount: 2}, TLS: true}),
+		Region: devtest.Start(t, devcluster.Config{
+			Layout: devcluster.Layout{NodeCount: 3, CellCount: 2},
+			TLS:    true,
+		}),
 		credentials: map[security.Role]*security.Credentials{},
 	}
 	region.node = region.FindNode("node-1")
@@ -90,18 +93,32 @@ func (r *secureRegion) testRPCRoles(t *testing.T) {
 	methods := listMethods()
 	require.Greater(t, len(methods), 40)
 	for role, caller := range r.credentials {
-		connection, err := grpc.NewClient(r.node.Address, grpc.WithTransportCredentials(credentials.NewTLS(caller.ClientConfig())))
+		connection, err := grpc.NewClient(
+			r.node.Address,
+			grpc.WithTransportCredentials(credentials.NewTLS(caller.ClientConfig())),
+		)
 		require.NoError(t, err)
 		defer connection.Close()
 		for _, method := range methods {
-			stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{}, "/"+string(method.Parent().FullName())+"/"+string(method.Name()))
+			stream, err := connection.NewStream(
+				t.Context(),
+				&grpc.StreamDesc{},
+				"/"+string(method.Parent().FullName())+"/"+string(method.Name()),
+			)
 			require.NoError(t, err)
 			if err := stream.SendMsg(&emptypb.Empty{}); !errors.Is(err, io.EOF) {
 				require.NoError(t, err)
 			}
 			result := status.Convert(stream.RecvMsg(&emptypb.Empty{}))
 			isDenied := result.Code() == codes.PermissionDenied && strings.Contains(result.Message(), "role")
-			require.Equal(t, !slices.Contains(listExpectedRoles(method), role), isDenied, "%s as %s: %v", method.FullName(), role, result)
+			require.Equal(t,
+				!slices.Contains(listExpectedRoles(method), role),
+				isDenied,
+				"%s as %s: %v",
+				method.FullName(),
+				role,
+				result,
+			)
 		}
 	}
 }
@@ -117,13 +134,20 @@ func (r *secureRegion) testBulkAccountLimit(t *testing.T) {
 	}
 }
 
-func (r *secureRegion) fetchPage(t *testing.T, node *devcluster.Process, role security.Role, path string) (statusCode int, body string) {
+func (r *secureRegion) fetchPage(
+	t *testing.T,
+	node *devcluster.Process,
+	role security.Role,
+	path string,
+) (statusCode int, body string) {
 	config := r.credentials[security.RoleViewer].ClientConfig()
 	config.GetClientCertificate = nil
 	if role != "" {
 		config = r.credentials[role].ClientConfig()
 	}
-	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}).Get(node.HTTPURL + path)
+	response, err := (&http.Client{
+		Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true},
+	}).Get(node.HTTPURL + path)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
@@ -135,12 +159,24 @@ func (r *secureRegion) testHTTPRoles(t *testing.T) {
 	allRoles := append([]security.Role{""}, security.Roles...)
 	observers := []security.Role{security.RoleNode, security.RoleOperator, security.RoleViewer}
 	for path, expectedRoles := range map[string][]security.Role{
-		"/healthz": allRoles, "/readyz": allRoles, "/metrics": observers, "/": observers, "/debug/pprof/heap": {security.RoleOperator},
-		"/region/metrics": observers, "/region/targets": observers, "/?lookup=acme": observers,
+		"/healthz":          allRoles,
+		"/readyz":           allRoles,
+		"/metrics":          observers,
+		"/":                 observers,
+		"/debug/pprof/heap": {security.RoleOperator},
+		"/region/metrics":   observers,
+		"/region/targets":   observers,
+		"/?lookup=acme":     observers,
 	} {
 		for _, role := range allRoles {
 			statusCode, _ := r.fetchPage(t, r.node, role, path)
-			require.Equal(t, slices.Contains(expectedRoles, role), statusCode != http.StatusForbidden, "%s as %q", path, role)
+			require.Equal(t,
+				slices.Contains(expectedRoles, role),
+				statusCode != http.StatusForbidden,
+				"%s as %q",
+				path,
+				role,
+			)
 			require.NotEqual(t, http.StatusNotFound, statusCode, path)
 		}
 	}

@@ -24,7 +24,9 @@ func wipeNodes(t *testing.T, region *devtest.Region, nodes ...*devcluster.Proces
 		require.NoError(t, node.Start())
 	}
 	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
-		return !slices.ContainsFunc(status.Nodes, func(node *cellindexv1.NodeStatus) bool { return node.RoutingMapVersion == "" })
+		return !slices.ContainsFunc(status.Nodes, func(node *cellindexv1.NodeStatus) bool {
+			return node.RoutingMapVersion == ""
+		})
 	})
 }
 

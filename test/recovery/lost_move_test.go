@@ -49,7 +49,9 @@ func TestRegionIsRecoveredFromOneNodeThatMissedAMove(t *testing.T) {
 	require.NoError(t, survivor.Start())
 	wipeNodes(t, region, destroyed...)
 	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
-		return !slices.ContainsFunc(status.Problems, func(problem *cellindexv1.Problem) bool { return problem.Code == "replica_starting" })
+		return !slices.ContainsFunc(status.Problems, func(problem *cellindexv1.Problem) bool {
+			return problem.Code == "replica_starting"
+		})
 	})
 	for _, cell := range []string{"cell-001", "cell-002"} {
 		require.Contains(t, region.RequireCLI(getPrintedCommand(t, region, "cell", "recover", cell)...), "AWAITS")

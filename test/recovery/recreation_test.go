@@ -41,9 +41,15 @@ func TestOperatorRecreatesEveryCellAfterAMove(t *testing.T) {
 	require.Contains(t, refusal.Stderr, "first start node-1, node-2, node-3, with empty data directories")
 
 	wipeNodes(t, region, region.Nodes[:3]...)
-	require.Contains(t, region.RunCLI("cell", "recreate", "cell-001", "--discard", "node-1").Stderr, "discards those on [node-1 node-2 node-3]")
+	require.Contains(t,
+		region.RunCLI("cell", "recreate", "cell-001", "--discard", "node-1").Stderr,
+		"discards those on [node-1 node-2 node-3]",
+	)
 	for _, cell := range []string{"cell-001", "cell-002"} {
-		require.Contains(t, region.RequireCLI(getPrintedCommand(t, region, "cell", "recreate", cell)...), "every bucket")
+		require.Contains(t,
+			region.RequireCLI(getPrintedCommand(t, region, "cell", "recreate", cell)...),
+			"every bucket",
+		)
 	}
 
 	region.WaitUntil(devcluster.IsFullyReplicated)

@@ -36,7 +36,10 @@ func TestOperatorRepairsARouteToACellThatForgotItsActivation(t *testing.T) {
 	defer pool.Close()
 	connection, err := pool.Get(region.FindNode(region.WaitForCell(2).Leader).Address)
 	require.NoError(t, err)
-	activation := ownership.Assignment{Recipient: 2, Route: routing.Route{Span: routing.InitialRoutes(2)[0].Span, Cell: 2, Epoch: 2}}
+	activation := ownership.Assignment{
+		Recipient: 2,
+		Route:     routing.Route{Span: routing.InitialRoutes(2)[0].Span, Cell: 2, Epoch: 2},
+	}
 	_, err = peerpb.NewTransferServiceClient(connection).AssignSpan(t.Context(), activation.Proto())
 	require.NoError(t, err)
 	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return isRoutedTo(bucket, "cell-002") })

@@ -28,14 +28,24 @@ func (r *Request) header() header {
 		return header{method: "ListObjects", account: body.ListObjects.Account, bucket: body.ListObjects.Bucket}
 	case *Request_DeleteObjects:
 		m := body.DeleteObjects
-		return header{"DeleteObjects", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"DeleteObjects", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+		}
 	case *Request_ListObjectVersions:
-		return header{method: "ListObjectVersions", account: body.ListObjectVersions.Account, bucket: body.ListObjectVersions.Bucket}
+		return header{
+			method:  "ListObjectVersions",
+			account: body.ListObjectVersions.Account,
+			bucket:  body.ListObjectVersions.Bucket,
+		}
 	case *Request_PutObjectTagging:
 		m := body.PutObjectTagging
-		return header{"PutObjectTagging", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"PutObjectTagging", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+		}
 	case *Request_GetObjectTagging:
-		return header{method: "GetObjectTagging", account: body.GetObjectTagging.Account, bucket: body.GetObjectTagging.Bucket}
+		return header{
+			method: "GetObjectTagging", account: body.GetObjectTagging.Account, bucket: body.GetObjectTagging.Bucket,
+		}
 	case *Request_UpdateObjectLocation:
 		m := body.UpdateObjectLocation
 		return header{
@@ -51,34 +61,61 @@ func (r *Request) header() header {
 		return header{method: "GetBucket", account: body.GetBucket.Account, bucket: body.GetBucket.Bucket}
 	case *Request_PutBucketVersioning:
 		m := body.PutBucketVersioning
-		return header{"PutBucketVersioning", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"PutBucketVersioning", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+		}
 	case *Request_GetBucketUsage:
-		return header{method: "GetBucketUsage", account: body.GetBucketUsage.Account, bucket: body.GetBucketUsage.Bucket}
+		return header{
+			method: "GetBucketUsage", account: body.GetBucketUsage.Account, bucket: body.GetBucketUsage.Bucket,
+		}
 	case *Request_ListBuckets:
 		return header{method: "ListBuckets", account: body.ListBuckets.Account}
 	case *Request_CreateMultipartUpload:
 		m := body.CreateMultipartUpload
-		return header{"CreateMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"CreateMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+		}
 	case *Request_UploadPart:
 		m := body.UploadPart
 		return header{"UploadPart", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
 	case *Request_CompleteMultipartUpload:
 		m := body.CompleteMultipartUpload
-		return header{"CompleteMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"CompleteMultipartUpload",
+			m.Account,
+			m.Bucket,
+			m.BucketId,
+			&m.RequestId,
+			&m.CommitDeadline,
+			m.unknownFields,
+		}
 	case *Request_AbortMultipartUpload:
 		m := body.AbortMultipartUpload
-		return header{"AbortMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"AbortMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+		}
 	case *Request_ListParts:
 		return header{method: "ListParts", account: body.ListParts.Account, bucket: body.ListParts.Bucket}
 	case *Request_ListMultipartUploads:
-		return header{method: "ListMultipartUploads", account: body.ListMultipartUploads.Account, bucket: body.ListMultipartUploads.Bucket}
+		return header{
+			method:  "ListMultipartUploads",
+			account: body.ListMultipartUploads.Account,
+			bucket:  body.ListMultipartUploads.Bucket,
+		}
 	case *Request_FetchGarbage:
 		return header{method: "FetchGarbage"}
 	case *Request_AcknowledgeGarbage:
 		m := body.AcknowledgeGarbage
-		return header{method: "AcknowledgeGarbage", requestID: &m.RequestId, commitDeadline: &m.CommitDeadline, unknownFields: m.unknownFields}
+		return header{
+			method:         "AcknowledgeGarbage",
+			requestID:      &m.RequestId,
+			commitDeadline: &m.CommitDeadline,
+			unknownFields:  m.unknownFields,
+		}
 	case *Request_ResolveLocation:
-		return header{method: "ResolveLocation", account: body.ResolveLocation.Account, bucket: body.ResolveLocation.Bucket}
+		return header{
+			method: "ResolveLocation", account: body.ResolveLocation.Account, bucket: body.ResolveLocation.Bucket,
+		}
 	default:
 		return header{}
 	}

@@ -48,7 +48,9 @@ func BenchmarkFullRegionBalance(b *testing.B) {
 		b.Run(fmt.Sprint("cells=", cellCount), func(b *testing.B) {
 			routingMap := newTestMap(b, cellCount)
 			for b.Loop() {
-				bucketCounts, accountCounts, lastAccount := make([]int, cellCount), make([]int, cellCount), make([]int, cellCount)
+				bucketCounts := make([]int, cellCount)
+				accountCounts := make([]int, cellCount)
+				lastAccount := make([]int, cellCount)
 				for account := 1; account <= accountCount; account++ {
 					name := fmt.Sprint("account-", account)
 					for _, bucket := range buckets {

@@ -85,5 +85,6 @@ func listRemovedKeys[K string | CellID, V Node | Cell](before, after map[K]V) []
 
 // IsEmpty reports whether c lists nothing.
 func (c Change) IsEmpty() bool {
-	return len(c.SetNodes)+len(c.RemovedNodes)+len(c.SetCells)+len(c.RemovedCells)+len(c.SetRoutes)+len(c.ControlBackup) == 0
+	editCount := len(c.SetNodes) + len(c.RemovedNodes) + len(c.SetCells) + len(c.RemovedCells) + len(c.SetRoutes)
+	return editCount == 0 && len(c.ControlBackup) == 0
 }

@@ -66,7 +66,11 @@ func NewMap(config MapConfig) (*Map, error) {
 		cells:    map[CellID]Cell{},
 		table:    routes,
 	}
-	return empty.applyChange(config.Version, Change{SetNodes: config.Nodes, SetCells: config.Cells, ControlBackup: config.ControlBackup})
+	return empty.applyChange(config.Version, Change{
+		SetNodes:      config.Nodes,
+		SetCells:      config.Cells,
+		ControlBackup: config.ControlBackup,
+	})
 }
 
 func (m *Map) validate() error {

@@ -32,7 +32,11 @@ func TestPacer_SharesProcessor(t *testing.T) {
 					time.Sleep(stepDuration)
 					pacer.YieldIfDue()
 				}
-				require.InDelta(t, test.expectedShare, (stepCount*stepDuration).Seconds()/time.Since(startTime).Seconds(), 0.01)
+				require.InDelta(t,
+					test.expectedShare,
+					(stepCount*stepDuration).Seconds()/time.Since(startTime).Seconds(),
+					0.01,
+				)
 			})
 		})
 	}

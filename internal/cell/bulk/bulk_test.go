@@ -42,14 +42,19 @@ type region struct {
 func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		r := &region{t: t, ReplicatedCell: celltest.Start(t, celltest.Options{ID: 1, Spans: []routing.Span{routing.FullSpan}})}
+		r := &region{
+			t:              t,
+			ReplicatedCell: celltest.Start(t, celltest.Options{ID: 1, Spans: []routing.Span{routing.FullSpan}}),
+		}
 		r.routingMap = celltest.NewRoutingMap(t)
 		network := transporttest.NewNetwork()
 		for _, node := range r.Nodes() {
 			server := grpc.NewServer()
 			cellindexv1.RegisterBulkServiceServer(
 				server,
-				NewService(func() *routing.Map { return r.routingMap }, func(routing.CellID) *cell.Cell { return r.GetReplica(node) }),
+				NewService(func() *routing.Map { return r.routingMap }, func(routing.CellID) *cell.Cell {
+					return r.GetReplica(node)
+				}),
 			)
 			listener, err := network.Listen(node.Member().Address)
 			require.NoError(t, err)

@@ -129,7 +129,10 @@ func (r *Results) Flush(writer kv.Writer) {
 	}
 	r.pending = r.pending[:0]
 	if r.deletionSlot != 0 && r.deletionSlot <= r.table.firstSlot {
-		writer.DeleteRange(kv.Range{Start: pageID{slot: r.firstStoredSlot}.appendKey(nil), End: pageID{slot: r.table.firstSlot}.appendKey(nil)})
+		writer.DeleteRange(kv.Range{
+			Start: pageID{slot: r.firstStoredSlot}.appendKey(nil),
+			End:   pageID{slot: r.table.firstSlot}.appendKey(nil),
+		})
 		r.deletionSlot, r.firstStoredSlot = 0, r.table.firstSlot
 	}
 }

@@ -66,7 +66,11 @@ func addResults(t require.TestingT, results *Results, store kv.Writer, resultCou
 	for first := 0; first < resultCount; first += 100 {
 		results.BeginEntry(uint64(first+1), 0)
 		for number := first; number < first+100; number++ {
-			require.NoError(t, results.Add(newIdentity(routing.Key{byte(number % 2)}, number), newResult(number), expiryTime))
+			require.NoError(t, results.Add(
+				newIdentity(routing.Key{byte(number % 2)}, number),
+				newResult(number),
+				expiryTime,
+			))
 		}
 		results.Flush(store)
 	}
@@ -116,7 +120,12 @@ func TestImportKeepsTheResultsOfOneSpanOnAnotherClock(t *testing.T) {
 }
 
 func TestIdentifyIgnoresOnlyDeadlineAndMapOrder(t *testing.T) {
-	original := &cellindexv1.PutObjectRequest{RequestId: "id", Key: "a", Size: 1, UserMetadata: map[string]string{"a": "1", "b": "2", "c": "3"}}
+	original := &cellindexv1.PutObjectRequest{
+		RequestId:    "id",
+		Key:          "a",
+		Size:         1,
+		UserMetadata: map[string]string{"a": "1", "b": "2", "c": "3"},
+	}
 	expected := Identify(routing.Key{}, original.Envelope())
 	for deadline := range int64(20) {
 		retry := original.CloneVT()
@@ -130,7 +139,9 @@ func TestIdentifyIgnoresOnlyDeadlineAndMapOrder(t *testing.T) {
 	otherKey, otherMetadata := original.CloneVT(), original.CloneVT()
 	otherKey.Key, otherMetadata.UserMetadata["c"] = "b", "4"
 	for _, reuse := range []*cellindexv1.Request{
-		otherKey.Envelope(), otherMetadata.Envelope(), (&cellindexv1.DeleteObjectRequest{RequestId: "id", Key: "a"}).Envelope(),
+		otherKey.Envelope(),
+		otherMetadata.Envelope(),
+		(&cellindexv1.DeleteObjectRequest{RequestId: "id", Key: "a"}).Envelope(),
 	} {
 		actual, _, err := results.Find(store, Identify(routing.Key{}, reuse))
 		require.NoError(t, err)
@@ -155,7 +166,11 @@ func TestLoadRejectsTruncatedPage(t *testing.T) {
 // BenchmarkFirstAttempt runs 100,000 writes/s of cell time, retained for 6 s.
 func BenchmarkFirstAttempt(b *testing.B) {
 	results, result := mustLoad(b, kvtest.NewStore(), 0), newResult(1)
-	request := (&cellindexv1.PutObjectRequest{Key: fmt.Sprintf("%070d", 0), Location: make([]byte, 32), RequestId: "id"}).Envelope()
+	request := (&cellindexv1.PutObjectRequest{
+		Key:       fmt.Sprintf("%070d", 0),
+		Location:  make([]byte, 32),
+		RequestId: "id",
+	}).Envelope()
 	var effects kv.Batch
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
@@ -166,7 +181,8 @@ func BenchmarkFirstAttempt(b *testing.B) {
 			results.BeginEntry(uint64(i), now)
 		}
 		identity := Identify(routing.Key{byte(i), byte(i >> 8), byte(i >> 16), byte(i >> 24)}, request)
-		if _, found, err := results.Find(nil, identity); found || err != nil || results.Add(identity, result, now+6*time.Second) != nil {
+		_, found, err := results.Find(nil, identity)
+		if found || err != nil || results.Add(identity, result, now+6*time.Second) != nil {
 			b.Fatalf("first attempt %d: found is %v, error is %v", i, found, err)
 		}
 	}

@@ -85,7 +85,11 @@ func BenchmarkCalls(b *testing.B) {
 		expected error
 	}{
 		{"Get", func(i int) pb.RequestBody { return &pb.GetObjectRequest{Key: formatBenchmarkKey(i)} }, nil},
-		{"GetAbsent", func(i int) pb.RequestBody { return &pb.GetObjectRequest{Key: formatBenchmarkKey(i) + "~"} }, pb.Error_NO_SUCH_KEY},
+		{
+			"GetAbsent",
+			func(i int) pb.RequestBody { return &pb.GetObjectRequest{Key: formatBenchmarkKey(i) + "~"} },
+			pb.Error_NO_SUCH_KEY,
+		},
 		{"List100", func(i int) pb.RequestBody {
 			return &pb.ListObjectsRequest{StartAfter: formatBenchmarkKey(i), MaxKeys: new(int32(100))}
 		}, nil},
@@ -99,7 +103,8 @@ func BenchmarkCalls(b *testing.B) {
 			b.ReportAllocs()
 			b.ResetTimer()
 			for i := 0; i < b.N; i += benchmarkBatchSize {
-				if err := f.executeBatch(requests[i%len(requests):][:benchmarkBatchSize]...); !errors.Is(err, call.expected) {
+				err := f.executeBatch(requests[i%len(requests):][:benchmarkBatchSize]...)
+				if !errors.Is(err, call.expected) {
 					b.Fatalf("result is %v, expected %v", err, call.expected)
 				}
 			}

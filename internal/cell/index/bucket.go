@@ -11,7 +11,12 @@ import (
 
 func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
 	if b.exists {
-		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU, "bucket %q already exists in account %q", b.name, b.account)
+		return nil, cellindexv1.Errorf(
+			cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU,
+			"bucket %q already exists in account %q",
+			b.name,
+			b.account,
+		)
 	}
 	if err := b.checkNoIncompleteImport(); err != nil {
 		return nil, err
@@ -23,13 +28,24 @@ func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
 }
 
 func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
-	if versionCount := b.usage.current.count + b.usage.noncurrent.count; versionCount > 0 || b.usage.deleteMarkerCount > 0 {
-		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
-			"bucket %q has %d versions and %d delete markers, expected none", b.name, versionCount, b.usage.deleteMarkerCount)
+	versionCount := b.usage.current.count + b.usage.noncurrent.count
+	if versionCount > 0 || b.usage.deleteMarkerCount > 0 {
+		return nil, cellindexv1.Errorf(
+			cellindexv1.Error_BUCKET_NOT_EMPTY,
+			"bucket %q has %d versions and %d delete markers, expected none",
+			b.name,
+			versionCount,
+			b.usage.deleteMarkerCount,
+		)
 	}
 	if b.usage.uploadCount > maxUploadsAbortedByDeletion {
-		return nil, cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
-			"bucket %q has %d open uploads, and deletion aborts at most %d", b.name, b.usage.uploadCount, maxUploadsAbortedByDeletion)
+		return nil, cellindexv1.Errorf(
+			cellindexv1.Error_BUCKET_NOT_EMPTY,
+			"bucket %q has %d open uploads, and deletion aborts at most %d",
+			b.name,
+			b.usage.uploadCount,
+			maxUploadsAbortedByDeletion,
+		)
 	}
 	err := cmp.Or(b.abortAllUploads(), b.clearKeyspace(completionKeyspace, b.usage.completionCount), b.forgetImport())
 	if err != nil {

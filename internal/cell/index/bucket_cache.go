@@ -118,7 +118,9 @@ func (c *BucketCache) findRun(revision Revision, account string, span routing.Sp
 }
 
 func (c *BucketCache) searchRunsLocked(first routing.Key) (position int, found bool) {
-	return slices.BinarySearchFunc(c.runs, first, func(run *bucketRun, first routing.Key) int { return run.span.First.Compare(first) })
+	return slices.BinarySearchFunc(c.runs, first, func(run *bucketRun, first routing.Key) int {
+		return run.span.First.Compare(first)
+	})
 }
 
 // listChangedKeysLocked also accepts a revision before that of run, because a

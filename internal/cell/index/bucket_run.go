@@ -23,7 +23,12 @@ type listedBucket struct {
 }
 
 func (b listedBucket) describe() *cellindexv1.Bucket {
-	return &cellindexv1.Bucket{Name: b.name, BucketId: b.id.String(), Versioning: b.versioning, CreationTimeMs: b.creationTimeMs}
+	return &cellindexv1.Bucket{
+		Name:           b.name,
+		BucketId:       b.id.String(),
+		Versioning:     b.versioning,
+		CreationTimeMs: b.creationTimeMs,
+	}
 }
 
 // sortedBuckets is in ascending order of names.
@@ -49,7 +54,12 @@ type scanBuffer [maxRunRecordCount]listedBucket
 var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffer) }}
 
 // scanRun returns the run of a leading part of span, and the number of records that it read.
-func scanRun(view kv.Reader, revision Revision, account string, span routing.Span) (_ *bucketRun, recordCount int, _ error) {
+func scanRun(
+	view kv.Reader,
+	revision Revision,
+	account string,
+	span routing.Span,
+) (_ *bucketRun, recordCount int, _ error) {
 	buffer := scanBufferPool.Get().(*scanBuffer)
 	defer scanBufferPool.Put(buffer)
 	buckets := buffer[:0]

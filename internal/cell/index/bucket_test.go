@@ -25,13 +25,24 @@ func TestBucketNameIsUniqueWithinItsAccount(t *testing.T) {
 func listBucketRequests() []pb.RequestBody {
 	const uploadID = "0000000000000001"
 	return []pb.RequestBody{
-		&pb.GetBucketRequest{}, &pb.GetBucketUsageRequest{}, &pb.DeleteBucketRequest{}, &pb.PutBucketVersioningRequest{},
-		&pb.GetObjectRequest{Key: "k"}, newPut("k", ""), &pb.DeleteObjectRequest{Key: "k"},
+		&pb.GetBucketRequest{},
+		&pb.GetBucketUsageRequest{},
+		&pb.DeleteBucketRequest{},
+		&pb.PutBucketVersioningRequest{},
+		&pb.GetObjectRequest{Key: "k"},
+		newPut("k", ""),
+		&pb.DeleteObjectRequest{Key: "k"},
 		&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "k"}}},
-		&pb.ListObjectsRequest{}, &pb.ListObjectVersionsRequest{}, &pb.ListMultipartUploadsRequest{},
-		&pb.GetObjectTaggingRequest{Key: "k"}, &pb.PutObjectTaggingRequest{Key: "k"},
-		&pb.CreateMultipartUploadRequest{Key: "k"}, newPart(uploadID, 1, "A"), newCompletion(uploadID, map[int32]string{1: "A"}),
-		&pb.AbortMultipartUploadRequest{Key: "k", UploadId: uploadID}, &pb.ListPartsRequest{Key: "k", UploadId: uploadID},
+		&pb.ListObjectsRequest{},
+		&pb.ListObjectVersionsRequest{},
+		&pb.ListMultipartUploadsRequest{},
+		&pb.GetObjectTaggingRequest{Key: "k"},
+		&pb.PutObjectTaggingRequest{Key: "k"},
+		&pb.CreateMultipartUploadRequest{Key: "k"},
+		newPart(uploadID, 1, "A"),
+		newCompletion(uploadID, map[int32]string{1: "A"}),
+		&pb.AbortMultipartUploadRequest{Key: "k", UploadId: uploadID},
+		&pb.ListPartsRequest{Key: "k", UploadId: uploadID},
 	}
 }
 
@@ -102,7 +113,11 @@ func TestRecreatedBucketInheritsNothing(t *testing.T) {
 	require.Equal(t, pb.Bucket_UNVERSIONED, bucket.Versioning)
 	require.NotEqual(t, f.bucketID, bucket.BucketId)
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, completion)
-	f.requireRejection(pb.Error_NO_SUCH_BUCKET, &pb.PutObjectRequest{Key: "k", BucketId: f.bucketID, Location: []byte("B")})
+	f.requireRejection(pb.Error_NO_SUCH_BUCKET, &pb.PutObjectRequest{
+		Key:      "k",
+		BucketId: f.bucketID,
+		Location: []byte("B"),
+	})
 	require.Equal(t, f.bucketID, f.fetchGarbage(0)[1].BucketId)
 	f.executeRequest(&pb.PutObjectRequest{Key: "k", BucketId: bucket.BucketId})
 	f.enableVersioning()

@@ -21,7 +21,9 @@ const (
 	maxExpiredPerCompletion = 8
 )
 
-func (b *bucketWriter) completeMultipartUpload(request *cellindexv1.CompleteMultipartUploadRequest) (*cellindexv1.Response, error) {
+func (b *bucketWriter) completeMultipartUpload(
+	request *cellindexv1.CompleteMultipartUploadRequest,
+) (*cellindexv1.Response, error) {
 	upload, err := b.findUpload(request.Key, request.UploadId)
 	if errors.Is(err, cellindexv1.Error_NO_SUCH_UPLOAD) {
 		return b.repeatCompletion(request)
@@ -41,7 +43,12 @@ func (b *bucketWriter) completeMultipartUpload(request *cellindexv1.CompleteMult
 		return nil, err
 	}
 
-	next := version{size: assembled.size, etag: parseETag(assembled.etag), upload: upload.sequence, partCount: int64(len(request.Parts))}
+	next := version{
+		size:      assembled.size,
+		etag:      parseETag(assembled.etag),
+		upload:    upload.sequence,
+		partCount: int64(len(request.Parts)),
+	}
 	if next.attributes, err = replaceChecksum(upload.attributes, request.Checksum); err != nil {
 		return nil, err
 	}
@@ -54,7 +61,11 @@ func (b *bucketWriter) completeMultipartUpload(request *cellindexv1.CompleteMult
 		b.writer.Delete(encodePartKey(b.routingKey, upload.sequence, part.number))
 		b.discardLocation(request.Key, part.location, part.size)
 	}
-	response := &cellindexv1.CompleteMultipartUploadResponse{VersionId: next.formatID(), Etag: assembled.etag, Size: assembled.size}
+	response := &cellindexv1.CompleteMultipartUploadResponse{
+		VersionId: next.formatID(),
+		Etag:      assembled.etag,
+		Size:      assembled.size,
+	}
 	if err := b.recordCompletion(upload.sequence, request, response); err != nil {
 		return nil, err
 	}
@@ -77,7 +88,11 @@ func assembleParts(stored partSet, listed []*cellindexv1.CompletedPart) (assembl
 	remaining := listed
 	err := stored.scanParts(1, func(part *partRecord) error {
 		if len(remaining) == 0 || part.number < remaining[0].PartNumber {
-			result.unlisted = append(result.unlisted, partRecord{number: part.number, size: part.size, location: bytes.Clone(part.location)})
+			result.unlisted = append(result.unlisted, partRecord{
+				number:   part.number,
+				size:     part.size,
+				location: bytes.Clone(part.location),
+			})
 			return nil
 		}
 		if part.number != remaining[0].PartNumber || !part.etag.matchesString(remaining[0].Etag) {
@@ -85,8 +100,13 @@ func assembleParts(stored partSet, listed []*cellindexv1.CompletedPart) (assembl
 		}
 		remaining = remaining[1:]
 		if len(remaining) > 0 && part.size < minPartSize && tooSmall == nil {
-			tooSmall = cellindexv1.Errorf(cellindexv1.Error_ENTITY_TOO_SMALL,
-				"part %d has %d bytes, expected at least %d in every part but the last", part.number, part.size, minPartSize)
+			tooSmall = cellindexv1.Errorf(
+				cellindexv1.Error_ENTITY_TOO_SMALL,
+				"part %d has %d bytes, expected at least %d in every part but the last",
+				part.number,
+				part.size,
+				minPartSize,
+			)
 		}
 		if part.etag.format == etagVerbatim {
 			part.etag.digest = md5.Sum([]byte(trimQuotes(part.etag.verbatim)))
@@ -137,7 +157,11 @@ func decodeCompletion(encoded []byte) (completionRecord, error) {
 	completion := completionRecord{
 		expiry:        time.Duration(d.readInteger()),
 		requestDigest: d.readField(),
-		response:      &cellindexv1.CompleteMultipartUploadResponse{VersionId: d.readString(), Etag: d.readString(), Size: d.readInteger()},
+		response: &cellindexv1.CompleteMultipartUploadResponse{
+			VersionId: d.readString(),
+			Etag:      d.readString(),
+			Size:      d.readInteger(),
+		},
 	}
 	return completion, d.finish("completion", encoded)
 }
@@ -155,16 +179,24 @@ func hashCompletionRequest(request *cellindexv1.CompleteMultipartUploadRequest) 
 
 // recordCompletion also deletes a few expired records, which bounds their
 // number by the bucket's busiest retention period without a background task.
-func (b *bucketWriter) recordCompletion(upload sequence, request *cellindexv1.CompleteMultipartUploadRequest, response *cellindexv1.CompleteMultipartUploadResponse) error {
+func (b *bucketWriter) recordCompletion(
+	upload sequence,
+	request *cellindexv1.CompleteMultipartUploadRequest,
+	response *cellindexv1.CompleteMultipartUploadResponse,
+) error {
 	var expiredKeys [][]byte
-	err := kv.Scan(b.reader, encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)), func(storageKey, value []byte) error {
-		oldest, err := decodeCompletion(value)
-		if err == nil && (oldest.expiry >= b.spanTime || len(expiredKeys) == maxExpiredPerCompletion) {
-			return kv.ErrStopScan
-		}
-		expiredKeys = append(expiredKeys, bytes.Clone(storageKey))
-		return err
-	})
+	err := kv.Scan(
+		b.reader,
+		encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)),
+		func(storageKey, value []byte) error {
+			oldest, err := decodeCompletion(value)
+			if err == nil && (oldest.expiry >= b.spanTime || len(expiredKeys) == maxExpiredPerCompletion) {
+				return kv.ErrStopScan
+			}
+			expiredKeys = append(expiredKeys, bytes.Clone(storageKey))
+			return err
+		},
+	)
 	if err != nil {
 		return err
 	}
@@ -177,7 +209,9 @@ func (b *bucketWriter) recordCompletion(upload sequence, request *cellindexv1.Co
 	return nil
 }
 
-func (b *bucketWriter) repeatCompletion(request *cellindexv1.CompleteMultipartUploadRequest) (*cellindexv1.Response, error) {
+func (b *bucketWriter) repeatCompletion(
+	request *cellindexv1.CompleteMultipartUploadRequest,
+) (*cellindexv1.Response, error) {
 	rejection := newNoSuchUpload(request.Key, request.UploadId)
 	upload, valid := parseSequence(request.UploadId)
 	if !valid {
@@ -188,7 +222,8 @@ func (b *bucketWriter) repeatCompletion(request *cellindexv1.CompleteMultipartUp
 		return nil, cmp.Or(err, rejection)
 	}
 	completion, err := decodeCompletion(encoded)
-	if err != nil || completion.expiry < b.spanTime || !bytes.Equal(completion.requestDigest, hashCompletionRequest(request)) {
+	if err != nil || completion.expiry < b.spanTime ||
+		!bytes.Equal(completion.requestDigest, hashCompletionRequest(request)) {
 		return nil, cmp.Or(err, rejection)
 	}
 	return completion.response.Envelope(), nil

@@ -59,7 +59,11 @@ func (b *bucketWriter) applyDeletion(requested deletion) (markerID string, err e
 	key, versionID := requested.key, requested.versionID
 	isVersioned := b.versioning != cellindexv1.Bucket_UNVERSIONED
 	if !isVersioned && versionID != "" && versionID != nullVersionID {
-		return "", newInvalidArgument(`version_id is %s, expected "null" because bucket %q is unversioned`, quoteValue(versionID), b.name)
+		return "", newInvalidArgument(
+			`version_id is %s, expected "null" because bucket %q is unversioned`,
+			quoteValue(versionID),
+			b.name,
+		)
 	}
 	target, err := b.findEntry(key, versionID)
 	if err != nil {

@@ -36,7 +36,10 @@ func FuzzHistoryKeyPreservesOrder(f *testing.F) {
 		}
 		first := encodeHistoryKey(routing.Key{}, firstKey, sequence(firstSlot))
 		second := encodeHistoryKey(routing.Key{}, secondKey, sequence(secondSlot))
-		require.Equal(t, cmp.Or(strings.Compare(firstKey, secondKey), cmp.Compare(secondSlot, firstSlot)), bytes.Compare(first, second))
+		require.Equal(t,
+			cmp.Or(strings.Compare(firstKey, secondKey), cmp.Compare(secondSlot, firstSlot)),
+			bytes.Compare(first, second),
+		)
 		actualKey, trailer, err := decodeShiftedKey(nil, first)
 		require.NoError(t, err)
 		require.Equal(t, firstKey, string(actualKey))
@@ -51,7 +54,10 @@ var reencoders = map[string]func([]byte) ([]byte, error){
 	"garbage chunk": reencodeInPlace[garbageChunk],
 	"upload":        newReencoder(decodeUpload, (*uploadRecord).encode),
 	"completion":    newReencoder(decodeCompletion, (*completionRecord).encode),
-	"part":          newReencoder(func(encoded []byte) (partRecord, error) { return decodePart(1, encoded) }, (*partRecord).encode),
+	"part": newReencoder(
+		func(encoded []byte) (partRecord, error) { return decodePart(1, encoded) },
+		(*partRecord).encode,
+	),
 }
 
 func reencodeInPlace[T any, P interface {
@@ -76,7 +82,12 @@ func newReencoder[T any](decode func([]byte) (T, error), encode func(*T, []byte)
 func FuzzDecoders(f *testing.F) {
 	seed := newFixture(f)
 	parts := map[int32]string{1: "A"}
-	seed.executeRequest(&pb.PutObjectRequest{Key: "k", Location: []byte("B"), UserMetadata: map[string]string{"x": "1"}, Tags: buildTags(1)})
+	seed.executeRequest(&pb.PutObjectRequest{
+		Key:          "k",
+		Location:     []byte("B"),
+		UserMetadata: map[string]string{"x": "1"},
+		Tags:         buildTags(1),
+	})
 	seed.requireRejection(pb.Error_NO_SUCH_UPLOAD, newPart("unknown", 1, "C"))
 	seed.enableVersioning()
 	seed.executeRequest(newCompletion(seed.uploadParts(parts), parts))
@@ -118,7 +129,13 @@ func FuzzDecoders(f *testing.F) {
 }
 
 func FuzzIdentifiers(f *testing.F) {
-	for _, seed := range []string{"a/é", encodeContinuationToken("k"), sequence(9).String(), bucketID{generation: 3}.String(), string(recordID{}.encode())} {
+	for _, seed := range []string{
+		"a/é",
+		encodeContinuationToken("k"),
+		sequence(9).String(),
+		bucketID{generation: 3}.String(),
+		string(recordID{}.encode()),
+	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, input string) {
@@ -148,7 +165,8 @@ func FuzzIdentifiers(f *testing.F) {
 // FuzzRequest requires that any request gets a response or a rejection, and that
 // either can be encoded by an encoder that enforces UTF-8.
 func FuzzRequest(f *testing.F) {
-	for _, body := range append(listBucketRequests(), &pb.ListBucketsRequest{}, &pb.FetchGarbageRequest{Cursor: recordID{}.encode()}) {
+	fetch := &pb.FetchGarbageRequest{Cursor: recordID{}.encode()}
+	for _, body := range append(listBucketRequests(), &pb.ListBucketsRequest{}, fetch) {
 		encoded, err := addressRequest(body).MarshalVT()
 		require.NoError(f, err)
 		f.Add(encoded)

@@ -26,7 +26,12 @@ func newInvalidArgument(format string, arguments ...any) error {
 }
 
 func newNoSuchBucket(account, bucket string) error {
-	return cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_BUCKET, "bucket %q does not exist in account %q", bucket, account)
+	return cellindexv1.Errorf(
+		cellindexv1.Error_NO_SUCH_BUCKET,
+		"bucket %q does not exist in account %q",
+		bucket,
+		account,
+	)
 }
 
 func newNoSuchKey(key string) error {
@@ -38,7 +43,12 @@ func newNoSuchVersion(key, versionID string) error {
 }
 
 func newNoSuchUpload(key, uploadID string) error {
-	return cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_UPLOAD, "key %s has no open upload %s", quoteValue(key), quoteValue(uploadID))
+	return cellindexv1.Errorf(
+		cellindexv1.Error_NO_SUCH_UPLOAD,
+		"key %s has no open upload %s",
+		quoteValue(key),
+		quoteValue(uploadID),
+	)
 }
 
 func newDeleteMarkerError(reason cellindexv1.Error_Reason, key string, marker *version) error {

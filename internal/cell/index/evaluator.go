@@ -32,7 +32,11 @@ type Evaluator struct {
 // A rejection, of type *cellindexv1.Error, can have effects too: the offered
 // location becomes garbage. After any other error the caller must discard the
 // batch's writes and call Reset.
-func (e *Evaluator) Evaluate(transaction kv.Transaction, scope Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+func (e *Evaluator) Evaluate(
+	transaction kv.Transaction,
+	scope Scope,
+	request *cellindexv1.Request,
+) (*cellindexv1.Response, error) {
 	if acknowledgement := request.GetAcknowledgeGarbage(); acknowledgement != nil {
 		return e.acknowledgeGarbage(transaction, scope, acknowledgement)
 	}

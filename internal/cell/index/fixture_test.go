@@ -129,7 +129,12 @@ func computeETag(content string) string { return fmt.Sprintf("%x", md5.Sum([]byt
 
 // newPut returns a PUT whose size and ETag are those of the text of its location.
 func newPut(key, location string) *pb.PutObjectRequest {
-	return &pb.PutObjectRequest{Key: key, Size: int64(len(location)), Etag: computeETag(location), Location: []byte(location)}
+	return &pb.PutObjectRequest{
+		Key:      key,
+		Size:     int64(len(location)),
+		Etag:     computeETag(location),
+		Location: []byte(location),
+	}
 }
 
 func (f *fixture) putObject(key, location string) (versionID string) {

@@ -103,10 +103,20 @@ func (id recordID) encode() []byte {
 
 func parseRecordID(field string, encoded []byte) (recordID, error) {
 	if len(encoded) != recordIDSize {
-		return recordID{}, newInvalidArgument("%s has %d bytes, expected the %d that FetchGarbage returns", field, len(encoded), recordIDSize)
+		return recordID{}, newInvalidArgument(
+			"%s has %d bytes, expected the %d that FetchGarbage returns",
+			field,
+			len(encoded),
+			recordIDSize,
+		)
 	}
 	suffix := encoded[routing.KeySize:]
-	id := recordID{routing.Key(encoded), sequence(binary.BigEndian.Uint64(suffix)), suffix[8], int32(binary.BigEndian.Uint16(suffix[9:]))}
+	id := recordID{
+		routing.Key(encoded),
+		sequence(binary.BigEndian.Uint64(suffix)),
+		suffix[8],
+		int32(binary.BigEndian.Uint16(suffix[9:])),
+	}
 	if id.partNumber > maxPartNumber {
 		return recordID{}, newInvalidArgument("%s is %x, expected a value that FetchGarbage returned", field, encoded)
 	}

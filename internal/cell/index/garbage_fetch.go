@@ -163,7 +163,8 @@ func (f *garbageFetch) hasEnded() bool { return f.NextCursor != nil }
 func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 	var chunk garbageChunk
 	skippedBucketCount := 0
-	for valid := chunks.SeekGE(encodeSequenceKey(garbageKeyspace, f.start.routingKey, f.start.chunk)); valid && !f.hasEnded(); {
+	startKey := encodeSequenceKey(garbageKeyspace, f.start.routingKey, f.start.chunk)
+	for valid := chunks.SeekGE(startKey); valid && !f.hasEnded(); {
 		routingKey, number, err := decodeSequenceKey(chunks.Key())
 		if err := cmp.Or(err, chunk.decode(chunks.Value())); err != nil {
 			return err

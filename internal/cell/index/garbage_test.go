@@ -18,13 +18,21 @@ func TestEachRemovedReferenceHasItsOwnRecord(t *testing.T) {
 	require.Len(t, records, 2)
 	require.NotEqual(t, records[0].RecordId, records[1].RecordId)
 	requireEqualMessages(t, &pb.GarbageRecord{
-		RecordId: records[1].RecordId, BucketId: h.bucketID, Location: []byte("BB"), Size: 2, CreationTimeMs: h.scope.WallTime.UnixMilli(),
+		RecordId:       records[1].RecordId,
+		BucketId:       h.bucketID,
+		Location:       []byte("BB"),
+		Size:           2,
+		CreationTimeMs: h.scope.WallTime.UnixMilli(),
 	}, records[1])
 }
 
 func TestRejectionAtCommitRecordsTheOfferedLocation(t *testing.T) {
 	h := buildHistory(t, "put:A")
-	h.requireRejection(pb.Error_PRECONDITION_FAILED, &pb.PutObjectRequest{Key: "k", IfNoneMatch: "*", Location: []byte("B")})
+	h.requireRejection(pb.Error_PRECONDITION_FAILED, &pb.PutObjectRequest{
+		Key:         "k",
+		IfNoneMatch: "*",
+		Location:    []byte("B"),
+	})
 	h.requireRejection(pb.Error_NO_SUCH_BUCKET, &pb.PutObjectRequest{Bucket: "absent", Key: "k", Location: []byte("C")})
 	require.Equal(t, []string{"B", "C"}, h.listGarbageLocations())
 	require.Equal(t, [][]string{{testBucket}}, h.listBucketPages(&pb.ListBucketsRequest{}))
@@ -74,7 +82,12 @@ func TestBatchWithMoreGarbageThanOneChunk(t *testing.T) {
 
 func (f *fixture) discardInBuckets(bucketCount int) {
 	for i := range bucketCount {
-		f.requireRejection(pb.Error_NO_SUCH_BUCKET, &pb.PutObjectRequest{Bucket: fmt.Sprint("bucket-", i), Key: "k", Size: 10, Location: []byte("A")})
+		f.requireRejection(pb.Error_NO_SUCH_BUCKET, &pb.PutObjectRequest{
+			Bucket:   fmt.Sprint("bucket-", i),
+			Key:      "k",
+			Size:     10,
+			Location: []byte("A"),
+		})
 	}
 }
 
@@ -89,7 +102,9 @@ func TestGarbageCallsStayInsideTheOwnedSpan(t *testing.T) {
 	require.Equal(t, f.scope.Span.Last.Next(), routing.Key(page.NextCursor))
 	require.Empty(t, f.executeRequest(&pb.FetchGarbageRequest{Span: f.scope.Span.Proto()}).GetFetchGarbage().NextCursor)
 
-	acknowledgement := &pb.AcknowledgeGarbageRequest{RecordIds: [][]byte{records[0].RecordId, records[2].RecordId, records[1].RecordId}}
+	acknowledgement := &pb.AcknowledgeGarbageRequest{
+		RecordIds: [][]byte{records[0].RecordId, records[2].RecordId, records[1].RecordId},
+	}
 	require.EqualValues(t, 1, f.executeRequest(acknowledgement).GetAcknowledgeGarbage().ProcessedCount)
 	f.scope.Span = routing.FullSpan
 	require.Len(t, f.fetchGarbage(0), 2)
@@ -102,7 +117,10 @@ func TestFetchBoundsItsWorkWhenNoRecordIsDue(t *testing.T) {
 	first := f.executeRequest(&pb.FetchGarbageRequest{}).GetFetchGarbage()
 	require.Empty(t, first.Records)
 	require.NotEmpty(t, first.NextCursor)
-	requireEqualMessages(t, &pb.FetchGarbageResponse{}, f.executeRequest(&pb.FetchGarbageRequest{Cursor: first.NextCursor}).GetFetchGarbage())
+	requireEqualMessages(t,
+		&pb.FetchGarbageResponse{},
+		f.executeRequest(&pb.FetchGarbageRequest{Cursor: first.NextCursor}).GetFetchGarbage(),
+	)
 }
 
 func TestSummarizeGarbage(t *testing.T) {
@@ -124,10 +142,18 @@ func TestResolveLocation(t *testing.T) {
 	h.executeRequest(newCompletion(h.uploadParts(completed), completed))
 	h.applySteps("delete put:current")
 	h.uploadParts(map[int32]string{1: "open-part"})
-	h.executeRequest(&pb.AbortMultipartUploadRequest{Key: "k", UploadId: h.uploadParts(map[int32]string{1: "aborted-part"})})
+	h.executeRequest(&pb.AbortMultipartUploadRequest{
+		Key:      "k",
+		UploadId: h.uploadParts(map[int32]string{1: "aborted-part"}),
+	})
 	deadline := int64(h.scope.Time)
 	resolve := func(location string) string {
-		request := &pb.ResolveLocationRequest{BucketId: h.bucketID, Key: "k", Location: []byte(location), WriteDeadline: deadline}
+		request := &pb.ResolveLocationRequest{
+			BucketId:      h.bucketID,
+			Key:           "k",
+			Location:      []byte(location),
+			WriteDeadline: deadline,
+		}
 		return h.executeRequest(request).GetResolveLocation().State.String()
 	}
 
@@ -192,7 +218,8 @@ func TestAcknowledgementLeavesIDsBeyondItsSizeLimitToTheNextCall(t *testing.T) {
 	ids := f.createFullChunks(chunkCount)[:2*chunkCount]
 	callCount := 0
 	for ; len(ids) > 0; callCount++ {
-		ids = ids[f.executeRequest(&pb.AcknowledgeGarbageRequest{RecordIds: ids}).GetAcknowledgeGarbage().ProcessedCount:]
+		response := f.executeRequest(&pb.AcknowledgeGarbageRequest{RecordIds: ids}).GetAcknowledgeGarbage()
+		ids = ids[response.ProcessedCount:]
 	}
 	require.Equal(t, 2, callCount)
 	require.Len(t, f.fetchGarbage(0), chunkCount*(maxChunkItemCount-2))

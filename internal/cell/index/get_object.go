@@ -14,7 +14,11 @@ type getObjectReply struct {
 	object   cellindexv1.Object
 }
 
-func (r *Reader) getObject(view kv.Reader, routingKey routing.Key, request *cellindexv1.GetObjectRequest) (*cellindexv1.Response, error) {
+func (r *Reader) getObject(
+	view kv.Reader,
+	routingKey routing.Key,
+	request *cellindexv1.GetObjectRequest,
+) (*cellindexv1.Response, error) {
 	target, err := r.findRequestedEntry(view, routingKey, request)
 	if err != nil {
 		return nil, err
@@ -28,7 +32,8 @@ func (r *Reader) getObject(view kv.Reader, routingKey routing.Key, request *cell
 		return nil, err
 	}
 	if request.PartNumber != 0 || request.Range != nil {
-		if reply.response.Parts, err = selectParts(partSet{view, routingKey, target.upload}, target.partCount, request); err != nil {
+		reply.response.Parts, err = selectParts(partSet{view, routingKey, target.upload}, target.partCount, request)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -37,7 +42,11 @@ func (r *Reader) getObject(view kv.Reader, routingKey routing.Key, request *cell
 
 // findRequestedEntry reads one storage key in the common case: the current
 // version of a key in a recently read bucket.
-func (r *Reader) findRequestedEntry(view kv.Reader, routingKey routing.Key, request *cellindexv1.GetObjectRequest) (entry, error) {
+func (r *Reader) findRequestedEntry(
+	view kv.Reader,
+	routingKey routing.Key,
+	request *cellindexv1.GetObjectRequest,
+) (entry, error) {
 	names := bindNames(view, routingKey, request.Account, request.Bucket)
 	readCurrentFirst := request.VersionId == "" && r.names.contains(names)
 	if readCurrentFirst {

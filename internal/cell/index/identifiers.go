@@ -63,7 +63,10 @@ func parseBucketID(encoded string) (id bucketID, err error) {
 	routingKey, generation, _ := strings.Cut(encoded, "-")
 	id.generation, err = strconv.ParseUint(generation, 10, 64)
 	if err != nil || generation[0] == '0' || !decodeLowercaseHex(id.routingKey[:], routingKey) {
-		return bucketID{}, newInvalidArgument("bucket_id is %s, expected an ID returned by CreateBucket or GetBucket", quoteValue(encoded))
+		return bucketID{}, newInvalidArgument(
+			"bucket_id is %s, expected an ID returned by CreateBucket or GetBucket",
+			quoteValue(encoded),
+		)
 	}
 	return id, nil
 }
@@ -80,7 +83,10 @@ func decodeContinuationToken(token string) (lastEntry string, err error) {
 	size := len(raw) - crc32.Size
 	if err != nil || size < 1 || size > maxKeySize || !utf8.Valid(raw[:size]) ||
 		crc32.ChecksumIEEE(raw[:size]) != binary.BigEndian.Uint32(raw[size:]) {
-		return "", newInvalidArgument("continuation_token is %s, expected the next_continuation_token of a previous page", quoteValue(token))
+		return "", newInvalidArgument(
+			"continuation_token is %s, expected the next_continuation_token of a previous page",
+			quoteValue(token),
+		)
 	}
 	return string(raw[:size]), nil
 }

@@ -41,7 +41,12 @@ func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRe
 		return nil, err
 	}
 	span, _ = span.Intersect(scope.Span)
-	listing := bucketListing{view: view, revision: scope.Revision, cache: cmp.Or(scope.BucketCache, &BucketCache{}), request: request}
+	listing := bucketListing{
+		view:     view,
+		revision: scope.Revision,
+		cache:    cmp.Or(scope.BucketCache, &BucketCache{}),
+		request:  request,
+	}
 	for remaining := span; ; {
 		run, err := listing.loadRun(remaining)
 		if err != nil {
@@ -87,7 +92,9 @@ func (l *bucketListing) addCandidates(buckets sortedBuckets) {
 
 func (l *bucketListing) insertCandidates(buckets sortedBuckets) {
 	if len(buckets) > 0 {
-		position := sort.Search(len(l.candidates), func(i int) bool { return l.candidates[i][0].name < buckets[0].name })
+		position := sort.Search(len(l.candidates), func(i int) bool {
+			return l.candidates[i][0].name < buckets[0].name
+		})
 		l.candidates = slices.Insert(l.candidates, position, buckets)
 	}
 }

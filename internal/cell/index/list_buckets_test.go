@@ -129,7 +129,11 @@ func TestBucketCacheScansWhenChangesAreUnknown(t *testing.T) {
 		"overflow": func(f cachedFixture) {
 			for range maxRecordedChangeCount {
 				f.scope.Revision++
-				f.scope.BucketCache.RecordMutation(f.scope.Revision, routing.Key{}, addressRequest(&pb.DeleteBucketRequest{}))
+				f.scope.BucketCache.RecordMutation(
+					f.scope.Revision,
+					routing.Key{},
+					addressRequest(&pb.DeleteBucketRequest{}),
+				)
 			}
 		},
 	} {
@@ -151,7 +155,10 @@ func TestBucketCacheScansWhenChangesAreUnknown(t *testing.T) {
 }
 
 func TestBucketCacheIsBounded(t *testing.T) {
-	for runLength, expectedRunCount := range map[int]int{0: maxCachedRunCount, maxRunRecordCount: maxCachedBucketCount / maxRunRecordCount} {
+	for runLength, expectedRunCount := range map[int]int{
+		0:                 maxCachedRunCount,
+		maxRunRecordCount: maxCachedBucketCount / maxRunRecordCount,
+	} {
 		var cache BucketCache
 		buckets := make(sortedBuckets, runLength)
 		for _, span := range routing.SplitEvenly(maxCachedRunCount + 10) {

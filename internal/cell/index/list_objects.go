@@ -7,7 +7,11 @@ import (
 )
 
 // listObjects reads the bucket record only if the page does not prove that the bucket exists.
-func (r *Reader) listObjects(view kv.Reader, routingKey routing.Key, request *cellindexv1.ListObjectsRequest) (*cellindexv1.Response, error) {
+func (r *Reader) listObjects(
+	view kv.Reader,
+	routingKey routing.Key,
+	request *cellindexv1.ListObjectsRequest,
+) (*cellindexv1.Response, error) {
 	bucket := bucketReader{reader: view, routingKey: routingKey}
 	response, err := bucket.listObjects(request)
 	if err != nil {
@@ -23,7 +27,9 @@ func (r *Reader) listObjects(view kv.Reader, routingKey routing.Key, request *ce
 	return response.Envelope(), nil
 }
 
-func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *cellindexv1.ListObjectsResponse, err error) {
+func (b *bucketReader) listObjects(
+	request *cellindexv1.ListObjectsRequest,
+) (_ *cellindexv1.ListObjectsResponse, err error) {
 	query := listing{request.Prefix, request.Delimiter, request.StartAfter, resolvePageSize(request.MaxKeys)}
 	if request.ContinuationToken != "" {
 		if query.marker, err = decodeContinuationToken(request.ContinuationToken); err != nil {
@@ -34,7 +40,12 @@ func (b *bucketReader) listObjects(request *cellindexv1.ListObjectsRequest) (_ *
 	if err != nil {
 		return nil, err
 	}
-	objects := &objectCursor{iterator: iterator, routingKey: b.routingKey, marker: query.marker, result: newSummaryEncoder()}
+	objects := &objectCursor{
+		iterator:   iterator,
+		routingKey: b.routingKey,
+		marker:     query.marker,
+		result:     newSummaryEncoder(),
+	}
 	found, err := query.collectPage(objects)
 	if err != nil {
 		return nil, err

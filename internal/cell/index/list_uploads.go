@@ -8,9 +8,12 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-func (b *bucketReader) listMultipartUploads(request *cellindexv1.ListMultipartUploadsRequest) (*cellindexv1.Response, error) {
+func (b *bucketReader) listMultipartUploads(
+	request *cellindexv1.ListMultipartUploadsRequest,
+) (*cellindexv1.Response, error) {
 	query := listing{request.Prefix, request.Delimiter, request.KeyMarker, resolvePageSize(request.MaxUploads)}
-	iterator, err := b.reader.NewIterator(encodeShiftedRange(uploadKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8))
+	bounds := encodeShiftedRange(uploadKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8)
+	iterator, err := b.reader.NewIterator(bounds)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-func (b *bucketReader) listObjectVersions(request *cellindexv1.ListObjectVersionsRequest) (*cellindexv1.Response, error) {
+func (b *bucketReader) listObjectVersions(
+	request *cellindexv1.ListObjectVersionsRequest,
+) (*cellindexv1.Response, error) {
 	query := listing{request.Prefix, request.Delimiter, request.KeyMarker, resolvePageSize(request.MaxKeys)}
 	versions, err := b.newVersionCursor(query, request.VersionIdMarker)
 	if err != nil {
@@ -19,12 +21,16 @@ func (b *bucketReader) listObjectVersions(request *cellindexv1.ListObjectVersion
 	if err != nil {
 		return nil, err
 	}
-	response := &cellindexv1.ListObjectVersionsResponse{CommonPrefixes: found.commonPrefixes, IsTruncated: found.isTruncated}
+	response := &cellindexv1.ListObjectVersionsResponse{
+		CommonPrefixes: found.commonPrefixes,
+		IsTruncated:    found.isTruncated,
+	}
 	versions.result.attachSummaries(response)
 	if found.isTruncated {
 		response.NextKeyMarker = found.lastCommonPrefix
 		if response.NextKeyMarker == "" {
-			response.NextKeyMarker, response.NextVersionIdMarker = string(versions.result.lastKey), versions.lastCollected.formatID()
+			response.NextKeyMarker = string(versions.result.lastKey)
+			response.NextVersionIdMarker = versions.lastCollected.formatID()
 		}
 	}
 	return response.Envelope(), nil
@@ -77,7 +83,9 @@ func (b *bucketReader) newVersionCursor(query listing, versionIDMarker string) (
 	if c.current, err = b.iterateCurrent(query.prefix); err != nil {
 		return nil, err
 	}
-	if c.history, err = b.reader.NewIterator(encodeShiftedRange(historyKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8)); err != nil {
+	bounds := encodeShiftedRange(historyKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8)
+	c.history, err = b.reader.NewIterator(bounds)
+	if err != nil {
 		return nil, errors.Join(err, c.current.Close())
 	}
 	return c, nil
@@ -125,7 +133,8 @@ func (c *versionCursor) selectEntry() bool {
 	if c.err != nil || (!c.currentValid && !c.historyValid) {
 		return false
 	}
-	c.atCurrent = !c.historyValid || (c.currentValid && bytes.Compare(c.current.Key()[keyPrefixSize:], c.historyKey) <= 0)
+	c.atCurrent = !c.historyValid ||
+		(c.currentValid && bytes.Compare(c.current.Key()[keyPrefixSize:], c.historyKey) <= 0)
 	source := c.history
 	if c.atCurrent {
 		source = c.current
@@ -144,7 +153,11 @@ func (c *versionCursor) key() []byte {
 }
 
 func (c *versionCursor) collect() error {
-	c.lastCollected = version{sequence: c.selected.sequence, isNull: c.selected.isNull, importedID: c.selected.importedID}
+	c.lastCollected = version{
+		sequence:   c.selected.sequence,
+		isNull:     c.selected.isNull,
+		importedID: c.selected.importedID,
+	}
 	isLatest := c.atCurrent || c.historySlot == latestMarkerSlot
 	c.result.addSummary(c.key(), &c.selected, isLatest)
 	return nil

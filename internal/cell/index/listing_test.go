@@ -39,7 +39,12 @@ func TestListObjects(t *testing.T) {
 		{"a/", "", "a/", 1, "a/x ; a/y/1 ; a/y/2"},
 		{"", "", "", 0, ""},
 	} {
-		request := &pb.ListObjectsRequest{Prefix: test.prefix, Delimiter: test.delimiter, StartAfter: test.startAfter, MaxKeys: &test.maxKeys}
+		request := &pb.ListObjectsRequest{
+			Prefix:     test.prefix,
+			Delimiter:  test.delimiter,
+			StartAfter: test.startAfter,
+			MaxKeys:    &test.maxKeys,
+		}
 		require.Equal(t, test.expected, f.listPages(request), "%+v", test)
 	}
 }
@@ -47,7 +52,10 @@ func TestListObjects(t *testing.T) {
 func TestNextMarkerIsTheLastEntry(t *testing.T) {
 	f := newListingFixture(t)
 	for maxKeys, expected := range map[int32]string{3: "a/", 4: "a0", 7: ""} {
-		require.Equal(t, expected, f.executeRequest(&pb.ListObjectsRequest{Delimiter: "/", MaxKeys: &maxKeys}).GetListObjects().NextMarker)
+		require.Equal(t,
+			expected,
+			f.executeRequest(&pb.ListObjectsRequest{Delimiter: "/", MaxKeys: &maxKeys}).GetListObjects().NextMarker,
+		)
 	}
 }
 
@@ -83,7 +91,10 @@ func TestCommonPrefixRequiresACurrentObject(t *testing.T) {
 	f.deleteObject("t/1", "")
 	f.createUpload("u/1")
 	require.Empty(t, f.listPages(&pb.ListObjectsRequest{Delimiter: "/"}))
-	require.Equal(t, []string{"t/"}, f.executeRequest(&pb.ListObjectVersionsRequest{Delimiter: "/"}).GetListObjectVersions().CommonPrefixes)
+	require.Equal(t,
+		[]string{"t/"},
+		f.executeRequest(&pb.ListObjectVersionsRequest{Delimiter: "/"}).GetListObjectVersions().CommonPrefixes,
+	)
 }
 
 // listVersionPage marks latest entries with "*" and appends the next markers after "->".
@@ -98,7 +109,11 @@ func (h *history) listVersionPage(request *pb.ListObjectVersionsRequest) string 
 	}
 	formatted := formatEntries(page.Versions, page.CommonPrefixes)
 	if page.IsTruncated {
-		formatted += fmt.Sprintf(" -> (%s,%s)", page.NextKeyMarker, cmp.Or(h.names[page.NextVersionIdMarker], page.NextVersionIdMarker))
+		formatted += fmt.Sprintf(
+			" -> (%s,%s)",
+			page.NextKeyMarker,
+			cmp.Or(h.names[page.NextVersionIdMarker], page.NextVersionIdMarker),
+		)
 	}
 	return formatted
 }
@@ -108,12 +123,18 @@ func TestListObjectVersionsMarkers(t *testing.T) {
 	h.putKeys("m")
 	h.applySteps("enable put:A put:B delete")
 	require.Equal(t, "k:d1* k:v2 -> (k,v2)", h.listVersionPage(&pb.ListObjectVersionsRequest{MaxKeys: new(int32(2))}))
-	require.Equal(t, "k:v1 m:null*", h.listVersionPage(&pb.ListObjectVersionsRequest{KeyMarker: "k", VersionIdMarker: "v2"}))
+	require.Equal(t, "k:v1 m:null*", h.listVersionPage(&pb.ListObjectVersionsRequest{
+		KeyMarker:       "k",
+		VersionIdMarker: "v2",
+	}))
 	require.Equal(t, "m:null*", h.listVersionPage(&pb.ListObjectVersionsRequest{KeyMarker: "k"}))
 	require.Empty(t, h.listVersionPage(&pb.ListObjectVersionsRequest{KeyMarker: "m", VersionIdMarker: "null"}))
 
 	h.applySteps("delete:d1 delete:v2")
-	require.Equal(t, "k:v1* m:null*", h.listVersionPage(&pb.ListObjectVersionsRequest{KeyMarker: "k", VersionIdMarker: "v2"}))
+	require.Equal(t, "k:v1* m:null*", h.listVersionPage(&pb.ListObjectVersionsRequest{
+		KeyMarker:       "k",
+		VersionIdMarker: "v2",
+	}))
 }
 
 func TestListObjectVersionsRepeatsKeyWhoseNullMarkerIsGone(t *testing.T) {
@@ -127,6 +148,9 @@ func TestListObjectVersionsRepeatsKeyWhoseNullMarkerIsGone(t *testing.T) {
 func TestListObjectVersionsResumesAfterCommonPrefix(t *testing.T) {
 	h := buildHistory(t, "")
 	h.putKeys("t/1", "t/2", "u")
-	require.Equal(t, "<t/> -> (t/,)", h.listVersionPage(&pb.ListObjectVersionsRequest{Delimiter: "/", MaxKeys: new(int32(1))}))
+	require.Equal(t, "<t/> -> (t/,)", h.listVersionPage(&pb.ListObjectVersionsRequest{
+		Delimiter: "/",
+		MaxKeys:   new(int32(1)),
+	}))
 	require.Equal(t, "u:null*", h.listVersionPage(&pb.ListObjectVersionsRequest{Delimiter: "/", KeyMarker: "t/"}))
 }

@@ -99,7 +99,8 @@ func (m *model) checkConditions(key, id, ifMatch, ifNoneMatch string) pb.Error_R
 		return pb.Error_NO_SUCH_VERSION
 	case ifMatch != "" && !isObject:
 		return pb.Error_NO_SUCH_KEY
-	case ifMatch != "" && ifMatch != "*" && ifMatch != target.etag, isObject && (ifNoneMatch == "*" || ifNoneMatch == target.etag):
+	case ifMatch != "" && ifMatch != "*" && ifMatch != target.etag,
+		isObject && (ifNoneMatch == "*" || ifNoneMatch == target.etag):
 		return pb.Error_PRECONDITION_FAILED
 	default:
 		return accepted
@@ -151,7 +152,9 @@ func selectPage(sorted []*modelEntry, query listing, followsMarker func(*modelEn
 		result = modelPage{result.entries[:query.limit], true, positions[query.limit-1]}
 	}
 	// A response lists its common prefixes after its other entries.
-	slices.SortStableFunc(result.entries, func(a, b string) int { return strings.Count(a, "<") - strings.Count(b, "<") })
+	slices.SortStableFunc(result.entries, func(a, b string) int {
+		return strings.Count(a, "<") - strings.Count(b, "<")
+	})
 	return result
 }
 

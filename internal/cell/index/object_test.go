@@ -11,7 +11,10 @@ import (
 )
 
 func TestKeysAreNotNormalizedAndSortByBytes(t *testing.T) {
-	expected := []string{"/a", "A", "Z", "a", "a\x00", "a\x00b", "a\x01", "a-1", "a/", "a/./b", "a//b", "a/b", "a0", "e\u0301", "é", "\uff5e", "\U0001f600", "\U0010ffff"}
+	expected := []string{
+		"/a", "A", "Z", "a", "a\x00", "a\x00b", "a\x01", "a-1", "a/", "a/./b", "a//b",
+		"a/b", "a0", "e\u0301", "é", "\uff5e", "\U0001f600", "\U0010ffff",
+	}
 	f := newFixture(t)
 	f.enableVersioning()
 	f.putKeys(expected...)
@@ -37,9 +40,17 @@ func TestVersionKeepsEveryAttributeAndInheritsNone(t *testing.T) {
 	}).GetPutObject().WriteId
 	now := f.scope.WallTime.UnixMilli()
 	requireEqualMessages(t, &pb.Object{
-		Key: "k", VersionId: "null", Size: 7, Etag: "e", Location: []byte{0, 1}, LastModifiedMs: now, ContentType: "application/x-rare",
-		SystemMetadata: system, UserMetadata: map[string]string{"color": "Red", "empty": ""}, Tags: tags,
-		WriteId: writeID,
+		Key:            "k",
+		VersionId:      "null",
+		Size:           7,
+		Etag:           "e",
+		Location:       []byte{0, 1},
+		LastModifiedMs: now,
+		ContentType:    "application/x-rare",
+		SystemMetadata: system,
+		UserMetadata:   map[string]string{"color": "Red", "empty": ""},
+		Tags:           tags,
+		WriteId:        writeID,
 	}, f.getObject("k", ""))
 	requireEqualMessages(t, &pb.ObjectSummary{
 		Key: "k", VersionId: "null", Size: 7, Etag: "e", LastModifiedMs: now, StorageClass: "COLD", Owner: "alice",
@@ -58,7 +69,10 @@ func TestETagIsReturnedAsWrittenAndComparedWithoutQuotes(t *testing.T) {
 		for _, written := range spellings {
 			f.executeRequest(&pb.PutObjectRequest{Key: "k", Etag: written})
 			for _, condition := range spellings {
-				require.Equal(t, written, f.executeRequest(&pb.GetObjectRequest{Key: "k", IfMatch: condition}).GetGetObject().Object.Etag)
+				require.Equal(t,
+					written,
+					f.executeRequest(&pb.GetObjectRequest{Key: "k", IfMatch: condition}).GetGetObject().Object.Etag,
+				)
 			}
 		}
 	}
@@ -89,7 +103,10 @@ func TestTaggingReplacesTheTagsOfOneVersion(t *testing.T) {
 	h.requireRejection(pb.Error_INVALID_TAG, setTags(h.ids["v1"], buildTags(11)))
 	requireEqualMessages(t, expected, h.getObject("k", h.ids["v1"]))
 	require.Equal(t, "v2(B) v1(A)", h.format())
-	requireEqualMessages(t, &pb.GetObjectTaggingResponse{VersionId: h.ids["v2"]}, h.executeRequest(&pb.GetObjectTaggingRequest{Key: "k"}).GetGetObjectTagging())
+	requireEqualMessages(t,
+		&pb.GetObjectTaggingResponse{VersionId: h.ids["v2"]},
+		h.executeRequest(&pb.GetObjectTaggingRequest{Key: "k"}).GetGetObjectTagging(),
+	)
 
 	h.applySteps("delete")
 	for _, versionID := range []string{"", h.ids["d1"]} {
@@ -102,12 +119,23 @@ func TestDeleteObjectsReportsEachEntry(t *testing.T) {
 	for _, quiet := range []bool{false, true} {
 		f := newFixture(t)
 		f.putKeys("x", "z")
-		entries := []*pb.ObjectIdentifier{{Key: "x"}, {Key: "y"}, {Key: "z", IfMatch: "other"}, {Key: "z", VersionId: "malformed"}}
+		entries := []*pb.ObjectIdentifier{
+			{Key: "x"},
+			{Key: "y"},
+			{Key: "z", IfMatch: "other"},
+			{Key: "z", VersionId: "malformed"},
+		}
 		var actual []string
-		for _, result := range f.executeRequest(&pb.DeleteObjectsRequest{Objects: entries, Quiet: quiet}).GetDeleteObjects().Results {
+		request := &pb.DeleteObjectsRequest{Objects: entries, Quiet: quiet}
+		for _, result := range f.executeRequest(request).GetDeleteObjects().Results {
 			actual = append(actual, result.Key+":"+result.Error.GetReason().String())
 		}
-		expected := []string{"x:REASON_UNSPECIFIED", "y:REASON_UNSPECIFIED", "z:PRECONDITION_FAILED", "z:INVALID_ARGUMENT"}
+		expected := []string{
+			"x:REASON_UNSPECIFIED",
+			"y:REASON_UNSPECIFIED",
+			"z:PRECONDITION_FAILED",
+			"z:INVALID_ARGUMENT",
+		}
 		if quiet {
 			expected = expected[2:]
 		}
@@ -119,12 +147,19 @@ func TestDeleteObjectsReportsEachEntry(t *testing.T) {
 func TestDeleteObjectsAppliesEntriesInOrderAndReportsMarkers(t *testing.T) {
 	f := newFixture(t)
 	f.enableVersioning()
-	added := f.executeRequest(&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "x"}, {Key: "x"}}}).GetDeleteObjects().Results
+	added := f.executeRequest(&pb.DeleteObjectsRequest{
+		Objects: []*pb.ObjectIdentifier{{Key: "x"}, {Key: "x"}},
+	}).GetDeleteObjects().Results
 	markerID := added[0].DeleteMarkerVersionId
 	requireEqualMessages(t, &pb.DeleteResult{Key: "x", DeleteMarker: true, DeleteMarkerVersionId: markerID}, added[0])
 	require.Equal(t, added[1].DeleteMarkerVersionId, f.getRejection(&pb.GetObjectRequest{Key: "x"}).VersionId)
 	require.EqualValues(t, 2, f.getUsage().DeleteMarkerCount)
 
-	removed := f.executeRequest(&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "x", VersionId: markerID}}}).GetDeleteObjects().Results
-	requireEqualMessages(t, &pb.DeleteResult{Key: "x", VersionId: markerID, DeleteMarker: true, DeleteMarkerVersionId: markerID}, removed[0])
+	removed := f.executeRequest(&pb.DeleteObjectsRequest{
+		Objects: []*pb.ObjectIdentifier{{Key: "x", VersionId: markerID}},
+	}).GetDeleteObjects().Results
+	requireEqualMessages(t,
+		&pb.DeleteResult{Key: "x", VersionId: markerID, DeleteMarker: true, DeleteMarkerVersionId: markerID},
+		removed[0],
+	)
 }

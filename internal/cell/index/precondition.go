@@ -42,7 +42,13 @@ func (e *entry) checkIfNoneMatch(key, ifNoneMatch string, reason cellindexv1.Err
 	if !e.matchesCondition(ifNoneMatch) {
 		return nil
 	}
-	return cellindexv1.Errorf(reason, "key %s exists with ETag %q, and if_none_match is %q", quoteValue(key), e.etag.String(), ifNoneMatch)
+	return cellindexv1.Errorf(
+		reason,
+		"key %s exists with ETag %q, and if_none_match is %q",
+		quoteValue(key),
+		e.etag.String(),
+		ifNoneMatch,
+	)
 }
 
 func (e *entry) checkWriteConditions(key, ifMatch, ifNoneMatch string) error {

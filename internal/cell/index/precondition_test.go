@@ -15,7 +15,10 @@ func describeOutcome(err error) string {
 		return "marker"
 	}
 	return map[pb.Error_Reason]string{
-		pb.Error_REASON_UNSPECIFIED: "ok", pb.Error_NO_SUCH_KEY: "missing", pb.Error_PRECONDITION_FAILED: "412", pb.Error_NOT_MODIFIED: "304",
+		pb.Error_REASON_UNSPECIFIED:  "ok",
+		pb.Error_NO_SUCH_KEY:         "missing",
+		pb.Error_PRECONDITION_FAILED: "412",
+		pb.Error_NOT_MODIFIED:        "304",
 	}[rejection.GetReason()]
 }
 

@@ -62,7 +62,8 @@ func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request 
 		_, _ = bucket.findUpload(body.AbortMultipartUpload.Key, body.AbortMultipartUpload.UploadId)
 	case *cellindexv1.Request_CompleteMultipartUpload:
 		bucket.prefetchEntry(body.CompleteMultipartUpload.Key, "")
-		if upload, err := bucket.findUpload(body.CompleteMultipartUpload.Key, body.CompleteMultipartUpload.UploadId); err == nil {
+		upload, err := bucket.findUpload(body.CompleteMultipartUpload.Key, body.CompleteMultipartUpload.UploadId)
+		if err == nil {
 			_ = bucket.openParts(upload.sequence).scanParts(1, func(*partRecord) error { return nil })
 		}
 	}

@@ -69,7 +69,12 @@ func (c *comparison) drawKey(t *rapid.T) string { return rapid.SampledFrom(c.key
 
 // drawID returns no ID, an ID of key, or an ID that is gone or belongs elsewhere.
 func (c *comparison) drawID(t *rapid.T, key string) string {
-	ids := []string{"", "", "null", rapid.SampledFrom(append(slices.Sorted(maps.Keys(c.ordinals)), "")).Draw(t, "any ID")}
+	ids := []string{
+		"",
+		"",
+		"null",
+		rapid.SampledFrom(append(slices.Sorted(maps.Keys(c.ordinals)), "")).Draw(t, "any ID"),
+	}
 	for _, existing := range c.histories[key] {
 		ids = append(ids, existing.id)
 	}
@@ -105,7 +110,10 @@ func (c *comparison) recordEntry(added *modelEntry) {
 }
 
 func (c *comparison) changeVersioning(t *rapid.T) {
-	c.versioning = rapid.SampledFrom([]pb.Bucket_Versioning{pb.Bucket_ENABLED, pb.Bucket_SUSPENDED}).Draw(t, "versioning")
+	c.versioning = rapid.SampledFrom([]pb.Bucket_Versioning{
+		pb.Bucket_ENABLED,
+		pb.Bucket_SUSPENDED,
+	}).Draw(t, "versioning")
 	c.executeRequest(&pb.PutBucketVersioningRequest{Enabled: c.versioning == pb.Bucket_ENABLED})
 }
 
@@ -122,7 +130,12 @@ func (c *comparison) comparePut(t *rapid.T) {
 	extents := map[int32]extent{0: offered}
 	response := c.requireOutcome(c.checkConditions(request.Key, "", request.IfMatch, request.IfNoneMatch), request)
 	if response != nil {
-		c.recordEntry(&modelEntry{key: request.Key, id: response.GetPutObject().VersionId, etag: request.Etag, extents: extents})
+		c.recordEntry(&modelEntry{
+			key:     request.Key,
+			id:      response.GetPutObject().VersionId,
+			etag:    request.Etag,
+			extents: extents,
+		})
 	} else {
 		c.discardExtents(extents)
 	}
@@ -135,14 +148,21 @@ func (c *comparison) compareDelete(t *rapid.T) {
 	if !isVersioned && id != "" && id != "null" {
 		expected = pb.Error_INVALID_ARGUMENT
 	}
-	switch actual := c.requireOutcome(expected, &pb.DeleteObjectRequest{Key: key, VersionId: id, IfMatch: ifMatch}).GetDeleteObject(); {
+	switch actual := c.requireOutcome(expected, &pb.DeleteObjectRequest{
+		Key:       key,
+		VersionId: id,
+		IfMatch:   ifMatch,
+	}).GetDeleteObject(); {
 	case actual == nil:
 	case isVersioned && id == "":
 		require.True(t, actual.DeleteMarker)
 		c.recordEntry(&modelEntry{key: key, id: actual.VersionId, isDeleteMarker: true})
 	default:
 		removed := c.findEntry(key, id)
-		requireEqualMessages(t, &pb.DeleteObjectResponse{VersionId: id, DeleteMarker: removed != nil && removed.isDeleteMarker}, actual)
+		requireEqualMessages(t,
+			&pb.DeleteObjectResponse{VersionId: id, DeleteMarker: removed != nil && removed.isDeleteMarker},
+			actual,
+		)
 		c.removeEntry(key, id)
 	}
 }
@@ -218,14 +238,24 @@ func (c *comparison) compareGet(t *rapid.T) {
 	if target != nil && target.isDeleteMarker && id != "" {
 		expected = pb.Error_METHOD_NOT_ALLOWED
 	}
-	actual := c.requireOutcome(expected, &pb.GetObjectRequest{Key: key, VersionId: id, Range: &pb.ByteRange{}}).GetGetObject()
+	actual := c.requireOutcome(expected, &pb.GetObjectRequest{
+		Key:       key,
+		VersionId: id,
+		Range:     &pb.ByteRange{},
+	}).GetGetObject()
 	if actual == nil {
 		return
 	}
 	requireEqualMessages(t, &pb.Object{
-		Key: key, VersionId: target.id, Etag: target.etag, Size: target.sumSizes(), Tags: target.tags,
-		WriteId:  actual.Object.WriteId,
-		Location: []byte(target.extents[0].location), PartCount: int32(len(actual.Parts)), LastModifiedMs: c.scope.WallTime.UnixMilli(),
+		Key:            key,
+		VersionId:      target.id,
+		Etag:           target.etag,
+		Size:           target.sumSizes(),
+		Tags:           target.tags,
+		WriteId:        actual.Object.WriteId,
+		Location:       []byte(target.extents[0].location),
+		PartCount:      int32(len(actual.Parts)),
+		LastModifiedMs: c.scope.WallTime.UnixMilli(),
 	}, actual.Object)
 	if _, isSingle := target.extents[0]; !isSingle {
 		actualExtents := map[int32]extent{}
@@ -258,13 +288,18 @@ func describePage(entries []*pb.ObjectSummary, commonPrefixes []string, isTrunca
 
 func (c *comparison) compareListObjects(t *rapid.T) {
 	query := c.drawListing(t)
-	objects := slices.DeleteFunc(c.listVersions(), func(e *modelEntry) bool { return e.isDeleteMarker || !c.isLatest(e) })
+	objects := slices.DeleteFunc(c.listVersions(), func(e *modelEntry) bool {
+		return e.isDeleteMarker || !c.isLatest(e)
+	})
 	expected := selectPage(objects, query, func(*modelEntry) bool { return false })
 	expected.last[1] = ""
 	actual := c.executeRequest(&pb.ListObjectsRequest{
 		Prefix: query.prefix, Delimiter: query.delimiter, StartAfter: query.marker, MaxKeys: new(int32(query.limit)),
 	}).GetListObjects()
-	require.Equal(t, expected, describePage(actual.Objects, actual.CommonPrefixes, actual.IsTruncated, [2]string{actual.NextMarker}))
+	require.Equal(t,
+		expected,
+		describePage(actual.Objects, actual.CommonPrefixes, actual.IsTruncated, [2]string{actual.NextMarker}),
+	)
 }
 
 func (c *comparison) compareListVersions(t *rapid.T) {
@@ -283,15 +318,25 @@ func (c *comparison) compareListVersions(t *rapid.T) {
 	}
 	expected := selectPage(c.listVersions(), query, func(e *modelEntry) bool { return e.ordinal < markerOrdinal })
 	actual := c.executeRequest(&pb.ListObjectVersionsRequest{
-		Prefix: query.prefix, Delimiter: query.delimiter, KeyMarker: query.marker, VersionIdMarker: id, MaxKeys: new(int32(query.limit)),
+		Prefix:          query.prefix,
+		Delimiter:       query.delimiter,
+		KeyMarker:       query.marker,
+		VersionIdMarker: id,
+		MaxKeys:         new(int32(query.limit)),
 	}).GetListObjectVersions()
 	last := [2]string{actual.NextKeyMarker, actual.NextVersionIdMarker}
 	require.Equal(t, expected, describePage(actual.Versions, actual.CommonPrefixes, actual.IsTruncated, last))
 	for _, listed := range actual.Versions {
 		source := c.findEntry(listed.Key, listed.VersionId)
 		requireEqualMessages(t, &pb.ObjectSummary{
-			Key: source.key, VersionId: source.id, Etag: source.etag, Size: source.sumSizes(), WriteId: listed.WriteId,
-			IsLatest: c.isLatest(source), DeleteMarker: source.isDeleteMarker, LastModifiedMs: c.scope.WallTime.UnixMilli(),
+			Key:            source.key,
+			VersionId:      source.id,
+			Etag:           source.etag,
+			Size:           source.sumSizes(),
+			WriteId:        listed.WriteId,
+			IsLatest:       c.isLatest(source),
+			DeleteMarker:   source.isDeleteMarker,
+			LastModifiedMs: c.scope.WallTime.UnixMilli(),
 		}, listed)
 	}
 }
@@ -305,9 +350,15 @@ func (c *comparison) compareListUploads(t *rapid.T) {
 	sorted := slices.SortedFunc(slices.Values(c.uploads), func(a, b *modelEntry) int {
 		return cmp.Or(strings.Compare(a.key, b.key), a.ordinal-b.ordinal)
 	})
-	expected := selectPage(sorted, query, func(e *modelEntry) bool { return marker.id != "" && e.ordinal > marker.ordinal })
+	expected := selectPage(sorted, query, func(e *modelEntry) bool {
+		return marker.id != "" && e.ordinal > marker.ordinal
+	})
 	actual := c.executeRequest(&pb.ListMultipartUploadsRequest{
-		Prefix: query.prefix, Delimiter: query.delimiter, KeyMarker: query.marker, UploadIdMarker: marker.id, MaxUploads: new(int32(query.limit)),
+		Prefix:         query.prefix,
+		Delimiter:      query.delimiter,
+		KeyMarker:      query.marker,
+		UploadIdMarker: marker.id,
+		MaxUploads:     new(int32(query.limit)),
 	}).GetListMultipartUploads()
 	var entries []*pb.ObjectSummary
 	for _, upload := range actual.Uploads {

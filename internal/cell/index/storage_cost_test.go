@@ -135,7 +135,9 @@ func TestReadErrorIsNeverAResult(t *testing.T) {
 	}
 	sample := prepare()
 	for _, request := range append(listBucketRequests(),
-		&pb.ListBucketsRequest{}, &pb.FetchGarbageRequest{}, &pb.DeleteObjectRequest{Key: "k", VersionId: sample.ids["v2"]},
+		&pb.ListBucketsRequest{},
+		&pb.FetchGarbageRequest{},
+		&pb.DeleteObjectRequest{Key: "k", VersionId: sample.ids["v2"]},
 		&pb.ListObjectVersionsRequest{KeyMarker: "k", VersionIdMarker: sample.ids["d1"]},
 		&pb.AcknowledgeGarbageRequest{RecordIds: [][]byte{sample.fetchGarbage(0)[0].RecordId}},
 		&pb.ResolveLocationRequest{BucketId: sample.bucketID, Key: "k", Location: []byte("Z"), WriteDeadline: 1},

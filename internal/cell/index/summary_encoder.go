@@ -89,7 +89,8 @@ func appendTextField(buffer []byte, number byte, value []byte) []byte {
 	if len(value) == 0 {
 		return buffer
 	}
-	return append(binary.AppendUvarint(append(buffer, number<<3|byte(protowire.BytesType)), uint64(len(value))), value...)
+	buffer = binary.AppendUvarint(append(buffer, number<<3|byte(protowire.BytesType)), uint64(len(value)))
+	return append(buffer, value...)
 }
 
 func appendIntegerField(buffer []byte, number byte, value int64) []byte {

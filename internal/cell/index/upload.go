@@ -24,7 +24,12 @@ func (u *uploadRecord) encode(buffer []byte) []byte {
 
 func decodeUpload(encoded []byte) (uploadRecord, error) {
 	d := decoder{remaining: encoded}
-	upload := uploadRecord{sequence: d.readSequence(), initiatedMs: d.readInteger(), parts: d.readTotals(), attributes: d.readRemainder()}
+	upload := uploadRecord{
+		sequence:    d.readSequence(),
+		initiatedMs: d.readInteger(),
+		parts:       d.readTotals(),
+		attributes:  d.readRemainder(),
+	}
 	return upload, d.finish("upload", encoded)
 }
 
@@ -93,7 +98,9 @@ func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cell
 	return (&cellindexv1.UploadPartResponse{}).Envelope(), nil
 }
 
-func (b *bucketWriter) abortMultipartUpload(request *cellindexv1.AbortMultipartUploadRequest) (*cellindexv1.Response, error) {
+func (b *bucketWriter) abortMultipartUpload(
+	request *cellindexv1.AbortMultipartUploadRequest,
+) (*cellindexv1.Response, error) {
 	upload, err := b.findUpload(request.Key, request.UploadId)
 	if err != nil {
 		return nil, err

@@ -15,14 +15,22 @@ import (
 
 func newPart(uploadID string, number int32, location string) *pb.UploadPartRequest {
 	return &pb.UploadPartRequest{
-		Key: "k", UploadId: uploadID, PartNumber: number, Size: minPartSize, Etag: computeETag(location), Location: []byte(location),
+		Key:        "k",
+		UploadId:   uploadID,
+		PartNumber: number,
+		Size:       minPartSize,
+		Etag:       computeETag(location),
+		Location:   []byte(location),
 	}
 }
 
 func newCompletion(uploadID string, locations map[int32]string) *pb.CompleteMultipartUploadRequest {
 	request := &pb.CompleteMultipartUploadRequest{Key: "k", UploadId: uploadID}
 	for _, number := range slices.Sorted(maps.Keys(locations)) {
-		request.Parts = append(request.Parts, &pb.CompletedPart{PartNumber: number, Etag: computeETag(locations[number])})
+		request.Parts = append(request.Parts, &pb.CompletedPart{
+			PartNumber: number,
+			Etag:       computeETag(locations[number]),
+		})
 	}
 	return request
 }
@@ -49,12 +57,20 @@ func formatLocations(parts []*pb.Part) string {
 }
 
 func (f *fixture) readRange(offset, length int64) []*pb.Part {
-	return f.executeRequest(&pb.GetObjectRequest{Key: "k", Range: &pb.ByteRange{Offset: offset, Length: length}}).GetGetObject().Parts
+	return f.executeRequest(&pb.GetObjectRequest{
+		Key:   "k",
+		Range: &pb.ByteRange{Offset: offset, Length: length},
+	}).GetGetObject().Parts
 }
 
 func TestUploadFixesAttributesAndIsOrderedByItsCompletion(t *testing.T) {
 	f := newFixture(t)
-	creation := &pb.CreateMultipartUploadRequest{Key: "k", ContentType: "video/mp4", UserMetadata: map[string]string{"x": "1"}, Tags: buildTags(1)}
+	creation := &pb.CreateMultipartUploadRequest{
+		Key:          "k",
+		ContentType:  "video/mp4",
+		UserMetadata: map[string]string{"x": "1"},
+		Tags:         buildTags(1),
+	}
 	uploadID := f.executeRequest(creation).GetCreateMultipartUpload().UploadId
 	f.executeRequest(newPart(uploadID, 1, "b"))
 	f.requireRejection(pb.Error_NO_SUCH_KEY, &pb.GetObjectRequest{Key: "k"})
@@ -81,20 +97,39 @@ func TestCompletedObjectHasMultipartETagAndManifest(t *testing.T) {
 	f.executeRequest(last)
 	f.executeRequest(first)
 	actual := f.executeRequest(&pb.CompleteMultipartUploadRequest{
-		Key: "k", UploadId: uploadID, Parts: []*pb.CompletedPart{{PartNumber: 2, Etag: `"` + first.Etag + `"`}, {PartNumber: 7, Etag: last.Etag}},
+		Key:      "k",
+		UploadId: uploadID,
+		Parts:    []*pb.CompletedPart{{PartNumber: 2, Etag: `"` + first.Etag + `"`}, {PartNumber: 7, Etag: last.Etag}},
 	}).GetCompleteMultipartUpload()
-	requireEqualMessages(t, &pb.CompleteMultipartUploadResponse{VersionId: "null", Etag: "e5a8c5272b26fc10581a21089559b006-2", Size: 5_242_881}, actual)
+	requireEqualMessages(t,
+		&pb.CompleteMultipartUploadResponse{
+			VersionId: "null",
+			Etag:      "e5a8c5272b26fc10581a21089559b006-2",
+			Size:      5_242_881,
+		},
+		actual,
+	)
 
 	second := f.executeRequest(&pb.GetObjectRequest{Key: "k", PartNumber: 2}).GetGetObject()
 	require.EqualValues(t, 2, second.Object.PartCount)
 	require.Len(t, second.Parts, 1)
 	requireEqualMessages(t, &pb.Part{
-		PartNumber: 7, Offset: 5_242_880, Size: 1, Etag: last.Etag, Location: []byte("B"), Checksum: "sum", LastModifiedMs: f.scope.WallTime.UnixMilli(),
+		PartNumber:     7,
+		Offset:         5_242_880,
+		Size:           1,
+		Etag:           last.Etag,
+		Location:       []byte("B"),
+		Checksum:       "sum",
+		LastModifiedMs: f.scope.WallTime.UnixMilli(),
 	}, second.Parts[0])
 	f.requireRejection(pb.Error_INVALID_PART, &pb.GetObjectRequest{Key: "k", PartNumber: 3})
 
 	for byteRange, expected := range map[[2]int64]string{
-		{0, 0}: "A B", {0, minPartSize}: "A", {minPartSize - 1, 2}: "A B", {minPartSize, 1<<63 - 1}: "B", {minPartSize + 1, 0}: "",
+		{0, 0}:                   "A B",
+		{0, minPartSize}:         "A",
+		{minPartSize - 1, 2}:     "A B",
+		{minPartSize, 1<<63 - 1}: "B",
+		{minPartSize + 1, 0}:     "",
 	} {
 		require.Equal(t, expected, formatLocations(f.readRange(byteRange[0], byteRange[1])), "range %v", byteRange)
 	}
@@ -132,7 +167,10 @@ func TestCompletionCanBeRepeatedDuringItsRetention(t *testing.T) {
 	require.Equal(t, "B", string(f.getObject("k", "").Location))
 	require.Equal(t, []string{"A"}, f.listGarbageLocations())
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, newCompletion(completion.UploadId, map[int32]string{1: "other"}))
-	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, &pb.AbortMultipartUploadRequest{Key: "k", UploadId: completion.UploadId})
+	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, &pb.AbortMultipartUploadRequest{
+		Key:      "k",
+		UploadId: completion.UploadId,
+	})
 
 	f.scope.Time += time.Nanosecond
 	f.requireRejection(pb.Error_NO_SUCH_UPLOAD, completion)
@@ -162,7 +200,12 @@ func TestListParts(t *testing.T) {
 		marker, maxParts, expectedMarker int32
 		expected                         string
 	}{{0, 3, 0, "A B C"}, {2, 1, 9, "B"}, {9, 1, 0, "C"}, {0, 0, 0, ""}, {65536, 1, 0, ""}} {
-		page := f.executeRequest(&pb.ListPartsRequest{Key: "k", UploadId: uploadID, PartNumberMarker: test.marker, MaxParts: &test.maxParts}).GetListParts()
+		page := f.executeRequest(&pb.ListPartsRequest{
+			Key:              "k",
+			UploadId:         uploadID,
+			PartNumberMarker: test.marker,
+			MaxParts:         &test.maxParts,
+		}).GetListParts()
 		require.Equal(t, test.expected, formatLocations(page.Parts))
 		require.Equal(t, test.expectedMarker, page.NextPartNumberMarker)
 		require.Equal(t, test.expectedMarker != 0, page.IsTruncated)
@@ -173,9 +216,14 @@ func TestListMultipartUploadsMarkers(t *testing.T) {
 	f := newFixture(t)
 	ids := []string{f.createUpload("j"), f.createUpload("j"), f.createUpload("k")}
 	require.IsIncreasing(t, ids)
-	for markers, expected := range map[[2]string][]string{{"", ids[1]}: ids, {"j", ids[0]}: ids[1:], {"j", ""}: ids[2:]} {
+	for markers, expected := range map[[2]string][]string{
+		{"", ids[1]}:  ids,
+		{"j", ids[0]}: ids[1:],
+		{"j", ""}:     ids[2:],
+	} {
 		var actual []string
-		for _, upload := range f.executeRequest(&pb.ListMultipartUploadsRequest{KeyMarker: markers[0], UploadIdMarker: markers[1]}).GetListMultipartUploads().Uploads {
+		request := &pb.ListMultipartUploadsRequest{KeyMarker: markers[0], UploadIdMarker: markers[1]}
+		for _, upload := range f.executeRequest(request).GetListMultipartUploads().Uploads {
 			actual = append(actual, upload.UploadId)
 		}
 		require.Equal(t, expected, actual)

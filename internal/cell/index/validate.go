@@ -58,7 +58,11 @@ func checkNoUnknownFields(encoded []byte) error {
 		return nil
 	}
 	number, _, _ := protowire.ConsumeTag(encoded)
-	return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED, "field %d is set, but this version does not support it", number)
+	return cellindexv1.Errorf(
+		cellindexv1.Error_NOT_IMPLEMENTED,
+		"field %d is set, but this version does not support it",
+		number,
+	)
 }
 
 func checkBucketRequest(request *cellindexv1.Request) error {
@@ -67,8 +71,13 @@ func checkBucketRequest(request *cellindexv1.Request) error {
 		return checkGetObject(body.GetObject)
 	case *cellindexv1.Request_PutObject:
 		m := body.PutObject
-		return cmp.Or(checkKey(m.Key), checkContent(m.Size, m.Etag), checkSize("location", len(m.Location), 0, maxLocationSize),
-			checkWriteConditions(m.IfMatch, m.IfNoneMatch), checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}))
+		return cmp.Or(
+			checkKey(m.Key),
+			checkContent(m.Size, m.Etag),
+			checkSize("location", len(m.Location), 0, maxLocationSize),
+			checkWriteConditions(m.IfMatch, m.IfNoneMatch),
+			checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}),
+		)
 	case *cellindexv1.Request_DeleteObject:
 		m := body.DeleteObject
 		return cmp.Or(checkVersionAddress(m.Key, m.VersionId), checkCondition("if_match", m.IfMatch))
@@ -87,11 +96,21 @@ func checkBucketRequest(request *cellindexv1.Request) error {
 		return checkUpdateObjectLocation(body.UpdateObjectLocation)
 	case *cellindexv1.Request_CreateMultipartUpload:
 		m := body.CreateMultipartUpload
-		return cmp.Or(checkKey(m.Key), checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}))
+		return cmp.Or(checkKey(m.Key), checkAttributes(attributes{
+			m.ContentType,
+			m.SystemMetadata,
+			m.UserMetadata,
+			m.Tags,
+		}))
 	case *cellindexv1.Request_UploadPart:
 		m := body.UploadPart
-		return cmp.Or(checkUploadAddress(m.Key, m.UploadId), checkRange("part_number", int64(m.PartNumber), 1, maxPartNumber),
-			checkContent(m.Size, m.Etag), checkSize("location", len(m.Location), 1, maxLocationSize), checkText("checksum", m.Checksum, maxChecksumSize))
+		return cmp.Or(
+			checkUploadAddress(m.Key, m.UploadId),
+			checkRange("part_number", int64(m.PartNumber), 1, maxPartNumber),
+			checkContent(m.Size, m.Etag),
+			checkSize("location", len(m.Location), 1, maxLocationSize),
+			checkText("checksum", m.Checksum, maxChecksumSize),
+		)
 	case *cellindexv1.Request_CompleteMultipartUpload:
 		m := body.CompleteMultipartUpload
 		return cmp.Or(checkUploadAddress(m.Key, m.UploadId), checkCompletedParts(m.Parts),
@@ -100,8 +119,11 @@ func checkBucketRequest(request *cellindexv1.Request) error {
 		return checkUploadAddress(body.AbortMultipartUpload.Key, body.AbortMultipartUpload.UploadId)
 	case *cellindexv1.Request_ListParts:
 		m := body.ListParts
-		return cmp.Or(checkUploadAddress(m.Key, m.UploadId),
-			checkNotNegative("part_number_marker", int64(m.PartNumberMarker)), checkNotNegative("max_parts", int64(m.GetMaxParts())))
+		return cmp.Or(
+			checkUploadAddress(m.Key, m.UploadId),
+			checkNotNegative("part_number_marker", int64(m.PartNumberMarker)),
+			checkNotNegative("max_parts", int64(m.GetMaxParts())),
+		)
 	case *cellindexv1.Request_ListMultipartUploads:
 		return checkListMultipartUploads(body.ListMultipartUploads)
 	case *cellindexv1.Request_ResolveLocation:
@@ -116,7 +138,10 @@ func checkBucketRequest(request *cellindexv1.Request) error {
 
 func checkGetObject(request *cellindexv1.GetObjectRequest) error {
 	if request.PartNumber != 0 && request.Range != nil {
-		return newInvalidArgument("part_number is %d and range is set, expected at most one of them", request.PartNumber)
+		return newInvalidArgument(
+			"part_number is %d and range is set, expected at most one of them",
+			request.PartNumber,
+		)
 	}
 	return cmp.Or(
 		checkVersionAddress(request.Key, request.VersionId),
@@ -143,8 +168,12 @@ func checkDeleteObjects(request *cellindexv1.DeleteObjectsRequest) error {
 		return err
 	}
 	for i, object := range request.Objects {
-		err := cmp.Or(checkKey(object.GetKey()), checkNoUnknownFields(object.ProtoReflect().GetUnknown()),
-			checkText("version_id", object.GetVersionId(), maxIdentifierSize), checkCondition("if_match", object.GetIfMatch()))
+		err := cmp.Or(
+			checkKey(object.GetKey()),
+			checkNoUnknownFields(object.ProtoReflect().GetUnknown()),
+			checkText("version_id", object.GetVersionId(), maxIdentifierSize),
+			checkCondition("if_match", object.GetIfMatch()),
+		)
 		if err != nil {
 			return qualifyField("objects", i, err)
 		}
@@ -157,13 +186,21 @@ func checkCompletedParts(parts []*cellindexv1.CompletedPart) error {
 		return err
 	}
 	for i, part := range parts {
-		err := cmp.Or(checkRange("part_number", int64(part.GetPartNumber()), 1, maxPartNumber), checkCondition("etag", part.GetEtag()))
+		err := cmp.Or(
+			checkRange("part_number", int64(part.GetPartNumber()), 1, maxPartNumber),
+			checkCondition("etag", part.GetEtag()),
+		)
 		if err != nil {
 			return qualifyField("parts", i, err)
 		}
 		if i > 0 && part.PartNumber <= parts[i-1].PartNumber {
-			return cellindexv1.Errorf(cellindexv1.Error_INVALID_PART_ORDER,
-				"parts[%d].part_number is %d, expected a number above the preceding %d", i, part.PartNumber, parts[i-1].PartNumber)
+			return cellindexv1.Errorf(
+				cellindexv1.Error_INVALID_PART_ORDER,
+				"parts[%d].part_number is %d, expected a number above the preceding %d",
+				i,
+				part.PartNumber,
+				parts[i-1].PartNumber,
+			)
 		}
 	}
 	return nil
@@ -186,40 +223,63 @@ func checkListObjects(request *cellindexv1.ListObjectsRequest) error {
 			return err
 		}
 	}
-	return cmp.Or(checkListing(request.Prefix, request.Delimiter),
-		checkText("start_after", request.StartAfter, maxKeySize), checkNotNegative("max_keys", int64(request.GetMaxKeys())))
+	return cmp.Or(
+		checkListing(request.Prefix, request.Delimiter),
+		checkText("start_after", request.StartAfter, maxKeySize),
+		checkNotNegative("max_keys", int64(request.GetMaxKeys())),
+	)
 }
 
 func checkListObjectVersions(request *cellindexv1.ListObjectVersionsRequest) error {
 	if marker := request.VersionIdMarker; marker != "" {
 		if request.KeyMarker == "" {
-			return newInvalidArgument("version_id_marker is %s, expected none because key_marker is empty", quoteValue(marker))
+			return newInvalidArgument(
+				"version_id_marker is %s, expected none because key_marker is empty",
+				quoteValue(marker),
+			)
 		}
 		if err := checkText("version_id_marker", marker, maxIdentifierSize); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(checkListing(request.Prefix, request.Delimiter),
-		checkText("key_marker", request.KeyMarker, maxKeySize), checkNotNegative("max_keys", int64(request.GetMaxKeys())))
+	return cmp.Or(
+		checkListing(request.Prefix, request.Delimiter),
+		checkText("key_marker", request.KeyMarker, maxKeySize),
+		checkNotNegative("max_keys", int64(request.GetMaxKeys())),
+	)
 }
 
 func checkListMultipartUploads(request *cellindexv1.ListMultipartUploadsRequest) error {
 	if marker := request.UploadIdMarker; marker != "" && request.KeyMarker != "" {
 		if _, valid := parseSequence(marker); !valid {
-			return newInvalidArgument("upload_id_marker is %s, expected an ID returned by the index", quoteValue(marker))
+			return newInvalidArgument(
+				"upload_id_marker is %s, expected an ID returned by the index",
+				quoteValue(marker),
+			)
 		}
 	}
-	return cmp.Or(checkListing(request.Prefix, request.Delimiter),
-		checkText("key_marker", request.KeyMarker, maxKeySize), checkNotNegative("max_uploads", int64(request.GetMaxUploads())))
+	return cmp.Or(
+		checkListing(request.Prefix, request.Delimiter),
+		checkText("key_marker", request.KeyMarker, maxKeySize),
+		checkNotNegative("max_uploads", int64(request.GetMaxUploads())),
+	)
 }
 
 func checkListBuckets(request *cellindexv1.ListBucketsRequest) error {
 	if token := request.ContinuationToken; token != "" && checkBucketName(token) != nil {
-		return newInvalidArgument("continuation_token is %s, expected the next_continuation_token of a previous page", quoteValue(token))
+		return newInvalidArgument(
+			"continuation_token is %s, expected the next_continuation_token of a previous page",
+			quoteValue(token),
+		)
 	}
 	_, err := parseOptionalSpan(request.Span)
-	return cmp.Or(checkAccount(request.Account), checkText("prefix", request.Prefix, maxKeySize),
-		checkText("last_name", request.LastName, maxBucketNameSize), checkNotNegative("max_buckets", int64(request.MaxBuckets)), err)
+	return cmp.Or(
+		checkAccount(request.Account),
+		checkText("prefix", request.Prefix, maxKeySize),
+		checkText("last_name", request.LastName, maxBucketNameSize),
+		checkNotNegative("max_buckets", int64(request.MaxBuckets)),
+		err,
+	)
 }
 
 func parseOptionalSpan(message *cellindexv1.Span) (routing.Span, error) {

@@ -48,7 +48,13 @@ func checkEntryCount(field string, count, maximum int) error {
 // rely. The generated fast decoders do not.
 func checkText(field, value string, maxSize int) error {
 	if len(value) > maxSize {
-		return newInvalidArgument("%s %s has %d bytes, expected at most %d", field, quoteValue(value), len(value), maxSize)
+		return newInvalidArgument(
+			"%s %s has %d bytes, expected at most %d",
+			field,
+			quoteValue(value),
+			len(value),
+			maxSize,
+		)
 	}
 	if !utf8.ValidString(value) {
 		return newInvalidArgument("%s is %s, expected valid UTF-8", field, quoteValue(value))
@@ -58,7 +64,11 @@ func checkText(field, value string, maxSize int) error {
 
 func checkAccount(account string) error {
 	if account == "" || strings.ContainsFunc(account, func(r rune) bool { return r == '/' || unicode.IsControl(r) }) {
-		return newInvalidArgument(`account is %s, expected 1 to %d bytes without "/" or control characters`, quoteValue(account), maxAccountSize)
+		return newInvalidArgument(
+			`account is %s, expected 1 to %d bytes without "/" or control characters`,
+			quoteValue(account),
+			maxAccountSize,
+		)
 	}
 	return checkText("account", account, maxAccountSize)
 }
@@ -110,7 +120,13 @@ func findBucketNameViolation(name string) string {
 
 func checkKey(key string) error {
 	if len(key) > maxKeySize {
-		return cellindexv1.Errorf(cellindexv1.Error_KEY_TOO_LONG, "key %s has %d bytes, expected at most %d", quoteValue(key), len(key), maxKeySize)
+		return cellindexv1.Errorf(
+			cellindexv1.Error_KEY_TOO_LONG,
+			"key %s has %d bytes, expected at most %d",
+			quoteValue(key),
+			len(key),
+			maxKeySize,
+		)
 	}
 	return cmp.Or(checkSize("key", len(key), 1, maxKeySize), checkText("key", key, maxKeySize))
 }
@@ -127,7 +143,12 @@ func checkUploadAddress(key, uploadID string) error {
 
 func checkContent(size int64, etag string) error {
 	if size > maxUploadSize {
-		return cellindexv1.Errorf(cellindexv1.Error_ENTITY_TOO_LARGE, "size is %d, expected at most %d", size, int64(maxUploadSize))
+		return cellindexv1.Errorf(
+			cellindexv1.Error_ENTITY_TOO_LARGE,
+			"size is %d, expected at most %d",
+			size,
+			int64(maxUploadSize),
+		)
 	}
 	return cmp.Or(checkNotNegative("size", size), checkText("etag", etag, maxETagSize))
 }
@@ -137,19 +158,33 @@ func checkCondition(field, etag string) error { return checkText(field, etag, ma
 
 func checkWriteConditions(ifMatch, ifNoneMatch string) error {
 	if ifMatch != "" && ifNoneMatch != "" {
-		return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
-			"if_match is %s and if_none_match is %s, expected at most one of them on a write", quoteValue(ifMatch), quoteValue(ifNoneMatch))
+		return cellindexv1.Errorf(
+			cellindexv1.Error_NOT_IMPLEMENTED,
+			"if_match is %s and if_none_match is %s, expected at most one of them on a write",
+			quoteValue(ifMatch),
+			quoteValue(ifNoneMatch),
+		)
 	}
 	return cmp.Or(checkCondition("if_match", ifMatch), checkCondition("if_none_match", ifNoneMatch))
 }
 
 func checkAttributes(requested attributes) error {
-	return cmp.Or(checkSystemMetadata(requested.contentType, requested.system), checkUserMetadata(requested.user), checkTags(requested.tags))
+	return cmp.Or(
+		checkSystemMetadata(requested.contentType, requested.system),
+		checkUserMetadata(requested.user),
+		checkTags(requested.tags),
+	)
 }
 
 func checkMetadataSize(fields string, size int) error {
 	if size > maxMetadataSize {
-		return cellindexv1.Errorf(cellindexv1.Error_METADATA_TOO_LARGE, "%s total %d bytes, expected at most %d", fields, size, maxMetadataSize)
+		return cellindexv1.Errorf(
+			cellindexv1.Error_METADATA_TOO_LARGE,
+			"%s total %d bytes, expected at most %d",
+			fields,
+			size,
+			maxMetadataSize,
+		)
 	}
 	return nil
 }
@@ -173,22 +208,40 @@ func checkUserMetadata(metadata map[string]string) (err error) {
 	for name, value := range metadata {
 		lowercase := strings.ToLower(name)
 		if name == "" || lowercaseNames[lowercase] {
-			err = newInvalidArgument("user_metadata has the name %s, expected names that are not empty and differ in lower case", quoteValue(lowercase))
+			err = newInvalidArgument(
+				"user_metadata has the name %s, expected names that are not empty and differ in lower case",
+				quoteValue(lowercase),
+			)
 		}
 		lowercaseNames[lowercase] = true
 		size += len(lowercase) + len(value)
-		err = cmp.Or(err, checkText("user_metadata name", name, maxMetadataSize), checkText("user_metadata value", value, maxMetadataSize))
+		err = cmp.Or(
+			err,
+			checkText("user_metadata name", name, maxMetadataSize),
+			checkText("user_metadata value", value, maxMetadataSize),
+		)
 	}
 	return cmp.Or(checkMetadataSize("user_metadata names and values", size), err)
 }
 
 func checkTags(tags []*cellindexv1.Tag) error {
 	if len(tags) > maxTagCount {
-		return cellindexv1.Errorf(cellindexv1.Error_INVALID_TAG, "tags has %d entries, expected at most %d", len(tags), maxTagCount)
+		return cellindexv1.Errorf(
+			cellindexv1.Error_INVALID_TAG,
+			"tags has %d entries, expected at most %d",
+			len(tags),
+			maxTagCount,
+		)
 	}
 	for i, tag := range tags {
 		if violation := findTagViolation(tag, tags[:i]); violation != "" {
-			return cellindexv1.Errorf(cellindexv1.Error_INVALID_TAG, "tags[%d] with key %s %s", i, quoteValue(tag.GetKey()), violation)
+			return cellindexv1.Errorf(
+				cellindexv1.Error_INVALID_TAG,
+				"tags[%d] with key %s %s",
+				i,
+				quoteValue(tag.GetKey()),
+				violation,
+			)
 		}
 	}
 	return nil

@@ -29,8 +29,10 @@ func (r *region) inspectSource() ownership.ReplicaState {
 
 func TestDestinationServesItsCompleteCopyIfTheSourceLosesWrites(t *testing.T) {
 	for command, readSurvivor := range map[string]func(*region) ownership.ReplicaState{
-		"recover":  (*region).inspectSource,
-		"recreate": func(*region) ownership.ReplicaState { return ownership.ReplicaState{State: ownership.NewState(1)} },
+		"recover": (*region).inspectSource,
+		"recreate": func(*region) ownership.ReplicaState {
+			return ownership.ReplicaState{State: ownership.NewState(1)}
+		},
 	} {
 		t.Run(command, func(t *testing.T) {
 			runInRegion(t, func(t *testing.T, r *region) {

@@ -115,7 +115,8 @@ func (r *region) reconcileMove(move ownership.Move, cancelReason string) *peerpb
 func (r *region) requireOutcome(move ownership.Move, expected peerpb.TransferStatus_State) string {
 	r.t.Helper()
 	actual := r.reconcileMove(move, "")
-	for deadline := time.Now().Add(time.Minute); actual.State == peerpb.TransferStatus_RUNNING && time.Now().Before(deadline); {
+	deadline := time.Now().Add(time.Minute)
+	for actual.State == peerpb.TransferStatus_RUNNING && time.Now().Before(deadline) {
 		time.Sleep(100 * time.Millisecond)
 		actual = r.reconcileMove(move, "")
 	}

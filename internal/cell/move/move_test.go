@@ -54,7 +54,9 @@ func TestMoveSurvivesEachFaultAtEachStep(t *testing.T) {
 		"destination leader crash":     func(r *region) func() { return crashNodes(r.cells[2].WaitForLeader()) },
 		"destination leader isolation": func(r *region) func() { return r.isolateLeader(2) },
 		"destination crash":            func(r *region) func() { return crashNodes(r.cells[2].Nodes()...) },
-		"power loss":                   func(r *region) func() { return crashNodes(append(r.cells[1].Nodes(), r.cells[2].Nodes()...)...) },
+		"power loss": func(r *region) func() {
+			return crashNodes(append(r.cells[1].Nodes(), r.cells[2].Nodes()...)...)
+		},
 		"partition between the cells": func(r *region) func() {
 			r.isPartitioned.Store(true)
 			return func() { r.isPartitioned.Store(false) }
@@ -93,7 +95,9 @@ func TestInterruptedCopyResumes(t *testing.T) {
 			}
 		}))
 		w, move := r.startWriter(bucketKey), withSlowCopy(bucketMove)
-		r.cells[1].WaitUntil("some keys are copied", func() bool { return r.reconcileMove(move, "").CopiedKeyCount > 3 })
+		r.cells[1].WaitUntil("some keys are copied", func() bool {
+			return r.reconcileMove(move, "").CopiedKeyCount > 3
+		})
 		require.Equal(t, ownership.Copying, r.reconcileMove(move, "").Phase)
 		crashNodes(append(r.cells[1].Nodes(), r.cells[2].Nodes()...)...)()
 

@@ -19,9 +19,11 @@ import (
 
 func TestMoveSurvivesCrashesWithinATable(t *testing.T) {
 	for name, listCrashed := range map[string]func(*region) []*replicatest.Node{
-		"source":               func(r *region) []*replicatest.Node { return r.cells[1].Nodes() },
-		"destination":          func(r *region) []*replicatest.Node { return r.cells[2].Nodes() },
-		"destination follower": func(r *region) []*replicatest.Node { return r.cells[2].ListOthers(r.cells[2].WaitForLeader())[:1] },
+		"source":      func(r *region) []*replicatest.Node { return r.cells[1].Nodes() },
+		"destination": func(r *region) []*replicatest.Node { return r.cells[2].Nodes() },
+		"destination follower": func(r *region) []*replicatest.Node {
+			return r.cells[2].ListOthers(r.cells[2].WaitForLeader())[:1]
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInRegion(t, func(t *testing.T, r *region) {

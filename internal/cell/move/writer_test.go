@@ -50,7 +50,13 @@ func (r *region) startWriter(key routing.Key) *writer {
 }
 
 func newPutRequest(key string) *cellindexv1.Request {
-	return (&cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "etag", Location: []byte(rand.Text())}).Envelope()
+	return (&cellindexv1.PutObjectRequest{
+		Account:  account,
+		Bucket:   bucket,
+		Key:      key,
+		Etag:     "etag",
+		Location: []byte(rand.Text()),
+	}).Envelope()
 }
 
 func (w *writer) run(ctx context.Context) error {
@@ -100,7 +106,9 @@ func (w *writer) finish(owner routing.CellID) {
 	time.Sleep(200 * time.Millisecond)
 	w.stop()
 	require.NoError(t, <-w.result)
-	response, err := w.sendRequest((&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket}).Envelope())
+	response, err := w.sendRequest(
+		(&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket}).Envelope(),
+	)
 	require.NoError(t, err)
 	require.Equal(t, owner, w.cell)
 	var actual []string

@@ -41,7 +41,11 @@ func (s *State) Assign(assignment Assignment) (*State, error) {
 		if assignment.Cell == s.Cell {
 			next.setRecord(assign(dispute.Record))
 		} else {
-			next.Disputes = append(next.Disputes, Dispute{Record: assign(dispute.Record), Peer: assignment.Cell, Copy: dispute.Copy})
+			next.Disputes = append(next.Disputes, Dispute{
+				Record: assign(dispute.Record),
+				Peer:   assignment.Cell,
+				Copy:   dispute.Copy,
+			})
 		}
 	}
 	return next, nil

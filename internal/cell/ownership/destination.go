@@ -68,7 +68,12 @@ func (s *State) Activate(move Move, proof []byte, receipt Receipt, now time.Dura
 		return nil, err
 	}
 	if !receipt.Includes(verified.fenceSequence) {
-		return nil, newRefusal("the copy of %v is at %v, expected all keys and sequence %d", move, receipt.Progress, verified.fenceSequence)
+		return nil, newRefusal(
+			"the copy of %v is at %v, expected all keys and sequence %d",
+			move,
+			receipt.Progress,
+			verified.fenceSequence,
+		)
 	}
 
 	// Span time would continue from the handoff, but retry results may have

@@ -13,7 +13,10 @@ func (s *State) Proto() *peerpb.Ownership {
 	message := &peerpb.Ownership{Cell: uint32(s.Cell), Records: encodeRecords(s.Records)}
 	for _, outgoing := range s.Outgoing {
 		message.Outgoing = append(message.Outgoing, &peerpb.OutgoingMove{
-			Move: outgoing.Proto(), Phase: outgoing.Phase, FenceSequence: uint64(outgoing.FenceSequence), Proof: outgoing.Proof,
+			Move:          outgoing.Proto(),
+			Phase:         outgoing.Phase,
+			FenceSequence: uint64(outgoing.FenceSequence),
+			Proof:         outgoing.Proof,
 		})
 	}
 	for _, incoming := range s.Incoming {
@@ -34,7 +37,10 @@ func EncodeDisputes(disputes []Dispute) (messages []*peerpb.Dispute) {
 			Record: encodeRecord(dispute.Record), Peer: uint32(dispute.Peer), NextPeer: uint32(dispute.NextPeer),
 			HasData: dispute.HasData, IsOffer: dispute.IsOffer,
 			Version: &peerpb.CopyVersion{
-				Owner: uint32(version.Owner), Epoch: uint64(version.Epoch), Incarnation: uint64(version.Incarnation), Sequence: uint64(version.Sequence),
+				Owner:       uint32(version.Owner),
+				Epoch:       uint64(version.Epoch),
+				Incarnation: uint64(version.Incarnation),
+				Sequence:    uint64(version.Sequence),
 			},
 		})
 	}
@@ -90,7 +96,11 @@ func ParseMove(message *peerpb.Move) (Move, error) {
 
 // Proto returns the wire form of p.
 func (p Progress) Proto() *peerpb.MoveProgress {
-	return &peerpb.MoveProgress{Cursor: []byte(p.Cursor), Sequence: uint64(p.Sequence), CopiedKeyCount: p.CopiedKeyCount}
+	return &peerpb.MoveProgress{
+		Cursor:         []byte(p.Cursor),
+		Sequence:       uint64(p.Sequence),
+		CopiedKeyCount: p.CopiedKeyCount,
+	}
 }
 
 // ParseProgress converts the wire form of a Progress. nil is the zero Progress.
@@ -122,8 +132,14 @@ func parseOutgoing(message *peerpb.OutgoingMove) (Outgoing, error) {
 func parseDispute(message *peerpb.Dispute) (Dispute, error) {
 	record, err := parseRecord(message.Record)
 	stored := message.Version
-	version := CopyVersion{routing.CellID(stored.GetOwner()), routing.Epoch(stored.GetEpoch()), Incarnation(stored.GetIncarnation()), Sequence(stored.GetSequence())}
-	return Dispute{record, routing.CellID(message.Peer), routing.CellID(message.NextPeer), Copy{message.HasData, version}, message.IsOffer}, err
+	version := CopyVersion{
+		routing.CellID(stored.GetOwner()),
+		routing.Epoch(stored.GetEpoch()),
+		Incarnation(stored.GetIncarnation()),
+		Sequence(stored.GetSequence()),
+	}
+	peer, nextPeer := routing.CellID(message.Peer), routing.CellID(message.NextPeer)
+	return Dispute{record, peer, nextPeer, Copy{message.HasData, version}, message.IsOffer}, err
 }
 
 func encodeRecords(records []Record) []*peerpb.SpanRecord {

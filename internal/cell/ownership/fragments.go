@@ -89,7 +89,9 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 	}
 	// A cell records another as the owner only after that one has committed its activation.
 	for _, state := range evidence.Stopped {
-		routes = append(routes, slices.DeleteFunc(state.ListActivatedRoutes(), func(route routing.Route) bool { return route.Cell == state.Cell })...)
+		routes = append(routes, slices.DeleteFunc(state.ListActivatedRoutes(), func(route routing.Route) bool {
+			return route.Cell == state.Cell
+		})...)
 	}
 	for _, route := range routes {
 		t.update(route.Span, func(f *fragment) {
@@ -151,7 +153,8 @@ func (t *fragmentTable) addOtherCopies(evidence Evidence) {
 	states := slices.Clone(evidence.Stopped)
 	for _, state := range evidence.Serving {
 		states = append(states, ReplicaState{State: &State{Cell: state.Cell, Disputes: state.Disputes}})
-		for _, stored := range (ReplicaState{State: &State{Cell: state.Cell, Records: state.Records, Outgoing: state.Outgoing}}).listCompleteCopies() {
+		undisputed := ReplicaState{State: &State{Cell: state.Cell, Records: state.Records, Outgoing: state.Outgoing}}
+		for _, stored := range undisputed.listCompleteCopies() {
 			t.update(stored.span, func(f *fragment) { f.isStoredByServingCell = true })
 		}
 	}

@@ -68,7 +68,13 @@ func (e *explorer) hashState(w modelState) uint64 {
 		budgets         [3]int
 		isWriteRepeated bool
 	}
-	s := summary{w.cells, [2]string{}, w.acknowledged, [3]int{w.remainingWrites, w.remainingFences, w.nextIndex}, w.isWriteRepeated}
+	s := summary{
+		w.cells,
+		[2]string{},
+		w.acknowledged,
+		[3]int{w.remainingWrites, w.remainingFences, w.nextIndex},
+		w.isWriteRepeated,
+	}
 	for i := range s.cells {
 		encoded, _ := s.cells[i].state.Proto().MarshalVT()
 		s.states[i], s.cells[i].state = string(encoded), nil

@@ -214,7 +214,12 @@ func (w *modelState) sendAll() {
 // exportBatch mirrors cell.MoveView.Export, and copies one object.
 func (c *modelCell) exportBatch(moveIndex int, from Progress) message {
 	copiedCount := slices.Index(cursors, from.Cursor)
-	batch := message{kind: batchMessage, moveIndex: moveIndex, from: from, to: Progress{Cursor: EndCursor, Sequence: c.sequence}}
+	batch := message{
+		kind:      batchMessage,
+		moveIndex: moveIndex,
+		from:      from,
+		to:        Progress{Cursor: EndCursor, Sequence: c.sequence},
+	}
 	for _, writes := range c.journal[from.Sequence+1:] {
 		for i := range copiedCount {
 			batch.changes[i] |= writes[i]
@@ -294,7 +299,8 @@ func (w modelState) checkRecovery() error {
 		}
 	}
 	first, second := &w.cells[0], &w.cells[1]
-	if first.acceptsWrites() == second.acceptsWrites() || len(first.state.ListMoves())+len(second.state.ListMoves()) > 0 {
+	if first.acceptsWrites() == second.acceptsWrites() ||
+		len(first.state.ListMoves())+len(second.state.ListMoves()) > 0 {
 		return fmt.Errorf("no recovery: the cells end in %+v and %+v", first.state, second.state)
 	}
 	return w.checkSafety()

@@ -51,7 +51,8 @@ func (m *regionModel) getUsableCopy(holder *recoverableCell, keyIndex int, lost 
 	for _, c := range m.cells {
 		for _, dispute := range slices.Concat(c.Disputes, c.getReachableReplica().Disputes) {
 			involvesThirdCell := c != holder || dispute.Peer != lost
-			if involvesThirdCell && c.Cell != lost && holder.Cell != lost && dispute.Span.Contains(getModelKey(keyIndex)) {
+			if involvesThirdCell && c.Cell != lost && holder.Cell != lost &&
+				dispute.Span.Contains(getModelKey(keyIndex)) {
 				return keyCopy{}
 			}
 		}
@@ -79,7 +80,12 @@ func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
 		}
 		if next.FindOwned(key) != nil && !next.IsFenced(routing.SingleKeySpan(key)) {
 			m.checkInvariant(!stored.isPartial, "%v serves a partial copy of key %d", c, i)
-			m.checkInvariant(stored.latest != nil || c.isPlannedEmpty(key) || m.isExempt[i], "%v serves key %d empty, which its plan did not show", c, i)
+			m.checkInvariant(
+				stored.latest != nil || c.isPlannedEmpty(key) || m.isExempt[i],
+				"%v serves key %d empty, which its plan did not show",
+				c,
+				i,
+			)
 			stored.latest = &acknowledgedWrite{previous: stored.latest}
 		}
 	}
@@ -99,7 +105,8 @@ func (m *regionModel) deleteCopies(c *recoverableCell, spans ...routing.Span) {
 		clear(c.getCopies(span))
 	}
 	for i := range deleted {
-		for _, write := range m.listMissingWrites(deleted[i], func(other *recoverableCell) keyCopy { return other.copies[i] }) {
+		selectCopy := func(other *recoverableCell) keyCopy { return other.copies[i] }
+		for _, write := range m.listMissingWrites(deleted[i], selectCopy) {
 			m.checkInvariant(write.isLost || m.isExempt[i], "%v deletes the last copy of a write to key %d", c, i)
 		}
 	}
@@ -108,14 +115,18 @@ func (m *regionModel) deleteCopies(c *recoverableCell, spans ...routing.Span) {
 // recordLoss follows the replacement of destroyed by another replica of its cell.
 func (m *regionModel) recordLoss(destroyed modelReplica) {
 	for i, stored := range destroyed.copies {
-		for _, write := range m.listMissingWrites(stored, func(c *recoverableCell) keyCopy { return m.getUsableCopy(c, i, destroyed.Cell) }) {
+		selectCopy := func(c *recoverableCell) keyCopy { return m.getUsableCopy(c, i, destroyed.Cell) }
+		for _, write := range m.listMissingWrites(stored, selectCopy) {
 			write.isLost = true
 		}
 	}
 }
 
 // listMissingWrites returns the writes of removed that the selected copy of no cell contains.
-func (m *regionModel) listMissingWrites(removed keyCopy, selectCopy func(*recoverableCell) keyCopy) (missing []*acknowledgedWrite) {
+func (m *regionModel) listMissingWrites(
+	removed keyCopy,
+	selectCopy func(*recoverableCell) keyCopy,
+) (missing []*acknowledgedWrite) {
 	for write := removed.latest; write != nil; write = write.previous {
 		if slices.ContainsFunc(m.cells, func(c *recoverableCell) bool { return selectCopy(c).contains(write) }) {
 			break
@@ -130,7 +141,12 @@ func (m *regionModel) listMissingWrites(removed keyCopy, selectCopy func(*recove
 func (m *regionModel) checkSettledCopies() {
 	for _, c := range m.cells {
 		for i, stored := range c.copies {
-			m.checkInvariant(stored == keyCopy{} || c.FindOwned(getModelKey(i)) != nil, "%v stores key %d without owning it", c, i)
+			m.checkInvariant(
+				stored == keyCopy{} || c.FindOwned(getModelKey(i)) != nil,
+				"%v stores key %d without owning it",
+				c,
+				i,
+			)
 		}
 	}
 }

@@ -56,7 +56,11 @@ func newRegionModel(seed uint64) *regionModel {
 	var initial [3]modelReplica
 	for i := range modelKeyCount {
 		initial[0].copies[i].latest = &acknowledgedWrite{}
-		m.routes = append(m.routes, routing.Route{Span: routing.SingleKeySpan(getModelKey(i)), Cell: 1, Epoch: routing.InitialEpoch})
+		m.routes = append(m.routes, routing.Route{
+			Span:  routing.SingleKeySpan(getModelKey(i)),
+			Cell:  1,
+			Epoch: routing.InitialEpoch,
+		})
 	}
 	for _, state := range []*State{NewState(1, routing.Span{Last: m.routes[2].Span.Last}), NewState(2), NewState(3)} {
 		m.cells = append(m.cells, &recoverableCell{})
@@ -99,8 +103,16 @@ func (m *regionModel) getRoutes(span routing.Span) []routing.Route {
 
 func (m *regionModel) announceMove(destination *recoverableCell) {
 	first := m.random.IntN(len(m.routes))
-	span := routing.Span{First: m.routes[first].Span.First, Last: m.routes[first+m.random.IntN(len(m.routes)-first)].Span.Last}
-	order := Move{ID: fmt.Sprint("move-", len(m.trace)), Span: span, Source: m.routes[first].Cell, Destination: destination.Cell}
+	span := routing.Span{
+		First: m.routes[first].Span.First,
+		Last:  m.routes[first+m.random.IntN(len(m.routes)-first)].Span.Last,
+	}
+	order := Move{
+		ID:          fmt.Sprint("move-", len(m.trace)),
+		Span:        span,
+		Source:      m.routes[first].Cell,
+		Destination: destination.Cell,
+	}
 	routes := m.getRoutes(span)
 	for _, route := range routes {
 		if route.Cell != order.Source || route.Cell == order.Destination || route.MoveDestination != noCell {
@@ -108,11 +120,13 @@ func (m *regionModel) announceMove(destination *recoverableCell) {
 		}
 		order.Epoch = max(order.Epoch, route.Epoch+1)
 	}
-	if source := m.getCell(order.Source); source.isServing() && source.CheckOwned(span) == nil && destination.isServing() {
+	source := m.getCell(order.Source)
+	if source.isServing() && source.CheckOwned(span) == nil && destination.isServing() {
 		for i := range routes {
 			routes[i].MoveDestination = order.Destination
 		}
-		m.orders, m.trace = append(m.orders, order), append(m.trace, func() string { return fmt.Sprint(order, " with epoch ", order.Epoch) })
+		m.orders = append(m.orders, order)
+		m.trace = append(m.trace, func() string { return fmt.Sprint(order, " with epoch ", order.Epoch) })
 	}
 }
 
@@ -121,7 +135,9 @@ func (m *regionModel) runControlRound(c *recoverableCell) {
 	if !c.isServing() {
 		return
 	}
-	m.orders = slices.DeleteFunc(m.orders, func(order Move) bool { return order.Source == c.Cell && m.reconcileMove(c, order) })
+	m.orders = slices.DeleteFunc(m.orders, func(order Move) bool {
+		return order.Source == c.Cell && m.reconcileMove(c, order)
+	})
 	for _, claim := range c.ListActivatedRoutes() {
 		for i, route := range m.getRoutes(claim.Span) {
 			if route.Epoch < claim.Epoch && route.MoveDestination != claim.Cell {
@@ -133,7 +149,9 @@ func (m *regionModel) runControlRound(c *recoverableCell) {
 
 func (m *regionModel) tryControlRound(c *recoverableCell) {
 	// Moves still start at the full rate, so that there are spans to dispute.
-	canStartMove := slices.ContainsFunc(m.orders, func(order Move) bool { return order.Source == c.Cell && c.CheckOwned(order.Span) == nil })
+	canStartMove := slices.ContainsFunc(m.orders, func(order Move) bool {
+		return order.Source == c.Cell && c.CheckOwned(order.Span) == nil
+	})
 	if m.controlPeriod == 1 || m.random.IntN(m.controlPeriod) == 0 || canStartMove {
 		m.runControlRound(c)
 	}
@@ -181,7 +199,10 @@ func (m *regionModel) advanceMoves(c *recoverableCell) {
 			proof := c.FindProof(move.Span.First)
 			m.send(func() { peer.commit(peer.Activate(move, proof, peer.Receipts[move], 0)) })
 		case peer.commit(peer.Accept(move)):
-			peer.Receipts[move] = Receipt{Progress: Progress{Cursor: EndCursor, Sequence: c.Sequence + 1}, SourceIncarnation: c.Incarnation}
+			peer.Receipts[move] = Receipt{
+				Progress:          Progress{Cursor: EndCursor, Sequence: c.Sequence + 1},
+				SourceIncarnation: c.Incarnation,
+			}
 			copy(peer.getCopies(move.Span), c.getCopies(move.Span))
 			peer.commit(peer.clone(), nil)
 			c.commit(c.Fence(move, c.Sequence+1))
@@ -213,7 +234,8 @@ func (m *regionModel) advanceDisputes(c *recoverableCell) {
 			m.sendEnd(peer, move, func() (*State, error) { return peer.Revoke(move, peer.Receipts[move], disputes...) })
 		}
 		m.send(func() {
-			if next, relinquished, err := c.Resolve(dispute, peerState); err == nil && c.isServing() && c.attemptCount == attemptNumber {
+			next, relinquished, err := c.Resolve(dispute, peerState)
+			if err == nil && c.isServing() && c.attemptCount == attemptNumber {
 				m.deleteCopies(c, relinquished...)
 				c.commit(next, nil)
 			}
@@ -229,7 +251,9 @@ func (m *regionModel) stopCell(c *recoverableCell) {
 		position := m.random.IntN(len(survivors))
 		c.survivor, c.isUnreachable = &survivors[position], position == len(c.history)
 		stopped := *c
-		m.trace = append(m.trace, func() string { return fmt.Sprintf("stop %v\n  leaving %v", *stopped.State, *stopped.survivor.State) })
+		m.trace = append(m.trace, func() string {
+			return fmt.Sprintf("stop %v\n  leaving %v", *stopped.State, *stopped.survivor.State)
+		})
 	}
 }
 
@@ -281,7 +305,14 @@ func (m *regionModel) collectEvidence(recovered *recoverableCell) Evidence {
 }
 
 func (m *regionModel) takeRandomStep() {
-	steps := []func(*recoverableCell){m.announceMove, m.tryControlRound, m.advanceMoves, m.advanceMoves, m.advanceDisputes, m.restartCell}
+	steps := []func(*recoverableCell){
+		m.announceMove,
+		m.tryControlRound,
+		m.advanceMoves,
+		m.advanceMoves,
+		m.advanceDisputes,
+		m.restartCell,
+	}
 	switch c := m.cells[m.random.IntN(len(m.cells))]; {
 	case m.random.IntN(m.stopPeriod) == 0:
 		m.stopCell(c)

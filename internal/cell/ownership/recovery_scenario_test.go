@@ -14,7 +14,13 @@ func (m *regionModel) orderMove(keyIndex int, destination routing.CellID) (sourc
 	m.runUntilStable()
 	route := &m.routes[keyIndex]
 	route.MoveDestination = destination
-	m.orders = append(m.orders, Move{ID: "move", Span: route.Span, Source: route.Cell, Destination: destination, Epoch: route.Epoch + 1})
+	m.orders = append(m.orders, Move{
+		ID:          "move",
+		Span:        route.Span,
+		Source:      route.Cell,
+		Destination: destination,
+		Epoch:       route.Epoch + 1,
+	})
 	return m.getCell(route.Cell)
 }
 
@@ -36,7 +42,10 @@ func (m *regionModel) recoverFrom(survivors ...modelReplica) {
 }
 
 func TestRepairAfterAThirdCellReturnsWithAForgottenActivation(t *testing.T) {
-	for expectedFailure, thirdHasCopy := range map[string]bool{"ends with the owners [cell-001]": false, "cell-003 has not settled": true} {
+	for expectedFailure, thirdHasCopy := range map[string]bool{
+		"ends with the owners [cell-001]": false,
+		"cell-003 has not settled":        true,
+	} {
 		m := newRegionModel(0)
 		third := m.getCell(3)
 		m.completeMove(1, 2)

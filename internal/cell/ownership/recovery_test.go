@@ -15,7 +15,12 @@ func TestRecoveryAtEachStepOfAMove(t *testing.T) {
 	finished := mustCommit(handedOff.Finish(firstMove))
 	accepted := mustCommit(idleDestination.Accept(firstMove))
 	prepared := ReplicaState{State: accepted, Receipts: map[Move]Receipt{firstMove: {Progress: completeCopy}}}
-	activated := mustCommit(accepted.Activate(firstMove, handedOff.FindProof(modelKey), prepared.Receipts[firstMove], 0))
+	activated := mustCommit(accepted.Activate(
+		firstMove,
+		handedOff.FindProof(modelKey),
+		prepared.Receipts[firstMove],
+		0,
+	))
 
 	for name, test := range map[string]struct {
 		survivor      ReplicaState
@@ -24,13 +29,49 @@ func TestRecoveryAtEachStepOfAMove(t *testing.T) {
 		owner         routing.CellID
 		isDataDeleted bool
 	}{
-		"source lacks an activated handoff":      {ReplicaState{State: idleSource}, activated, cellindexv1.SpanRecovery_RELINQUISHED, 2, true},
-		"source lacks a pending handoff":         {ReplicaState{State: idleSource}, accepted, cellindexv1.SpanRecovery_KEPT, 1, false},
-		"source has an activated handoff":        {ReplicaState{State: handedOff}, activated, cellindexv1.SpanRecovery_RELINQUISHED, 2, true},
-		"source has a pending handoff":           {ReplicaState{State: handedOff}, accepted, cellindexv1.SpanRecovery_KEPT, 1, false},
-		"destination lacks an unfinished move":   {ReplicaState{State: idleDestination}, handedOff, cellindexv1.SpanRecovery_RETURNED, 1, false},
-		"destination lacks only the activation":  {prepared, finished, cellindexv1.SpanRecovery_OUTDATED, 2, false},
-		"destination has part of the final copy": {ReplicaState{State: accepted}, finished, cellindexv1.SpanRecovery_EMPTY, 2, true},
+		"source lacks an activated handoff": {
+			ReplicaState{State: idleSource},
+			activated,
+			cellindexv1.SpanRecovery_RELINQUISHED,
+			2,
+			true,
+		},
+		"source lacks a pending handoff": {
+			ReplicaState{State: idleSource},
+			accepted,
+			cellindexv1.SpanRecovery_KEPT,
+			1,
+			false,
+		},
+		"source has an activated handoff": {
+			ReplicaState{State: handedOff},
+			activated,
+			cellindexv1.SpanRecovery_RELINQUISHED,
+			2,
+			true,
+		},
+		"source has a pending handoff": {
+			ReplicaState{State: handedOff},
+			accepted,
+			cellindexv1.SpanRecovery_KEPT,
+			1,
+			false,
+		},
+		"destination lacks an unfinished move": {
+			ReplicaState{State: idleDestination},
+			handedOff,
+			cellindexv1.SpanRecovery_RETURNED,
+			1,
+			false,
+		},
+		"destination lacks only the activation": {prepared, finished, cellindexv1.SpanRecovery_OUTDATED, 2, false},
+		"destination has part of the final copy": {
+			ReplicaState{State: accepted},
+			finished,
+			cellindexv1.SpanRecovery_EMPTY,
+			2,
+			true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			recovery, err := Recover(test.survivor, Evidence{Serving: []*State{test.peer}})
@@ -88,8 +129,14 @@ func resolveDisputes(t *testing.T, recovered, peer *State) (_, _ *State) {
 // the span to cell 1, which accepts it, while routes still name cell 2.
 func acceptOffer(t *testing.T) (owner, offering *State, routes []routing.Route) {
 	routes = []routing.Route{{Span: firstMove.Span, Cell: 2, Epoch: firstMove.Epoch}}
-	owner = recoverState(t, NewState(1, routing.FullSpan), Evidence{Routes: routes, Stopped: []ReplicaState{{State: NewState(2)}}})
-	offering, _ = resolveDisputes(t, recoverState(t, NewState(2), Evidence{Routes: routes, Serving: []*State{owner}}), owner)
+	owner = recoverState(t, NewState(1, routing.FullSpan), Evidence{
+		Routes:  routes,
+		Stopped: []ReplicaState{{State: NewState(2)}},
+	})
+	offering, _ = resolveDisputes(t,
+		recoverState(t, NewState(2), Evidence{Routes: routes, Serving: []*State{owner}}),
+		owner,
+	)
 	owner, _ = resolveDisputes(t, owner, offering)
 	require.NoError(t, owner.CheckOwned(firstMove.Span))
 	return owner, offering, routes
@@ -97,7 +144,11 @@ func acceptOffer(t *testing.T) (owner, offering *State, routes []routing.Route) 
 
 func TestSecondRecoveryIsRefusedWhileTheRecipientOfAnOfferIsUnreachable(t *testing.T) {
 	owner, _, routes := acceptOffer(t)
-	evidence := Evidence{Routes: routes, Stopped: []ReplicaState{{State: NewState(1)}}, Unreachable: []routing.CellID{1}}
+	evidence := Evidence{
+		Routes:      routes,
+		Stopped:     []ReplicaState{{State: NewState(1)}},
+		Unreachable: []routing.CellID{1},
+	}
 	_, err := Recover(ReplicaState{State: NewState(2)}, evidence)
 	require.Equal(t, &UnreachableCellError{Recovered: 2, Unreachable: 1}, err)
 
@@ -107,7 +158,10 @@ func TestSecondRecoveryIsRefusedWhileTheRecipientOfAnOfferIsUnreachable(t *testi
 func TestSecondRecoveryDoesNotRetractAnOfferThatHasMovedOn(t *testing.T) {
 	_, offering, routes := acceptOffer(t)
 	emptyPeer, laterOwner := NewState(1), &State{Cell: 3, Records: []Record{{Span: firstMove.Span, Cell: 3, Epoch: 4}}}
-	actual, _ := resolveDisputes(t, recoverState(t, offering, Evidence{Routes: routes, Serving: []*State{emptyPeer, laterOwner}}), emptyPeer)
+	actual, _ := resolveDisputes(t,
+		recoverState(t, offering, Evidence{Routes: routes, Serving: []*State{emptyPeer, laterOwner}}),
+		emptyPeer,
+	)
 	require.Empty(t, actual.ListOwned())
 }
 

@@ -20,7 +20,10 @@ func (m *regionModel) planRepairs() (assignments []Assignment) {
 	repairs, _ := PlanRepairs(evidence.Routes, evidence.Serving)
 	for _, repair := range repairs {
 		owner := m.getCell(repair.Cell)
-		owner.plan = append(slices.Clip(owner.plan), &cellindexv1.SpanRecovery{Span: repair.Span.Proto(), Outcome: repair.Outcome})
+		owner.plan = append(slices.Clip(owner.plan), &cellindexv1.SpanRecovery{
+			Span:    repair.Span.Proto(),
+			Outcome: repair.Outcome,
+		})
 		assignments = append(assignments, repair.Assignments...)
 		m.trace = append(m.trace, func() string { return fmt.Sprint("repair ", repair) })
 	}
@@ -55,7 +58,8 @@ func (m *regionModel) addFalseClaim(route routing.Route) (isAdded bool) {
 	c, claimed := m.cells[m.random.IntN(len(m.cells))], m.cells[m.random.IntN(len(m.cells))]
 	claim := Record{Span: route.Span, Cell: claimed.Cell, Epoch: route.Epoch + routing.Epoch(m.random.IntN(3))}
 	isDisputed := slices.ContainsFunc(m.cells, func(c *recoverableCell) bool { return c.IsDisputed(claim.Span) })
-	if isDisputed || c == claimed || c.FindOwned(claim.Span.First) != nil || c.checkNewMove(Move{Span: claim.Span, Epoch: claim.Epoch}) != nil {
+	if isDisputed || c == claimed || c.FindOwned(claim.Span.First) != nil ||
+		c.checkNewMove(Move{Span: claim.Span, Epoch: claim.Epoch}) != nil {
 		return false
 	}
 	next := c.clone()

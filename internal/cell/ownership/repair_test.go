@@ -13,7 +13,10 @@ func TestRepairOfASpanWithoutAnOwner(t *testing.T) {
 	record := Record{Span: routing.FullSpan, Cell: 3, Epoch: 4}
 	routes := []routing.Route{record.toRoute()}
 	newDisputingState := func(id routing.CellID, copyEpoch routing.Epoch) *State {
-		return &State{Cell: id, Disputes: []Dispute{{Record: record, Peer: 3, Copy: Copy{true, CopyVersion{id, copyEpoch, 1, 1}}}}}
+		return &State{
+			Cell:     id,
+			Disputes: []Dispute{{Record: record, Peer: 3, Copy: Copy{true, CopyVersion{id, copyEpoch, 1, 1}}}},
+		}
 	}
 	repairs, err := PlanRepairs(routes, []*State{NewState(3)})
 	require.NoError(t, err)
@@ -36,12 +39,18 @@ func TestRepairOfASpanWithoutAnOwner(t *testing.T) {
 }
 
 func TestRepairDoesNotChooseBetweenTwoServingOwners(t *testing.T) {
-	_, err := PlanRepairs(routing.InitialRoutes(1), []*State{NewState(1, routing.FullSpan), NewState(2, routing.FullSpan)})
+	_, err := PlanRepairs(routing.InitialRoutes(1), []*State{
+		NewState(1, routing.FullSpan),
+		NewState(2, routing.FullSpan),
+	})
 	require.ErrorContains(t, err, "cell-001 and cell-002 both serve")
 }
 
 func TestResolveLeavesASpanWithItsOwnerDespiteAForgottenEpoch(t *testing.T) {
-	recovered := &State{Cell: 2, Disputes: []Dispute{{Record: Record{Span: routing.FullSpan, Cell: 2, Epoch: 2}, Peer: 1}}}
+	recovered := &State{
+		Cell:     2,
+		Disputes: []Dispute{{Record: Record{Span: routing.FullSpan, Cell: 2, Epoch: 2}, Peer: 1}},
+	}
 	actual, _ := resolveDisputes(t, recovered, NewState(1, routing.FullSpan))
 	require.Empty(t, actual.ListOwned())
 }

@@ -40,10 +40,17 @@ func (s *State) AddToReport(report *peerpb.CellReport) {
 // ParseReport returns as much of the state of cell as its leader's report shows.
 func ParseReport(cell routing.CellID, report *peerpb.CellReport) (*State, error) {
 	stored := &peerpb.Ownership{
-		Cell: uint32(cell), Outgoing: report.GetOutgoingMoves(), Incoming: report.GetIncomingMoves(), Disputes: report.GetDisputes(),
+		Cell:     uint32(cell),
+		Outgoing: report.GetOutgoingMoves(),
+		Incoming: report.GetIncomingMoves(),
+		Disputes: report.GetDisputes(),
 	}
 	for _, route := range slices.Concat(report.GetRoutes(), report.GetRedirects()) {
-		stored.Records = append(stored.Records, &peerpb.SpanRecord{Span: route.Span, Cell: route.Cell, Epoch: route.Epoch})
+		stored.Records = append(stored.Records, &peerpb.SpanRecord{
+			Span:  route.Span,
+			Cell:  route.Cell,
+			Epoch: route.Epoch,
+		})
 	}
 	state, err := ParseState(stored)
 	sortRecords(state.Records)

@@ -122,15 +122,19 @@ func (s *State) CheckOwned(span routing.Span) error {
 
 // HasHandedOff reports whether all of the span of move has passed to its destination.
 func (s *State) HasHandedOff(move Move) bool {
-	return s.coversSpan(move.Span, func(record *Record) bool { return record.Cell == move.Destination && record.Epoch >= move.Epoch })
+	return s.coversSpan(move.Span, func(record *Record) bool {
+		return record.Cell == move.Destination && record.Epoch >= move.Epoch
+	})
 }
 
 // coversSpan reports whether every key of span has a record that matches.
 func (s *State) coversSpan(span routing.Span, matches func(*Record) bool) bool {
-	for record := s.FindRecord(span.First); record != nil && matches(record); record = s.FindRecord(record.Span.Last.Next()) {
+	record := s.FindRecord(span.First)
+	for record != nil && matches(record) {
 		if record.Span.Contains(span.Last) {
 			return true
 		}
+		record = s.FindRecord(record.Span.Last.Next())
 	}
 	return false
 }
@@ -160,5 +164,12 @@ func sortRecords(records []Record) {
 // clone returns a copy that a transition may modify. It shares Records, which
 // setRecord replaces as a whole.
 func (s *State) clone() *State {
-	return &State{s.Cell, s.Records, slices.Clone(s.Outgoing), slices.Clone(s.Incoming), slices.Clone(s.Canceled), slices.Clone(s.Disputes)}
+	return &State{
+		s.Cell,
+		s.Records,
+		slices.Clone(s.Outgoing),
+		slices.Clone(s.Incoming),
+		slices.Clone(s.Canceled),
+		slices.Clone(s.Disputes),
+	}
 }

@@ -82,13 +82,19 @@ func TestActivateRefusesIncompleteCopy(t *testing.T) {
 
 func TestActivateContinuesSpanTime(t *testing.T) {
 	const handoffTime, lastBatchTime = 5 * time.Hour, time.Minute
-	for delay, expectedSkip := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, time.Hour: MaxDeadlineDistance} {
+	for delay, expectedSkip := range map[time.Duration]time.Duration{
+		0:           0,
+		time.Second: time.Second,
+		time.Hour:   MaxDeadlineDistance,
+	} {
 		proof := handOff(NewState(1, routing.FullSpan), firstMove, handoffTime).FindProof(modelKey)
 		receipt, err := Receipt{}.Advance(Progress{}, completeCopy, handoffTime, lastBatchTime)
 		require.NoError(t, err)
 
 		now := lastBatchTime + delay
-		actual := mustCommit(mustCommit(NewState(2).Accept(firstMove)).Activate(firstMove, proof, receipt, now)).FindOwned(modelKey)
+		actual := mustCommit(
+			mustCommit(NewState(2).Accept(firstMove)).Activate(firstMove, proof, receipt, now),
+		).FindOwned(modelKey)
 		require.Equal(t, handoffTime+expectedSkip, now+actual.TimeOffset)
 		require.Equal(t, expectedSkip, actual.SkippedTime)
 	}
@@ -101,11 +107,21 @@ func TestWideMoveKeepsTheTimeOfEachPart(t *testing.T) {
 	move.Span = routing.SplitEvenly(2)[0]
 
 	source = handOff(source, move, 0)
-	destination := mustCommit(mustCommit(NewState(2).Accept(move)).Activate(move, source.FindProof(modelKey), Receipt{Progress: completeCopy}, 0))
+	destination := mustCommit(
+		mustCommit(NewState(2).Accept(move)).Activate(
+			move,
+			source.FindProof(modelKey),
+			Receipt{Progress: completeCopy},
+			0,
+		),
+	)
 	require.Equal(t, time.Hour, destination.FindOwned(modelKey).TimeOffset)
 	require.Zero(t, destination.FindOwned(modelKey.Next()).TimeOffset)
 	require.Nil(t, destination.FindOwned(routing.MaxKey))
-	require.Equal(t, []Record{{Span: move.Span, Cell: 2, Epoch: 5}, {Span: routing.SplitEvenly(2)[1], Cell: 1, Epoch: 1}}, source.Records)
+	require.Equal(t,
+		[]Record{{Span: move.Span, Cell: 2, Epoch: 5}, {Span: routing.SplitEvenly(2)[1], Cell: 1, Epoch: 1}},
+		source.Records,
+	)
 }
 
 func TestStateSurvivesEncoding(t *testing.T) {

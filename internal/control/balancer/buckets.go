@@ -84,7 +84,8 @@ func (c CellLoad) getFraction(resource Resource, added float64) float64 {
 func (c CellLoad) FindHotBucket() (hot Bucket, found bool) {
 	for _, bucket := range c.Buckets {
 		dedicatedCell := CellLoad{Usage: bucket.Usage, Limits: c.Limits}
-		if c.BucketCount > 1 && max(dedicatedCell.getFraction(Cores, 0), dedicatedCell.getFraction(CallsPerSecond, 0)) >= hotFraction {
+		if c.BucketCount > 1 &&
+			max(dedicatedCell.getFraction(Cores, 0), dedicatedCell.getFraction(CallsPerSecond, 0)) >= hotFraction {
 			return bucket, true
 		}
 	}

@@ -87,7 +87,10 @@ func (l *Layout) ReduceLoad(node string) (move ReplicaMove, found bool) {
 
 // PlaceBusyCell is PlaceCell on the nodes that have the most headroom for work.
 func (l *Layout) PlaceBusyCell(id routing.CellID, sizeBytes int64, work Work) ([]string, error) {
-	return l.placeCell(CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work}, nodeCriteria{math.MaxInt, math.Inf(1), 0})
+	return l.placeCell(
+		CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work},
+		nodeCriteria{math.MaxInt, math.Inf(1), 0},
+	)
 }
 
 // PinCell keeps ReduceLoad and FindRebalance from moving the replicas of a cell, if it exists.

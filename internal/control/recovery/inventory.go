@@ -73,7 +73,11 @@ func (r Region) inspectDirectories(
 		r.Pool,
 		nodes,
 		inspectionTimeout,
-		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.InspectReplicasResponse, error) {
+		func(
+			ctx context.Context,
+			node routing.Node,
+			connection *grpc.ClientConn,
+		) (*peerpb.InspectReplicasResponse, error) {
 			waitUntilConnected(ctx, connection)
 			return inspect(peerpb.NewHostServiceClient(connection), ctx, r.newTarget(node, cell))
 		},

@@ -56,7 +56,12 @@ func describeFailures(cell *cellindexv1.CellStatus, results *clientResults) (mai
 		return "", ""
 	}
 	mainReason = failures.MainFailureReason
-	return mainReason, fmt.Sprintf("%.0f%% of %.0f calls/s fail with %s", 100*failureRate/callRate, callRate, mainReason)
+	return mainReason, fmt.Sprintf(
+		"%.0f%% of %.0f calls/s fail with %s",
+		100*failureRate/callRate,
+		callRate,
+		mainReason,
+	)
 }
 
 func describeSlowCalls(cell *Cell) string {

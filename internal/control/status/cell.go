@@ -141,14 +141,16 @@ func (c *Cell) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaSta
 	case report == nil:
 		replica.State, replica.Detail = stateMissing, "the node has no files for it"
 	case report.ReplicaId > member.ReplicaId:
-		replica.State, replica.Detail = stateRebuilding, fmt.Sprintf("replica %d on the same node replaces it", report.ReplicaId)
+		replica.State = stateRebuilding
+		replica.Detail = fmt.Sprintf("replica %d on the same node replaces it", report.ReplicaId)
 	case report.ReplicaId != 0 && report.ReplicaId != member.ReplicaId:
 		replica.State, replica.Detail = stateMissing, fmt.Sprintf("the node has replica %d instead", report.ReplicaId)
 	case report.Status == nil:
 		replica.State = stoppedStates[report.State]
 		replica.Detail, _, _ = strings.Cut(report.Detail, "\n")
 	default:
-		replica.AppliedIndex, replica.DiskBytes, replica.UnflushedBytes = report.Status.AppliedIndex, report.DiskBytes, report.UnflushedBytes
+		replica.AppliedIndex = report.Status.AppliedIndex
+		replica.DiskBytes, replica.UnflushedBytes = report.DiskBytes, report.UnflushedBytes
 		replica.State, replica.Detail = c.describeRunningMember(member, report)
 		replica.Healthy = replica.State == stateLeader || replica.State == stateFollower
 	}
@@ -168,7 +170,11 @@ func (c *Cell) describeRunningMember(member *peerpb.Member, report *peerpb.Repli
 	case progress.ReceivingSnapshot:
 		return stateLagging, "it is receiving a snapshot"
 	case !progress.Healthy:
-		return stateLagging, fmt.Sprintf("it has synced index %d of %d", progress.MatchIndex, c.Leader.Status.CommitIndex)
+		return stateLagging, fmt.Sprintf(
+			"it has synced index %d of %d",
+			progress.MatchIndex,
+			c.Leader.Status.CommitIndex,
+		)
 	}
 	return stateFollower, ""
 }
@@ -176,7 +182,10 @@ func (c *Cell) describeRunningMember(member *peerpb.Member, report *peerpb.Repli
 // FindProgress returns the leader's view of a member, or nil.
 func (c *Cell) FindProgress(replicaID uint64) *peerpb.MemberProgress {
 	members := c.Leader.GetStatus().GetMembers()
-	if index := slices.IndexFunc(members, func(progress *peerpb.MemberProgress) bool { return progress.ReplicaId == replicaID }); index >= 0 {
+	index := slices.IndexFunc(members, func(progress *peerpb.MemberProgress) bool {
+		return progress.ReplicaId == replicaID
+	})
+	if index >= 0 {
 		return members[index]
 	}
 	return nil

@@ -69,7 +69,11 @@ func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map
 
 // findWorstFailure returns the failure domain whose loss, on top of the voters
 // that are unhealthy now, affects the most accounts.
-func findWorstFailure(cells []*Cell, shares accountShares, getDomain func(node string) string) *cellindexv1.FailureImpact {
+func findWorstFailure(
+	cells []*Cell,
+	shares accountShares,
+	getDomain func(node string) string,
+) *cellindexv1.FailureImpact {
 	stoppedByDomain := map[string][]routing.CellID{}
 	for _, cell := range cells {
 		healthyCounts := map[string]int{}
@@ -86,7 +90,8 @@ func findWorstFailure(cells []*Cell, shares accountShares, getDomain func(node s
 	}
 	worst := &cellindexv1.FailureImpact{}
 	for _, domain := range slices.Sorted(maps.Keys(stoppedByDomain)) {
-		if fraction := shares.estimateFraction(stoppedByDomain[domain]); worst.Subject == "" || fraction > worst.AccountFraction {
+		fraction := shares.estimateFraction(stoppedByDomain[domain])
+		if worst.Subject == "" || fraction > worst.AccountFraction {
 			worst.Subject, worst.AccountFraction = domain, fraction
 		}
 	}

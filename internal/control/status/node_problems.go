@@ -29,8 +29,12 @@ func findNodeProblems(nodes []*cellindexv1.NodeStatus) (rackProblems, nodeProble
 		}
 		// Clients check a sample of a rack, so they need not have reported all of it.
 		if len(isolated) > 1 {
-			message := fmt.Sprintf("clients cannot reach at least %d of its %d nodes, such as %s, although other nodes can",
-				len(isolated), len(rack.Nodes), isolated[0].Name)
+			message := fmt.Sprintf(
+				"clients cannot reach at least %d of its %d nodes, such as %s, although other nodes can",
+				len(isolated),
+				len(rack.Nodes),
+				isolated[0].Name,
+			)
 			rackProblems = append(rackProblems, newProblem(degraded, "rack_unreachable_by_clients", rack.Name, message))
 		} else if len(isolated) == 1 {
 			node := isolated[0]
@@ -50,8 +54,11 @@ func checkNode(node *cellindexv1.NodeStatus) (problems []*cellindexv1.Problem) {
 			fmt.Sprintf("no answer at %s in %s; it hosts %s", node.Address, node.Rack, formatReplicaCount(node)))
 	}
 	if node.AdvertisedAddress != "" && node.AdvertisedAddress != node.Address {
-		addProblem("node_address_mismatch", fmt.Sprintf("advertises %s, but the routing map has %s; check its --advertise",
-			node.AdvertisedAddress, node.Address))
+		addProblem(
+			"node_address_mismatch",
+			fmt.Sprintf("advertises %s, but the routing map has %s; check its --advertise",
+				node.AdvertisedAddress, node.Address),
+		)
 	}
 	if node.DiskFull {
 		addProblem("disk_full", humanize.IBytes(node.DiskAvailableBytes)+" are free, less than its reserve")

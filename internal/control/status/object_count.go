@@ -17,7 +17,8 @@ func countObjects(cells []*Cell) *int64 {
 			continue
 		}
 		report := cell.Leader.GetCell()
-		if !cell.Status.HasCounts || len(report.Disputes) > 0 || slices.ContainsFunc(report.OutgoingMoves, isCuttingOver) {
+		if !cell.Status.HasCounts || len(report.Disputes) > 0 ||
+			slices.ContainsFunc(report.OutgoingMoves, isCuttingOver) {
 			return nil
 		}
 		objectCount += cell.Status.ObjectCount

@@ -13,7 +13,10 @@ func findMaxOverlap(cells []*Cell) uint32 {
 	for _, cell := range cells {
 		if cell.ID != routing.ControlCell {
 			// A node has two voters at the end of a rebuild in place.
-			placed = append(placed, placement.CellPlacement{ID: cell.ID, Nodes: slices.Compact(slices.Sorted(slices.Values(cell.Status.Voters)))})
+			placed = append(placed, placement.CellPlacement{
+				ID:    cell.ID,
+				Nodes: slices.Compact(slices.Sorted(slices.Values(cell.Status.Voters))),
+			})
 		}
 	}
 	return uint32(placement.FindMaxOverlap(placed))

@@ -79,16 +79,35 @@ func findCellProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 			message := "repairs, drains and moves wait, and calls are unaffected: " + describeVoters(cell)
 			problems = append(problems, newProblem(degraded, "control_unavailable", cell.Status.Id, message))
 		case !cell.Status.Serving:
-			problems = append(problems, newProblem(unavailable, "cell_unavailable", cell.Status.Id, "no leader has a majority: "+describeVoters(cell)))
+			problems = append(problems, newProblem(
+				unavailable,
+				"cell_unavailable",
+				cell.Status.Id,
+				"no leader has a majority: "+describeVoters(cell),
+			))
 		case len(cell.Leader.GetCell().GetDisputes()) > 0:
-			problems = append(problems, newProblem(unavailable, "span_disputed", cell.Status.Id, describeDisputes(cell.Leader.Cell.Disputes)))
+			problems = append(problems, newProblem(
+				unavailable,
+				"span_disputed",
+				cell.Status.Id,
+				describeDisputes(cell.Leader.Cell.Disputes),
+			))
 		case cell.Status.RefusesWrites:
 			message := "refuses writes that add data, because its majority depends on a full disk"
 			problems = append(problems, newProblem(unavailable, "cell_refuses_writes", cell.Status.Id, message))
 		case cell.Leader.GetScrub().GetUnresolved():
-			problems = append(problems, newProblem(degraded, "cell_diverged", cell.Status.Id, "its replicas hold different data, and no majority agrees"))
+			problems = append(problems, newProblem(
+				degraded,
+				"cell_diverged",
+				cell.Status.Id,
+				"its replicas hold different data, and no majority agrees",
+			))
 		case cell.ID != routing.ControlCell && len(cell.Status.Voters) < replicationFactor:
-			message := fmt.Sprintf("has %s, expected %d", english.Plural(len(cell.Status.Voters), "voter", ""), replicationFactor)
+			message := fmt.Sprintf(
+				"has %s, expected %d",
+				english.Plural(len(cell.Status.Voters), "voter", ""),
+				replicationFactor,
+			)
 			problems = append(problems, newProblem(degraded, "cell_under_replicated", cell.Status.Id, message))
 		}
 	}
@@ -135,7 +154,13 @@ func findReplicaProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 			hasFailed := replica.State == stateSuspect || replica.State == stateQuarantined
 			hasOwnCause := !replica.Healthy && replica.State != stateUnreachable && replica.State != stateLeaderless
 			if hasFailed || (replica.Voter && hasOwnCause) {
-				message := fmt.Sprintf("replica %d on %s is %s: %s", replica.Id, replica.Node, replica.State, replica.Detail)
+				message := fmt.Sprintf(
+					"replica %d on %s is %s: %s",
+					replica.Id,
+					replica.Node,
+					replica.State,
+					replica.Detail,
+				)
 				problems = append(problems, newProblem(degraded, "replica_"+replica.State, cell.Status.Id, message))
 			}
 		}

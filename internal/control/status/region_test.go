@@ -22,7 +22,11 @@ func newTestMap(t testing.TB, nodeCount, dataCellCount int) *routing.Map {
 	require.NoError(t, err)
 	config := routing.MapConfig{RegionID: "east", Hasher: hasher, Routes: routing.InitialRoutes(dataCellCount)}
 	for i := range nodeCount {
-		config.Nodes = append(config.Nodes, routing.Node{Name: formatNodeName(i), Rack: fmt.Sprint("rack-", i%3), Address: fmt.Sprint("host:", i)})
+		config.Nodes = append(config.Nodes, routing.Node{
+			Name:    formatNodeName(i),
+			Rack:    fmt.Sprint("rack-", i%3),
+			Address: fmt.Sprint("host:", i),
+		})
 	}
 	for id := range dataCellCount + 1 {
 		cell := routing.Cell{ID: routing.CellID(id)}
@@ -49,12 +53,20 @@ func newTestReports(routingMap *routing.Map, deadNodes ...string) Reports {
 		var progress []*peerpb.MemberProgress
 		for i, node := range cell.Nodes {
 			descriptor.Members = append(descriptor.Members, &peerpb.Member{ReplicaId: uint64(i + 1), Node: node})
-			progress = append(progress, &peerpb.MemberProgress{ReplicaId: uint64(i + 1), Active: reports[node] != nil, Healthy: reports[node] != nil})
+			progress = append(progress, &peerpb.MemberProgress{
+				ReplicaId: uint64(i + 1),
+				Active:    reports[node] != nil,
+				Healthy:   reports[node] != nil,
+			})
 		}
 		for _, member := range descriptor.Members {
 			if report := reports[member.Node]; report != nil {
 				status := &peerpb.ReplicaStatus{Cell: descriptor, Term: 2, Serving: progress != nil, Members: progress}
-				report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{CellId: descriptor.CellId, ReplicaId: member.ReplicaId, Status: status})
+				report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
+					CellId:    descriptor.CellId,
+					ReplicaId: member.ReplicaId,
+					Status:    status,
+				})
 				progress = nil
 			}
 		}
@@ -86,7 +98,10 @@ func TestDeadRackIsOneProblemAndRaisesTheCostOfTheNextFailure(t *testing.T) {
 	region := Evaluate(routingMap, newTestReports(routingMap, "node-0", "node-3", "node-6"))
 
 	require.Equal(t, degraded, region.Health)
-	require.Equal(t, []string{"rack_unreachable rack-0: none of its 3 nodes answers; they host 3 replicas"}, formatProblems(region))
+	require.Equal(t,
+		[]string{"rack_unreachable rack-0: none of its 3 nodes answers; they host 3 replicas"},
+		formatProblems(region),
+	)
 	require.Len(t, region.WorstNodeFailure.Cells, 1)
 	require.InDelta(t, 0.75, region.WorstNodeFailure.AccountFraction, 1e-9)
 	require.Equal(t, []string{"cell-001", "cell-002"}, region.WorstRackFailure.Cells)
@@ -95,12 +110,17 @@ func TestDeadRackIsOneProblemAndRaisesTheCostOfTheNextFailure(t *testing.T) {
 func TestLeaderWithoutAMajorityDoesNotServe(t *testing.T) {
 	routingMap := newTestMap(t, 9, 2)
 	reports := newTestReports(routingMap, "node-3", "node-4")
-	reports["node-4"] = &peerpb.NodeReport{Replicas: []*peerpb.ReplicaReport{{CellId: 1, State: peerpb.ReplicaReport_SUSPECT, Detail: "checksum mismatch"}}}
+	reports["node-4"] = &peerpb.NodeReport{
+		Replicas: []*peerpb.ReplicaReport{
+			{CellId: 1, State: peerpb.ReplicaReport_SUSPECT, Detail: "checksum mismatch"},
+		},
+	}
 	region := Evaluate(routingMap, reports)
 
 	require.Equal(t, unavailable, region.Health)
 	require.Equal(t, []string{
-		"cell_unavailable cell-001: no leader has a majority: node-3 is unreachable, node-4 is suspect, node-5 is leader",
+		"cell_unavailable cell-001: no leader has a majority: node-3 is unreachable, node-4 is suspect, " +
+			"node-5 is leader",
 		"node_unreachable node-3: no answer at host:3 in rack-0; it hosts 1 replica",
 		"replica_suspect cell-001: replica 2 on node-4 is suspect: checksum mismatch",
 	}, formatProblems(region))
@@ -132,9 +152,15 @@ func TestRebuildInPlaceIsOneProblem(t *testing.T) {
 	reports := newTestReports(routingMap)
 	learner := reports["node-5"].Replicas[0]
 	learner.ReplicaId = 4
-	learner.Status.Cell.Members = append(learner.Status.Cell.Members, &peerpb.Member{ReplicaId: 4, Node: "node-5", Role: peerpb.Member_LEARNER})
+	learner.Status.Cell.Members = append(learner.Status.Cell.Members, &peerpb.Member{
+		ReplicaId: 4,
+		Node:      "node-5",
+		Role:      peerpb.Member_LEARNER,
+	})
 
-	expected := []string{"replica_rebuilding cell-001: replica 3 on node-5 is rebuilding: replica 4 on the same node replaces it"}
+	expected := []string{
+		"replica_rebuilding cell-001: replica 3 on node-5 is rebuilding: replica 4 on the same node replaces it",
+	}
 	require.Equal(t, expected, formatProblems(Evaluate(routingMap, reports)))
 }
 

@@ -64,8 +64,15 @@ func requestReports(
 	return peer.CallAll(ctx, pool, routingMap.Nodes(), reportTimeout,
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
 			report, err := peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, request)
-			if err == nil && (report.Name != node.Name || (report.RegionId != "" && report.RegionId != routingMap.RegionID())) {
-				err = fmt.Errorf("%s is node %q of region %q, expected node %q", node.Address, report.Name, report.RegionId, node.Name)
+			if err == nil &&
+				(report.Name != node.Name || (report.RegionId != "" && report.RegionId != routingMap.RegionID())) {
+				err = fmt.Errorf(
+					"%s is node %q of region %q, expected node %q",
+					node.Address,
+					report.Name,
+					report.RegionId,
+					node.Name,
+				)
 			}
 			return report, err
 		})
@@ -73,7 +80,11 @@ func requestReports(
 
 // CollectWithNewestMap adopts the newest routing map that any reachable node holds,
 // and returns it with the reports of its nodes.
-func CollectWithNewestMap(ctx context.Context, pool *transport.Pool, maps *mapstore.Store) (routingMap *routing.Map, reports Reports, err error) {
+func CollectWithNewestMap(
+	ctx context.Context,
+	pool *transport.Pool,
+	maps *mapstore.Store,
+) (routingMap *routing.Map, reports Reports, err error) {
 	for routingMap != maps.Current() {
 		routingMap = maps.Current()
 		reports = CollectReports(ctx, pool, routingMap)

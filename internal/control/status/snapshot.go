@@ -33,7 +33,13 @@ func (s *Service) TakeSnapshot(ctx context.Context) (Snapshot, error) {
 	snapshot, err := s.observeNodes(ctx)
 	if err == nil && snapshot.Status.Control.Serving {
 		leader, _ := snapshot.Map.Node(snapshot.Status.Control.Leader)
-		snapshot.Operations = peer.CallAll(ctx, s.Pool, []routing.Node{leader}, reportTimeout, listOperations)[leader.Name]
+		snapshot.Operations = peer.CallAll(
+			ctx,
+			s.Pool,
+			[]routing.Node{leader},
+			reportTimeout,
+			listOperations,
+		)[leader.Name]
 	}
 	return snapshot, cmp.Or(err, ctx.Err())
 }

@@ -54,6 +54,10 @@ func TestDelayLimit_RecordOverload(t *testing.T) {
 		overloadTime := time.Now()
 		limit.recordOverload(overloadTime)
 		now := overloadTime.Add(test.elapsed)
-		require.Equal(t, test.expected, limit.admitCall(backlog{test.oldestWait, 1}, now, now.Add(time.Hour)), test.name)
+		require.Equal(t,
+			test.expected,
+			limit.admitCall(backlog{test.oldestWait, 1}, now, now.Add(time.Hour)),
+			test.name,
+		)
 	}
 }

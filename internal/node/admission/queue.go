@@ -172,7 +172,8 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 		switch {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)
-		case queuedCount >= minRefusedBacklog && !q.delayLimit.admitCall(ticket.describeBacklog(oldest), ticket.ArrivalTime, ticket.ExpiryTime):
+		case queuedCount >= minRefusedBacklog &&
+			!q.delayLimit.admitCall(ticket.describeBacklog(oldest), ticket.ArrivalTime, ticket.ExpiryTime):
 			q.refuseLocked(ticket, errAccountBacklog)
 		case q.heldSize >= maxHeldSize, hasBacklog && q.heldSize >= maxBacklogSize:
 			q.delayLimit.recordOverload(ticket.ArrivalTime)

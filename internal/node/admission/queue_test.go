@@ -58,7 +58,13 @@ func (c *testCell) Refuse(call *testCall, reason *cellindexv1.Error) {
 func newReads(account string, count int) (tickets []*Ticket[*testCall]) {
 	for range count {
 		call := &testCall{}
-		call.ticket = Ticket[*testCall]{Call: call, Account: account, Cost: 1, ArrivalTime: time.Now(), ExpiryTime: time.Now().Add(time.Hour)}
+		call.ticket = Ticket[*testCall]{
+			Call:        call,
+			Account:     account,
+			Cost:        1,
+			ArrivalTime: time.Now(),
+			ExpiryTime:  time.Now().Add(time.Hour),
+		}
 		tickets = append(tickets, &call.ticket)
 	}
 	return tickets
@@ -136,7 +142,10 @@ func TestQueue_LowersDelayLimitOnceFull(t *testing.T) {
 
 		cell.Enqueue(newMutations("large", 2, maxBacklogSize-maxActiveSize))
 		cell.Enqueue(newReads("delayed", 1))
-		require.Equal(t, map[string][]*cellindexv1.Error{"large": {errQueueFull}, "delayed": {errAccountBacklog}}, cell.refusals)
+		require.Equal(t,
+			map[string][]*cellindexv1.Error{"large": {errQueueFull}, "delayed": {errAccountBacklog}},
+			cell.refusals,
+		)
 	})
 }
 

@@ -125,8 +125,8 @@ func estimateCost(request *cellindexv1.Request) int {
 		pageSize = cmp.Or(body.ListObjects.GetMaxKeys(), fullPageSize)
 	case *cellindexv1.Request_ListObjectVersions:
 		pageSize = cmp.Or(body.ListObjectVersions.GetMaxKeys(), fullPageSize)
-	case *cellindexv1.Request_ListBuckets, *cellindexv1.Request_ListParts,
-		*cellindexv1.Request_ListMultipartUploads, *cellindexv1.Request_FetchGarbage, *cellindexv1.Request_ResolveLocation:
+	case *cellindexv1.Request_ListBuckets, *cellindexv1.Request_ListParts, *cellindexv1.Request_ListMultipartUploads,
+		*cellindexv1.Request_FetchGarbage, *cellindexv1.Request_ResolveLocation:
 		pageSize = fullPageSize
 	}
 	return 1 + int(min(pageSize, fullPageSize))/listedEntriesPerLookup

@@ -48,7 +48,12 @@ func TestOverloadedCellStarvesNoClient(t *testing.T) {
 			counts = append(counts, successCounts[i].Load())
 		}
 		const equalShare = int64(runDuration / callDuration / clientCount)
-		t.Logf("successes per client: %d to %d, of an equal share of %d", slices.Min(counts), slices.Max(counts), equalShare)
+		t.Logf(
+			"successes per client: %d to %d, of an equal share of %d",
+			slices.Min(counts),
+			slices.Max(counts),
+			equalShare,
+		)
 		require.Greater(t, slices.Min(counts), equalShare/5)
 	})
 }

@@ -52,17 +52,27 @@ func TestOverloadedCellStaysBusyAndRefusesFewCalls(t *testing.T) {
 			popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, uint64(accountCount-1))
 			for range capacity {
 				for i := range overloadFactor {
-					clients[i].Start(requests[popularity.Uint64()], client.DefaultCallTimeout, func(_ *cellindexv1.Response, err error) {
-						if err == nil {
-							successCount.Add(1)
-						}
-					})
+					clients[i].Start(
+						requests[popularity.Uint64()],
+						client.DefaultCallTimeout,
+						func(_ *cellindexv1.Response, err error) {
+							if err == nil {
+								successCount.Add(1)
+							}
+						},
+					)
 				}
 				time.Sleep(callDuration)
 			}
 
 			refusedCount := node.server.Stats()[1].RefusedCalls
-			t.Logf("%d accounts: %d successes and %d refusals at a capacity of %d", accountCount, successCount.Load(), refusedCount, capacity)
+			t.Logf(
+				"%d accounts: %d successes and %d refusals at a capacity of %d",
+				accountCount,
+				successCount.Load(),
+				refusedCount,
+				capacity,
+			)
 			require.Greater(t, successCount.Load(), int64(capacity*9/10))
 			require.Less(t, refusedCount, uint64(capacity/5))
 		})

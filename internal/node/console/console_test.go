@@ -27,27 +27,50 @@ const markupName = `"><img src=x onerror=alert(1)><script>document.title='change
 
 // newLargeSnapshot returns 1,000 nodes and 8,192 cells, with a rack and the control cell down.
 func newLargeSnapshot(context.Context) (status.Snapshot, error) {
-	region := &cellindexv1.RegionStatus{RegionId: "test", Health: cellindexv1.Health_HEALTH_DEGRADED, Control: &cellindexv1.CellStatus{}}
+	region := &cellindexv1.RegionStatus{
+		RegionId: "test",
+		Health:   cellindexv1.Health_HEALTH_DEGRADED,
+		Control:  &cellindexv1.CellStatus{},
+	}
 	for i := range 1000 {
-		node := &cellindexv1.NodeStatus{Name: fmt.Sprint("node-", i), Rack: fmt.Sprint("rack-", i%25), Reachable: i%25 != 7}
+		node := &cellindexv1.NodeStatus{
+			Name:      fmt.Sprint("node-", i),
+			Rack:      fmt.Sprint("rack-", i%25),
+			Reachable: i%25 != 7,
+		}
 		region.Nodes = append(region.Nodes, node)
 		if !node.Reachable {
-			region.Problems = append(region.Problems, &cellindexv1.Problem{Severity: region.Health, Subject: node.Name, Message: "unreachable"})
+			region.Problems = append(region.Problems, &cellindexv1.Problem{
+				Severity: region.Health,
+				Subject:  node.Name,
+				Message:  "unreachable",
+			})
 		}
 	}
 	for i := range 8192 {
-		cell := &cellindexv1.CellStatus{Id: fmt.Sprint("cell-", i), Serving: true, Health: cellindexv1.Health_HEALTH_HEALTHY, CallsPerSecond: float64(i * i % 293)}
+		cell := &cellindexv1.CellStatus{
+			Id:             fmt.Sprint("cell-", i),
+			Serving:        true,
+			Health:         cellindexv1.Health_HEALTH_HEALTHY,
+			CallsPerSecond: float64(i * i % 293),
+		}
 		if i%17 == 0 {
 			cell.Health = cellindexv1.Health_HEALTH_DEGRADED
 		}
 		region.Cells = append(region.Cells, cell)
 	}
-	load := &peerpb.CellLoad{BusiestBuckets: []*peerpb.BucketLoad{{Bucket: &peerpb.BucketSize{Account: markupName, Name: "photos"}, ReadsPerSecond: 12345}}}
+	load := &peerpb.CellLoad{
+		BusiestBuckets: []*peerpb.BucketLoad{
+			{Bucket: &peerpb.BucketSize{Account: markupName, Name: "photos"}, ReadsPerSecond: 12345},
+		},
+	}
 	move := &cellindexv1.Move{Account: markupName, Bucket: "photos", CopiedRecordCount: 2, RecordCount: 5}
 	region.Nodes[1].HttpAddress, region.Nodes[2].Drained, region.Cells[1].RefusesWrites = "127.0.0.1:7004", true, true
 	return status.Snapshot{
-		Status:     region,
-		Reports:    status.Reports{"node-0": {Replicas: []*peerpb.ReplicaReport{{CellId: 1, Cell: &peerpb.CellReport{Load: load}}}}},
+		Status: region,
+		Reports: status.Reports{
+			"node-0": {Replicas: []*peerpb.ReplicaReport{{CellId: 1, Cell: &peerpb.CellReport{Load: load}}}},
+		},
 		Operations: &cellindexv1.ListOperationsResponse{Moves: []*cellindexv1.Move{move}},
 	}, nil
 }
@@ -72,9 +95,19 @@ func TestPageInBrowser(t *testing.T) {
 	}
 	server := httptest.NewServer(NewHandler(&status.SnapshotCache{TakeSnapshot: takeSnapshot}))
 	defer server.Close()
-	arguments := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1700",
-		"--dump-dom", "--virtual-time-budget=7000"}
+	arguments := []string{
+		"--headless",
+		"--disable-gpu",
+		"--disable-quic",
+		"--no-first-run",
+		"--disable-background-networking",
+		"--disable-component-update",
+		"--disable-sync",
+		"--user-data-dir=" + t.TempDir(),
+		"--window-size=1400,1700",
+		"--dump-dom",
+		"--virtual-time-budget=7000",
+	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}

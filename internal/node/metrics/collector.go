@@ -60,7 +60,12 @@ func (c NodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 }
 
-func sendMetrics[R report](output chan<- prometheus.Metric, definitions []definition[R], source R, labels prometheus.Labels) {
+func sendMetrics[R report](
+	output chan<- prometheus.Metric,
+	definitions []definition[R],
+	source R,
+	labels prometheus.Labels,
+) {
 	if source == nil {
 		return
 	}

@@ -21,7 +21,12 @@ func newReport(replicaID uint64, state peerpb.ReplicaReport_State, failureCount 
 
 func newRunningPeer(replicaID uint64, last logPosition) probeResult {
 	report := newReport(replicaID, peerpb.ReplicaReport_RUNNING, 0)
-	report.Status = &peerpb.ReplicaStatus{Cell: newTestDescriptor(), ReplicaId: replicaID, LastTerm: last.term, LastIndex: last.index}
+	report.Status = &peerpb.ReplicaStatus{
+		Cell:      newTestDescriptor(),
+		ReplicaId: replicaID,
+		LastTerm:  last.term,
+		LastIndex: last.index,
+	}
 	return probeResult{report: report}
 }
 
@@ -31,17 +36,27 @@ func TestChooseRepair(t *testing.T) {
 		report                *peerpb.ReplicaReport
 		expected              repairAction
 	}{
-		"voter is starting":              {2, 7, newReport(2, peerpb.ReplicaReport_STARTING, 0), noRepair},
-		"voter failed once":              {2, 7, newReport(2, peerpb.ReplicaReport_QUARANTINED, 1), noRepair},
-		"voter keeps failing":            {2, 7, newReport(2, peerpb.ReplicaReport_QUARANTINED, rebuildFailureCount), rebuildReplica},
-		"voter is suspect":               {2, 7, newReport(2, peerpb.ReplicaReport_SUSPECT, 0), rebuildReplica},
-		"voter has no readable manifest": {2, 0, &peerpb.ReplicaReport{State: peerpb.ReplicaReport_SUSPECT}, rebuildReplica},
-		"voter is missing":               {2, 0, nil, rebuildReplica},
-		"node has a later replica":       {2, 7, newReport(6, peerpb.ReplicaReport_RUNNING, 0), noRepair},
-		"new learner is missing":         {5, 0, nil, createLearner},
-		"new learner has a predecessor":  {5, 0, newReport(4, peerpb.ReplicaReport_SUSPECT, 0), createLearner},
-		"learner lost its entries":       {5, 7, nil, rebuildReplica},
-		"learner is suspect":             {5, 0, newReport(5, peerpb.ReplicaReport_SUSPECT, 0), rebuildReplica},
+		"voter is starting": {2, 7, newReport(2, peerpb.ReplicaReport_STARTING, 0), noRepair},
+		"voter failed once": {2, 7, newReport(2, peerpb.ReplicaReport_QUARANTINED, 1), noRepair},
+		"voter keeps failing": {
+			2,
+			7,
+			newReport(2, peerpb.ReplicaReport_QUARANTINED, rebuildFailureCount),
+			rebuildReplica,
+		},
+		"voter is suspect": {2, 7, newReport(2, peerpb.ReplicaReport_SUSPECT, 0), rebuildReplica},
+		"voter has no readable manifest": {
+			2,
+			0,
+			&peerpb.ReplicaReport{State: peerpb.ReplicaReport_SUSPECT},
+			rebuildReplica,
+		},
+		"voter is missing":              {2, 0, nil, rebuildReplica},
+		"node has a later replica":      {2, 7, newReport(6, peerpb.ReplicaReport_RUNNING, 0), noRepair},
+		"new learner is missing":        {5, 0, nil, createLearner},
+		"new learner has a predecessor": {5, 0, newReport(4, peerpb.ReplicaReport_SUSPECT, 0), createLearner},
+		"learner lost its entries":      {5, 7, nil, rebuildReplica},
+		"learner is suspect":            {5, 0, newReport(5, peerpb.ReplicaReport_SUSPECT, 0), rebuildReplica},
 	} {
 		progress := &peerpb.MemberProgress{ReplicaId: test.replicaID, MatchIndex: test.matchIndex}
 		require.Equal(t, test.expected, chooseRepair(newTestDescriptor(), progress, test.report), name)
@@ -67,7 +82,12 @@ func TestDecideDisposition(t *testing.T) {
 		"earlier incarnation":          {1, 3, archiveDirectory},
 		"later incarnation":            {3, 4, keepDirectory},
 	} {
-		r := &hostedReplica{manifest: &peerpb.ReplicaManifest{ReplicaId: test.replicaID, Cell: &peerpb.CellDescriptor{Incarnation: test.incarnation}}}
+		r := &hostedReplica{
+			manifest: &peerpb.ReplicaManifest{
+				ReplicaId: test.replicaID,
+				Cell:      &peerpb.CellDescriptor{Incarnation: test.incarnation},
+			},
+		}
 		require.Equal(t, test.expected, r.decideDisposition([]probeResult{{}, newRunningPeer(1, logPosition{})}), name)
 	}
 }
@@ -117,7 +137,10 @@ func TestFindDivergentMembers(t *testing.T) {
 	} {
 		descriptor, report := newTestDescriptor(), &peerpb.DigestReport{}
 		for i, member := range descriptor.Members {
-			report.Digests = append(report.Digests, &peerpb.ReplicaDigest{ReplicaId: member.ReplicaId, Digest: []byte(test.digests[i])})
+			report.Digests = append(report.Digests, &peerpb.ReplicaDigest{
+				ReplicaId: member.ReplicaId,
+				Digest:    []byte(test.digests[i]),
+			})
 		}
 		divergent, isUnresolved := findDivergentMembers(descriptor, report)
 		var actualIDs []uint64

@@ -56,7 +56,11 @@ func (m *diskMonitor) pollDisk() {
 	if err != nil || usage.TotalBytes == 0 {
 		return
 	}
-	next := &peerpb.DiskReport{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes, ReserveBytes: m.getReserveBytes(usage.TotalBytes)}
+	next := &peerpb.DiskReport{
+		TotalBytes:     usage.TotalBytes,
+		AvailableBytes: usage.AvailBytes,
+		ReserveBytes:   m.getReserveBytes(usage.TotalBytes),
+	}
 	threshold, wasFull := next.ReserveBytes, m.report.Load().Full
 	if wasFull {
 		// Without hysteresis, each compaction would resume writes for a moment.

@@ -218,7 +218,9 @@ func (h *Host) addReplica(r *hostedReplica) {
 func (h *Host) forgetReplica(r *hostedReplica) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.replicas[r.name.Cell] = slices.DeleteFunc(h.replicas[r.name.Cell], func(listed *hostedReplica) bool { return listed == r })
+	h.replicas[r.name.Cell] = slices.DeleteFunc(h.replicas[r.name.Cell], func(listed *hostedReplica) bool {
+		return listed == r
+	})
 }
 
 func (r *hostedReplica) isListed() bool {

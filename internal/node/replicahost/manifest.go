@@ -40,7 +40,11 @@ func readManifest(
 
 // checkManifestOwner rejects a replica directory that was copied from another
 // cell, node or region.
-func checkManifestOwner(manifest *peerpb.ReplicaManifest, directory *datadir.Directory, name datadir.ReplicaName) error {
+func checkManifestOwner(
+	manifest *peerpb.ReplicaManifest,
+	directory *datadir.Directory,
+	name datadir.ReplicaName,
+) error {
 	actual, expected := manifest.Owner, newTarget(directory, directory.NodeName(), name.Cell)
 	if !actual.EqualVT(expected) {
 		return fmt.Errorf("manifest of %s is for %s, expected %s", name, formatTarget(actual), formatTarget(expected))

@@ -134,9 +134,10 @@ func (r *hostedReplica) decideDisposition(peers []probeResult) disposition {
 func (r *hostedReplica) mayBeMemberOf(descriptor *peerpb.CellDescriptor) bool {
 	siblings := r.host.listCellReplicas(r.name.Cell)
 	return slices.ContainsFunc(descriptor.Members, func(member *peerpb.Member) bool {
-		return member.Node == r.host.config.Self.Name && !slices.ContainsFunc(siblings, func(sibling *hostedReplica) bool {
-			return sibling.getManifest().ReplicaId == member.ReplicaId
-		})
+		return member.Node == r.host.config.Self.Name &&
+			!slices.ContainsFunc(siblings, func(sibling *hostedReplica) bool {
+				return sibling.getManifest().ReplicaId == member.ReplicaId
+			})
 	})
 }
 

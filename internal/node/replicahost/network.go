@@ -27,7 +27,12 @@ type network struct {
 
 func newNetwork(config Config) *network {
 	n := &network{directory: config.Directory}
-	n.mesh = transport.NewMesh(transport.MeshConfig{Dialer: config.Dialer, Protocol: RaftProtocol, LocalAddress: config.Self.Address, Receiver: n})
+	n.mesh = transport.NewMesh(transport.MeshConfig{
+		Dialer:       config.Dialer,
+		Protocol:     RaftProtocol,
+		LocalAddress: config.Self.Address,
+		Receiver:     n,
+	})
 	return n
 }
 
@@ -112,7 +117,8 @@ func (n replicaNetwork) Queue(address string, message *peerpb.RaftMessage) {
 		message.RegionHash = n.host.network.getRegionHash()
 		_ = n.host.network.mesh.Stream(address).Queue(message) // Raft repeats lost messages.
 	}
-	if message.Type == peerpb.RaftMessage_VOTE || (message.Type == peerpb.RaftMessage_VOTE_RESPONSE && !message.Reject) {
+	if message.Type == peerpb.RaftMessage_VOTE ||
+		(message.Type == peerpb.RaftMessage_VOTE_RESPONSE && !message.Reject) {
 		select {
 		case n.host.voted <- struct{}{}:
 		default:

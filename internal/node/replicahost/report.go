@@ -45,7 +45,11 @@ func (h *Host) CheckReadiness() error {
 	}
 	for _, r := range h.listReplicas() {
 		if r.isLeaderless() {
-			return fmt.Errorf("the replica of %s is not ready: %s", r.name.Cell, cmp.Or(r.describe().Detail, "it knows no leader"))
+			return fmt.Errorf(
+				"the replica of %s is not ready: %s",
+				r.name.Cell,
+				cmp.Or(r.describe().Detail, "it knows no leader"),
+			)
 		}
 	}
 	return nil

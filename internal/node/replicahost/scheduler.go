@@ -39,8 +39,13 @@ func (h *Host) recoverStoredReplicas(stored []*hostedReplica) {
 	h.replayInOrder(stored)
 	replayDuration := time.Since(startTime)
 	leaderless := h.waitForLeaders(stored)
-	h.config.Logger.Info("recovered stored replicas", "replica_count", len(stored), "leaderless_count", len(leaderless),
-		"replay_duration", replayDuration.Round(time.Millisecond), "total_duration", time.Since(startTime).Round(time.Millisecond))
+	h.config.Logger.Info(
+		"recovered stored replicas",
+		"replica_count", len(stored),
+		"leaderless_count", len(leaderless),
+		"replay_duration", replayDuration.Round(time.Millisecond),
+		"total_duration", time.Since(startTime).Round(time.Millisecond),
+	)
 
 	ctx, cancel := context.WithTimeout(h.ctx, warmupTimeout)
 	defer cancel()

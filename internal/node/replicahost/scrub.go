@@ -37,9 +37,12 @@ type scrubLimits struct {
 
 func newScrubLimits(config Config) *scrubLimits {
 	return &scrubLimits{
-		interval:    cmp.Or(config.ScrubInterval, DefaultScrubInterval),
-		readLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)), scrubBurstBytes),
-		slot:        semaphore.NewWeighted(1),
+		interval: cmp.Or(config.ScrubInterval, DefaultScrubInterval),
+		readLimiter: rate.NewLimiter(
+			rate.Limit(cmp.Or(config.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)),
+			scrubBurstBytes,
+		),
+		slot: semaphore.NewWeighted(1),
 	}
 }
 
@@ -93,7 +96,10 @@ func (i *instance) scrubReplicas(ctx context.Context) (*peerpb.DigestReport, err
 
 // findDivergentMembers returns the members whose digest differs from that of a
 // majority of voters. isUnresolved reports different digests without a majority.
-func findDivergentMembers(descriptor *peerpb.CellDescriptor, report *peerpb.DigestReport) (divergent []*peerpb.Member, isUnresolved bool) {
+func findDivergentMembers(
+	descriptor *peerpb.CellDescriptor,
+	report *peerpb.DigestReport,
+) (divergent []*peerpb.Member, isUnresolved bool) {
 	answers := slices.DeleteFunc(slices.Clone(report.Digests), func(answer *peerpb.ReplicaDigest) bool {
 		return len(answer.Digest) == 0 || descriptor.FindMember(answer.ReplicaId) == nil
 	})
@@ -143,13 +149,17 @@ func (i *instance) reportDivergence(member *peerpb.Member, incarnation, index ui
 }
 
 // ReportDivergence implements peerpb.HostServiceServer.
-func (h *Host) ReportDivergence(_ context.Context, request *peerpb.ReportDivergenceRequest) (*peerpb.ReportDivergenceResponse, error) {
+func (h *Host) ReportDivergence(
+	_ context.Context,
+	request *peerpb.ReportDivergenceRequest,
+) (*peerpb.ReportDivergenceResponse, error) {
 	cell, err := h.checkTarget(request.Target)
 	if err != nil {
 		return nil, err
 	}
 	for _, r := range h.listCellReplicas(cell) {
-		if manifest := r.getManifest(); manifest.ReplicaId == request.ReplicaId && manifest.Cell.GetIncarnation() == request.Incarnation {
+		manifest := r.getManifest()
+		if manifest.ReplicaId == request.ReplicaId && manifest.Cell.GetIncarnation() == request.Incarnation {
 			reason := fmt.Sprintf("its digest at index %d differs from that of a majority", request.Index)
 			err = r.markSuspect(&peerpb.Suspicion{Reason: reason, Corrupt: true})
 		}

@@ -36,7 +36,10 @@ func readMemoryBytes(root fs.FS) int64 {
 // listLimitFiles returns the paths, below the mount point of cgroup v1 or v2, of
 // the memory limits of this process.
 func listLimitFiles(root fs.FS) (paths []string) {
-	limitFilesByController := map[string][]string{"memory": {"memory.limit_in_bytes"}, "": {"memory.max", "memory.high"}}
+	limitFilesByController := map[string][]string{
+		"memory": {"memory.limit_in_bytes"},
+		"":       {"memory.max", "memory.high"},
+	}
 	addCgroup := func(controller, cgroup string) {
 		for _, name := range limitFilesByController[controller] {
 			paths = append(paths, path.Join(controller, cgroup, name))

@@ -28,7 +28,10 @@ func fillMessage(t *rapid.T, message protoreflect.Message) {
 		case field.IsMap():
 			entries := message.Mutable(field).Map()
 			for range length {
-				entries.Set(drawValue(t, field.MapKey(), protoreflect.Value{}).MapKey(), drawValue(t, field.MapValue(), entries.NewValue()))
+				entries.Set(
+					drawValue(t, field.MapKey(), protoreflect.Value{}).MapKey(),
+					drawValue(t, field.MapValue(), entries.NewValue()),
+				)
 			}
 		case length > 0:
 			message.Set(field, drawValue(t, field, message.NewField(field)))
@@ -51,7 +54,9 @@ func drawValue(t *rapid.T, field protoreflect.FieldDescriptor, empty protoreflec
 	case protoreflect.BytesKind:
 		return protoreflect.ValueOf(rapid.SliceOf(rapid.Byte()).Draw(t, field.JSONName()))
 	case protoreflect.EnumKind: // The last number is not defined.
-		return protoreflect.ValueOf(protoreflect.EnumNumber(rapid.IntRange(0, field.Enum().Values().Len()).Draw(t, field.JSONName())))
+		return protoreflect.ValueOf(
+			protoreflect.EnumNumber(rapid.IntRange(0, field.Enum().Values().Len()).Draw(t, field.JSONName())),
+		)
 	case protoreflect.BoolKind:
 		return protoreflect.ValueOf(rapid.Bool().Draw(t, field.JSONName()))
 	default:
@@ -83,7 +88,11 @@ func BenchmarkListing(b *testing.B) {
 	listing := &cellindexv1.ListObjectsResponse{}
 	for i := range 1000 {
 		listing.Objects = append(listing.Objects, &cellindexv1.ObjectSummary{
-			Key: fmt.Sprintf("%070d", i), VersionId: "null", Size: 52_311, Etag: fmt.Sprintf("%032x", i), LastModifiedMs: 1_800_000_000_000,
+			Key:            fmt.Sprintf("%070d", i),
+			VersionId:      "null",
+			Size:           52_311,
+			Etag:           fmt.Sprintf("%032x", i),
+			LastModifiedMs: 1_800_000_000_000,
 		})
 	}
 	var buffer []byte

@@ -35,9 +35,15 @@ func (s *Store) UpdateFor(known routing.Version) *cellindexv1.RoutingMapUpdate {
 }
 
 // GetRoutingMap implements cellindexv1.RoutingServiceServer.
-func (s *Store) GetRoutingMap(_ context.Context, request *cellindexv1.GetRoutingMapRequest) (*cellindexv1.RoutingMapUpdate, error) {
+func (s *Store) GetRoutingMap(
+	_ context.Context,
+	request *cellindexv1.GetRoutingMapRequest,
+) (*cellindexv1.RoutingMapUpdate, error) {
 	if s.Current() == nil {
-		return nil, status.Error(codes.FailedPrecondition, "node has no routing map: it has not been initialized or has not joined a region")
+		return nil, status.Error(
+			codes.FailedPrecondition,
+			"node has no routing map: it has not been initialized or has not joined a region",
+		)
 	}
 	return s.UpdateFor(routing.ParseVersion(request.GetKnownVersion())), nil
 }

@@ -45,13 +45,21 @@ func TestStoreSurvivesPowerLoss(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	expected := newMap(t, "east", 1, 1)
 	require.NoError(t, Open(Config{File: atomicfile.ChecksummedFile{FS: fs, Path: "map"}}).Set(expected))
-	require.Equal(t, expected, Open(Config{File: atomicfile.ChecksummedFile{FS: fs.CrashClone(vfs.CrashCloneCfg{}), Path: "map"}}).Current())
+	require.Equal(t,
+		expected,
+		Open(Config{File: atomicfile.ChecksummedFile{FS: fs.CrashClone(vfs.CrashCloneCfg{}), Path: "map"}}).Current(),
+	)
 }
 
 func TestOpenIgnoresCorruptFile(t *testing.T) {
 	fs := vfs.NewMem()
 	require.NoError(t, atomicfile.Write(fs, "map", []byte("not a routing map")))
-	require.Nil(t, Open(Config{File: atomicfile.ChecksummedFile{FS: fs, Path: "map"}, Logger: slog.New(slog.DiscardHandler)}).Current())
+	require.Nil(t,
+		Open(Config{
+			File:   atomicfile.ChecksummedFile{FS: fs, Path: "map"},
+			Logger: slog.New(slog.DiscardHandler),
+		}).Current(),
+	)
 }
 
 func TestUpdateForSendsDeltasToRecentVersions(t *testing.T) {

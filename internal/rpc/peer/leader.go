@@ -56,7 +56,12 @@ func TargetIn(routingMap *routing.Map, cell routing.CellID) Target {
 // CallLeader runs call against the target's nodes until the leader answers or
 // ctx ends. It tries another node after a timeout, after codes.Unavailable and
 // after Error_NOT_LEADER, whose hint it follows, so call must be idempotent.
-func CallLeader[Response any](ctx context.Context, caller *Caller, target Target, call func(context.Context, *grpc.ClientConn) (Response, error)) (response Response, err error) {
+func CallLeader[Response any](
+	ctx context.Context,
+	caller *Caller,
+	target Target,
+	call func(context.Context, *grpc.ClientConn) (Response, error),
+) (response Response, err error) {
 	if len(target.Nodes) == 0 {
 		return response, fmt.Errorf("call the leader of %s: no node is known to host it", target.Cell)
 	}
@@ -72,7 +77,8 @@ func CallLeader[Response any](ctx context.Context, caller *Caller, target Target
 		response, err = call(attemptContext, connection)
 		cancel()
 		failure := cellindexv1.AsError(err)
-		if reason := failure.GetReason(); reason != cellindexv1.Error_NOT_LEADER && reason != cellindexv1.Error_UNAVAILABLE {
+		reason := failure.GetReason()
+		if reason != cellindexv1.Error_NOT_LEADER && reason != cellindexv1.Error_UNAVAILABLE {
 			return response, err
 		}
 		if attemptCount == target.MaxAttemptCount {
@@ -83,7 +89,13 @@ func CallLeader[Response any](ctx context.Context, caller *Caller, target Target
 			concurrent.Sleep(ctx, retryDelay)
 		}
 		if ctx.Err() != nil {
-			return response, fmt.Errorf("call the leader of %s: %w; last attempt, at %s: %w", target.Cell, ctx.Err(), node.Name, err)
+			return response, fmt.Errorf(
+				"call the leader of %s: %w; last attempt, at %s: %w",
+				target.Cell,
+				ctx.Err(),
+				node.Name,
+				err,
+			)
 		}
 	}
 }

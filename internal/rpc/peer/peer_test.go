@@ -16,7 +16,10 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-var testTarget = Target{Cell: 7, Nodes: []routing.Node{{Name: "a", Address: "a"}, {Name: "b", Address: "b"}, {Name: "c", Address: "c"}}}
+var testTarget = Target{
+	Cell:  7,
+	Nodes: []routing.Node{{Name: "a", Address: "a"}, {Name: "b", Address: "b"}, {Name: "c", Address: "c"}},
+}
 
 // fakeCell answers calls without using their connections. A node without a result is silent.
 type fakeCell struct {
@@ -42,7 +45,9 @@ func newTestPool(t *testing.T) *transport.Pool {
 
 func TestCallLeaderFollowsAHintAndRemembersTheLeader(t *testing.T) {
 	caller := NewCaller(newTestPool(t))
-	cell := &fakeCell{results: map[string]error{"a": &cellindexv1.Error{Reason: cellindexv1.Error_NOT_LEADER, Leader: "c"}, "c": nil}}
+	cell := &fakeCell{
+		results: map[string]error{"a": &cellindexv1.Error{Reason: cellindexv1.Error_NOT_LEADER, Leader: "c"}, "c": nil},
+	}
 	for range 2 {
 		actual, err := CallLeader(t.Context(), caller, testTarget, cell.handleCall)
 		require.NoError(t, err)

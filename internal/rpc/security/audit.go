@@ -27,7 +27,12 @@ func NewAuditLog(output io.Writer) *AuditLog {
 	return &AuditLog{logger: slog.New(slog.NewJSONHandler(output, nil))}
 }
 
-func (a *AuditLog) recordRequest(ctx context.Context, caller Identity, fullMethod string, request proto.Message) (recordResult func(error)) {
+func (a *AuditLog) recordRequest(
+	ctx context.Context,
+	caller Identity,
+	fullMethod string,
+	request proto.Message,
+) (recordResult func(error)) {
 	logger := a.logger.With("call_id", rand.Text(), "method", fullMethod, "caller", caller.Name, "role", caller.Role)
 	if remote, found := peer.FromContext(ctx); found {
 		logger = logger.With("address", remote.Addr.String())

@@ -151,5 +151,9 @@ func (c *Credentials) CheckListenAddress(address string) error {
 	if parsed, _ := netip.ParseAddr(host); c != nil || host == "localhost" || parsed.IsLoopback() {
 		return nil
 	}
-	return fmt.Errorf("refusing to listen on non-loopback address %q without TLS: set --certs-dir, or --insecure on a trusted network", address)
+	return fmt.Errorf(
+		"refusing to listen on non-loopback address %q without TLS: set --certs-dir, "+
+			"or --insecure on a trusted network",
+		address,
+	)
 }

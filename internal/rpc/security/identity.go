@@ -103,7 +103,13 @@ func (i Identity) Authorize(permission Permission) error {
 	if i.unrestricted || slices.Contains(permittedRoles[permission], i.Role) {
 		return nil
 	}
-	return fmt.Errorf("certificate %q has role %q, but only %v may %s", i.Name, i.Role, permittedRoles[permission], permission)
+	return fmt.Errorf(
+		"certificate %q has role %q, but only %v may %s",
+		i.Name,
+		i.Role,
+		permittedRoles[permission],
+		permission,
+	)
 }
 
 // AuthorizeAccount returns an error if i is limited to accounts other than
@@ -113,5 +119,10 @@ func (i Identity) AuthorizeAccount(account string) error {
 	if len(i.Accounts) == 0 || slices.Contains(i.Accounts, account) {
 		return nil
 	}
-	return fmt.Errorf("certificate %q is limited to accounts %q, but the request is for account %q", i.Name, i.Accounts, account)
+	return fmt.Errorf(
+		"certificate %q is limited to accounts %q, but the request is for account %q",
+		i.Name,
+		i.Accounts,
+		account,
+	)
 }

@@ -49,7 +49,12 @@ func ServerOptions(audit *AuditLog) []grpc.ServerOption {
 		return handle()
 	}
 	// gRPC's interceptor signatures require the type any.
-	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	unary := func(
+		ctx context.Context,
+		request any,
+		info *grpc.UnaryServerInfo,
+		handler grpc.UnaryHandler,
+	) (response any, err error) {
 		message, _ := request.(proto.Message)
 		err = intercept(ctx, info.FullMethod, message, func() (err error) {
 			response, err = handler(ctx, request)
@@ -57,7 +62,12 @@ func ServerOptions(audit *AuditLog) []grpc.ServerOption {
 		})
 		return response, err
 	}
-	stream := func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	stream := func(
+		server any,
+		stream grpc.ServerStream,
+		info *grpc.StreamServerInfo,
+		handler grpc.StreamHandler,
+	) error {
 		return intercept(stream.Context(), info.FullMethod, nil, func() error { return handler(server, stream) })
 	}
 	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(unary), grpc.ChainStreamInterceptor(stream)}

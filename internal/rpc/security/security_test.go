@@ -24,7 +24,13 @@ func newAuthority(t *testing.T) KeyPair {
 	return authority
 }
 
-func issueCredentials(t *testing.T, directory string, authority KeyPair, identity Identity, hosts ...string) *Credentials {
+func issueCredentials(
+	t *testing.T,
+	directory string,
+	authority KeyPair,
+	identity Identity,
+	hosts ...string,
+) *Credentials {
 	require.NoError(t, IssueToDirectory(directory, authority, CertificateRequest{identity, hosts, time.Hour}))
 	credentials, err := LoadCredentials(directory)
 	require.NoError(t, err)
@@ -134,12 +140,21 @@ func TestCheckListenAddress(t *testing.T) {
 func TestAuditLogRecordsRequestAndResult(t *testing.T) {
 	var output bytes.Buffer
 	caller := Identity{Name: "alice\n", Role: RoleOperator}
-	recordResult := NewAuditLog(&output).recordRequest(context.Background(), caller, "/Admin/Drain", wrapperspb.String("node-1"))
+	recordResult := NewAuditLog(&output).recordRequest(
+		context.Background(),
+		caller,
+		"/Admin/Drain",
+		wrapperspb.String("node-1"),
+	)
 	recordResult(status.Error(codes.FailedPrecondition, "refused"))
 
 	var request, result map[string]string
 	decoder := json.NewDecoder(&output)
 	require.NoError(t, errors.Join(decoder.Decode(&request), decoder.Decode(&result)))
 	require.Subset(t, request, map[string]string{"caller": "alice\n", "role": "operator", "request": `"node-1"`})
-	require.Subset(t, result, map[string]string{"call_id": request["call_id"], "code": "FailedPrecondition", "error": "refused"})
+	require.Subset(t, result, map[string]string{
+		"call_id": request["call_id"],
+		"code":    "FailedPrecondition",
+		"error":   "refused",
+	})
 }

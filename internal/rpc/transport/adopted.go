@@ -34,7 +34,10 @@ func (s *AdoptingServer) ServeAdopted() error { return s.Serve(s.listener) }
 // were already read from it.
 func (s *AdoptingServer) Adopt(conn net.Conn, consumed []byte) {
 	closed := make(chan struct{})
-	s.listener.deliverConnection(&adoptedConn{prefixedConn{Conn: conn, prefix: consumed}, sync.OnceFunc(func() { close(closed) })})
+	s.listener.deliverConnection(&adoptedConn{
+		prefixedConn{Conn: conn, prefix: consumed},
+		sync.OnceFunc(func() { close(closed) }),
+	})
 	<-closed
 }
 

@@ -44,7 +44,11 @@ func TestMesh_ReplacesFailedStream(t *testing.T) {
 	second.Stream(first.address).Close()
 	require.Error(t, receiveValue(t, first.receiver.causes))
 
-	require.Eventually(t, func() bool { return first.Stream(second.address).Err() == nil }, testTimeout, time.Millisecond)
+	require.Eventually(t,
+		func() bool { return first.Stream(second.address).Err() == nil },
+		testTimeout,
+		time.Millisecond,
+	)
 	requireDelivery(t, first, second)
 }
 

@@ -50,10 +50,18 @@ func NewPool(dialer Dialer) *Pool {
 			grpc.WithStaticStreamWindowSize(grpcWindowSize),
 			grpc.WithStaticConnWindowSize(grpcWindowSize),
 			grpc.WithIdleTimeout(grpcIdleTimeout),
-			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: grpcKeepaliveInterval, Timeout: grpcKeepaliveTimeout}),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{
+				Time:    grpcKeepaliveInterval,
+				Timeout: grpcKeepaliveTimeout,
+			}),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+				Backoff: backoff.Config{
+					BaseDelay:  25 * time.Millisecond,
+					Multiplier: 1.6,
+					Jitter:     0.2,
+					MaxDelay:   500 * time.Millisecond,
+				},
 				MinConnectTimeout: handshakeTimeout,
 			}),
 		}, dialer.GRPCOptions...),
@@ -104,7 +112,11 @@ func newDialCredentials(dialer Dialer) credentials.TransportCredentials {
 	return dialCredentials{credentials.NewTLS(dialer.TLS()), dialer.TLS}
 }
 
-func (c dialCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (c dialCredentials) ClientHandshake(
+	ctx context.Context,
+	authority string,
+	conn net.Conn,
+) (net.Conn, credentials.AuthInfo, error) {
 	return credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, conn)
 }
 

@@ -77,8 +77,14 @@ func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.Se
 		grpc.StaticStreamWindowSize(grpcWindowSize),
 		grpc.StaticConnWindowSize(grpcWindowSize),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * grpcKeepaliveInterval, Timeout: grpcKeepaliveTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: grpcKeepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{
+			Time:    3 * grpcKeepaliveInterval,
+			Timeout: grpcKeepaliveTimeout,
+		}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
+			MinTime:             grpcKeepaliveInterval / 2,
+			PermitWithoutStream: true,
+		}),
 		grpc.WaitForHandlers(true),
 	}, options...)...)
 	return &requestlimit.GRPCServer{Server: server, Limiter: requestlimit.NewLimiter()}

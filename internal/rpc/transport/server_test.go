@@ -14,7 +14,10 @@ import (
 )
 
 func TestServer_ServesGRPCAndStreamsOnOnePort(t *testing.T) {
-	for expectedName, credentials := range map[string]*security.Credentials{"anonymous": nil, "node-1": newTestCredentials(t)} {
+	for expectedName, credentials := range map[string]*security.Credentials{
+		"anonymous": nil,
+		"node-1":    newTestCredentials(t),
+	} {
 		t.Run(expectedName, func(t *testing.T) {
 			server := listenOnLoopback(t, credentials.ServerConfig("h2"))
 			grpc_health_v1.RegisterHealthServer(server.GRPC(), health.NewServer())
@@ -41,7 +44,10 @@ func TestServer_ServesGRPCAndStreamsOnOnePort(t *testing.T) {
 
 func TestServer_SendsReasonOfRefusal(t *testing.T) {
 	server := startServer(t, nil, func(*Stream) (Receiver, error) { return nil, errors.New("role is viewer") })
-	for protocol, expected := range map[Protocol]string{testProtocol: "role is viewer", "other": `protocol "other" is not served`} {
+	for protocol, expected := range map[Protocol]string{
+		testProtocol: "role is viewer",
+		"other":      `protocol "other" is not served`,
+	} {
 		receiver := newTestReceiver()
 		Dialer{}.OpenStream(server.Address(), protocol, receiver)
 		cause := receiveValue(t, receiver.causes)

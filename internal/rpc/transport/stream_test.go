@@ -48,7 +48,11 @@ func TestStream_PreservesOrderOfConcurrentSenders(t *testing.T) {
 			for range senderCount * messageCount {
 				actual := receiveValue(t, receiver.messages)
 				sender := int(actual[0] - '0')
-				require.True(t, actual == formatMessage(sender, nextIndexes[sender]), "unexpected message %.20q", actual)
+				require.True(t,
+					actual == formatMessage(sender, nextIndexes[sender]),
+					"unexpected message %.20q",
+					actual,
+				)
 				nextIndexes[sender]++
 			}
 		})

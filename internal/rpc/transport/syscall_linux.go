@@ -20,7 +20,12 @@ func writeNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 }
 
 func callRaw(number, descriptor uintptr, buffer []byte) (int, error) {
-	count, _, errno := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	count, _, errno := syscall.RawSyscall(
+		number,
+		descriptor,
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+		uintptr(len(buffer)),
+	)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -65,7 +65,8 @@ func Trim(fs vfs.FS, directory string, flushedIndex uint64) error {
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
 	slices.Sort(names)
 	flushedCount := 0
-	for len(names) > keptSegmentCount && flushedCount+1 < len(names) && startsBy(fs, fs.PathJoin(directory, names[flushedCount+1]), flushedIndex+1) {
+	for len(names) > keptSegmentCount && flushedCount+1 < len(names) &&
+		startsBy(fs, fs.PathJoin(directory, names[flushedCount+1]), flushedIndex+1) {
 		flushedCount++
 	}
 	for i := 0; err == nil && i < flushedCount-keptSegmentCount; i++ {

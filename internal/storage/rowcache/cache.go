@@ -98,7 +98,8 @@ func (p *Partition) Get(key []byte, version uint64) (row Row, isCached bool) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	cached := shard.findRecord(id)
-	if cached.record == nil || cached.stamp() > stampEnd(version) || cached.stamp() < p.rangeDeletions.findLastStamp(key) {
+	if cached.record == nil || cached.stamp() > stampEnd(version) ||
+		cached.stamp() < p.rangeDeletions.findLastStamp(key) {
 		return Row{}, false
 	}
 	row = cached.copyRow()
@@ -119,7 +120,8 @@ func (p *Partition) Fill(key []byte, version uint64, row Row) {
 	if isFilled := &p.filledKeyspaces[kv.GetKeyspace(key)]; !isFilled.Load() {
 		isFilled.Store(true)
 	}
-	if unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key), p.findMinStamp(row)); unchangedSince <= stampEnd(version) {
+	unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key), p.findMinStamp(row))
+	if unchangedSince <= stampEnd(version) {
 		shard.appendRecord(shard.findRecord(id).slot, id, unchangedSince, row)
 	}
 }

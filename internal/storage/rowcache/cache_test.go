@@ -71,7 +71,10 @@ func TestCachedRowsEqualTheLastWrite(t *testing.T) {
 		if random.IntN(3) == 0 {
 			*expected = Row{}
 			if random.IntN(4) > 0 {
-				*expected = Row{Value: fmt.Appendf(nil, "%*d", (2*maxRecordSize)>>random.IntN(14), version), Exists: true}
+				*expected = Row{
+					Value:  fmt.Appendf(nil, "%*d", (2*maxRecordSize)>>random.IntN(14), version),
+					Exists: true,
+				}
 			}
 			partition.Update(key, version, *expected)
 		} else if actual, isCached := partition.Get(key, version); isCached {

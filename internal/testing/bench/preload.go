@@ -42,7 +42,10 @@ func putChunks(
 	chunks []chunk,
 	progress ProgressFunc,
 ) error {
-	for _, newRequest := range []func(*workload.Bucket) *cellindexv1.Request{newCreateBucketRequest, newVersioningRequest} {
+	for _, newRequest := range []func(*workload.Bucket) *cellindexv1.Request{
+		newCreateBucketRequest,
+		newVersioningRequest,
+	} {
 		if err := runCalls(ctx, target, iterateBucketCalls(dataset, chunks, newRequest)); err != nil {
 			return err
 		}
@@ -73,7 +76,11 @@ func newVersioningRequest(bucket *workload.Bucket) *cellindexv1.Request {
 	if !bucket.IsVersioned {
 		return nil
 	}
-	return (&cellindexv1.PutBucketVersioningRequest{Account: bucket.Account, Bucket: bucket.Name, Enabled: true}).Envelope()
+	return (&cellindexv1.PutBucketVersioningRequest{
+		Account: bucket.Account,
+		Bucket:  bucket.Name,
+		Enabled: true,
+	}).Envelope()
 }
 
 // checkSetupCall accepts a bucket that another generator has created.

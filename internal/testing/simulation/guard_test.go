@@ -63,7 +63,11 @@ func (i *injector) requestMaintenance() (granted []*Machine) {
 	grants := make([][]*Machine, 5)
 	var requests sync.WaitGroup
 	for index := range grants {
-		selected := slices.Compact([]*Machine{chooseRandomElement(i.Random, i.Machines), chooseRandomElement(i.Random, i.Machines)}[:1+index%2])
+		candidates := []*Machine{
+			chooseRandomElement(i.Random, i.Machines),
+			chooseRandomElement(i.Random, i.Machines),
+		}
+		selected := slices.Compact(candidates[:1+index%2])
 		request := &cellindexv1.StartOperationRequest{
 			Id:       fmt.Sprintf("%x", i.Random.Uint64()),
 			Kind:     cellindexv1.Operation_MAINTENANCE,

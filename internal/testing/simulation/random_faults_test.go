@@ -132,7 +132,8 @@ var faultKinds = []struct {
 }
 
 func (i *injector) startFault() {
-	kind, target := chooseRandomElement(i.Random, faultKinds), chooseRandomElement(i.Random, slices.Concat(i.DataMachines(), i.Machines))
+	kind := chooseRandomElement(i.Random, faultKinds)
+	target := chooseRandomElement(i.Random, slices.Concat(i.DataMachines(), i.Machines))
 	description := fmt.Sprintf("%s (%s)", kind.name, target.Name)
 	i.logger.Info("FAULT starts: " + description)
 	i.active = append(i.active, activeFault{description, kind.inject(i, target)})

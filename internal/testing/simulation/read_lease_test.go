@@ -72,7 +72,8 @@ func TestLeaderWhoseClockStandsStillServesNoStaleRead(t *testing.T) {
 func TestUnaryReadUsesNoLease(t *testing.T) {
 	Run(t, Config{LeaseNodeCount: 3}, func(t *testing.T, region *Region) {
 		leader := region.WaitForVoters(faultedCell)[0]
-		reader, service := startLeaseReader(t, region, leader), cellindexv1.NewIndexServiceClient(region.Connect(leader))
+		reader := startLeaseReader(t, region, leader)
+		service := cellindexv1.NewIndexServiceClient(region.Connect(leader))
 		request := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key}
 		for range 20 {
 			time.Sleep(50 * time.Millisecond)

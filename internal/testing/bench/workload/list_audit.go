@@ -83,7 +83,12 @@ func (a *ListAudit) checkObject(actual *cellindexv1.ObjectSummary) error {
 	case actual.Key > expected.key:
 		return newMissingKeyError(expected.key)
 	case listed.objectIndex != expected.index:
-		return fmt.Errorf("key %q has the ETag of object %d, expected %d", actual.Key, listed.objectIndex, expected.index)
+		return fmt.Errorf(
+			"key %q has the ETag of object %d, expected %d",
+			actual.Key,
+			listed.objectIndex,
+			expected.index,
+		)
 	}
 	a.unchecked = a.unchecked[1:]
 	return nil
