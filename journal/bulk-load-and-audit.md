@@ -1,5 +1,7 @@
 # Loading and auditing one large bucket
 
+> **Superseded in part:** preloading by PUT, by [import](import.md).
+
 Loading 50 million objects into one bucket took 15 to 19 minutes, and auditing them ran at 110,000 per second.
 
 The figures are for `examples/workloads/single-bucket.yaml` with 6 million objects, with the region and one generator on

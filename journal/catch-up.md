@@ -1,5 +1,7 @@
 # Regaining redundancy in a large cell
 
+> **Superseded in part:** the snapshot stream, by [snapshot-files](snapshot-files.md).
+
 ## Problem
 
 A replica of a write-heavy cell was cut off for 30 s, fell out of the 64 MiB of retained log, and needed a 6 GB snapshot.

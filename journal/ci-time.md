@@ -1,6 +1,8 @@
 # The time of .ci/run
 
-Superseded: CI now has 32 cores, and `.ci/run` sets no compiler flags. It also runs every simulation with the race detector, one
+> **Superseded:** CI now has 32 cores, and `.ci/run` sets no compiler flags.
+
+It now also runs every simulation with the race detector, one
 process per test, which took 2 min 58 s against 24 s without it (one run each on a shared machine).
 
 ## Problem

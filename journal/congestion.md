@@ -1,5 +1,7 @@
 # Pacing the clients of a congested node
 
+> **Superseded** by [request-path](request-path.md).
+
 **Problem.** With 32 to 44 clients almost every call has its own packet each way, and a packet costs about 57 µs in the
 tunnel of the test machines. The first pacer ([real-machines.md](real-machines.md)) inferred congestion from TCP's queueing delay. That
 signal was wrong in both directions: network jitter raised GET p50 from 5 to 10–15 ms on nodes that had idle time, and a

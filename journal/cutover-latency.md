@@ -1,5 +1,7 @@
 # Slow calls during a move
 
+> **Superseded in part:** sending tables through the log, by [table-shipping](table-shipping.md).
+
 ## Problem
 
 On `dense` the fence of a 50-million-object move lasted 41 ms, but the slowest call at the cutover took 1.3 s. The guess was cold caches.

@@ -1,5 +1,7 @@
 # Storage layout of the data model
 
+> **Superseded in part:** the lack of an index by location, by [location-reuse](location-reuse.md).
+
 ## Problem
 
 A lookup in Pebble costs microseconds and everything around it costs tens of nanoseconds, so the layout decides the cost

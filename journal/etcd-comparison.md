@@ -1,5 +1,7 @@
 # One cell against etcd
 
+> **Superseded in part:** the ratios to unbatched etcd, by the first section.
+
 `make bench-etcd` drives one cell and etcd 3.7.4 with the same generator: 3 × 2 pinned cores, sync and mutual TLS on, every
 answer checked. etcd gets its best case: reads spread over all members, bounded ranges, an index of directories,
 GOGC=800, a restart after the preload, no history compaction, and no versions, garbage records or retry results.

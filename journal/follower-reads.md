@@ -1,5 +1,7 @@
 # Follower reads
 
+> **Superseded in part:** the trigger, by [request-path](request-path.md).
+
 **Problem.** A bucket lives in one cell, and the leader does all of its reads. When that leader is saturated, the followers only
 apply writes.
 

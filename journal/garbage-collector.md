@@ -1,5 +1,7 @@
 # Sizing the Go garbage collector
 
+> **Superseded in part:** the limit of the heap, by [memory-budget](memory-budget.md).
+
 ## Problem
 
 With cgo, Pebble's caches are outside the Go heap, so a node's live heap is small and `GOGC=100` collects often. A fixed high `GOGC`

@@ -1,5 +1,7 @@
 # The hottest cell of `wide`
 
+> **Superseded in part:** frame pacing, by [request-path](request-path.md).
+
 **Problem.** On `wide`, two of five cell losses changed the other cells' p99, and two runs failed calls at their start
 ([real-machines.md](real-machines.md)). `wide` was not run again. The work below used rig B of [congestion.md](congestion.md): one cell on three 1-core
 virtual machines, 42 clients, 4 million objects and 13,000 calls/s. It gave a p50 of 46 ms and a p99 of 127 ms, like the hottest cell.

@@ -1,8 +1,10 @@
 # Every call through every interface
 
+> **Superseded in part:** the gap of unbounded scans, by [long-scans](long-scans.md).
+
 **Problem.** The standard workload uses four calls, small records and the Go client. A slow path elsewhere would go unnoticed.
-`test/interfaces` therefore times all 23 methods through each interface. [The docs](../docs/interface-performance.md) have the
-method and the current figures.
+`test/interfaces` therefore times all 23 methods through each interface. The docs have the
+[method](../docs/scenarios.md#interfaces) and the [figures](../docs/performance.md).
 
 The first version of that benchmark measured latency with one caller, and listed the gaps that its shapes were written to find. The
 two worst gaps were outside it. Both appeared only when a shape copied what a real tool does: delete by version ID, and acknowledge

@@ -1,5 +1,7 @@
 # Moving a span as tables
 
+> **Superseded in part:** sending tables through the log, by [table-shipping](table-shipping.md).
+
 ## Problem
 
 On busy 4-core machines a move copied 60,000 to 90,000 objects/s, against a target of 420,000, and raised the p99 of the

@@ -1,5 +1,7 @@
 # Moving a span
 
+> **Superseded in part:** copying through the memtable, by [table-shipping](table-shipping.md).
+
 ## Problem
 
 A bucket of 50 million objects must move under 5,000 writes/s with a write pause of about 100 ms,

@@ -1,5 +1,7 @@
 # Restarting a node, and its background cost
 
+> **Superseded in part:** the rate of rebuilds, by [snapshot-files](snapshot-files.md); the rule for full disks, by [disk-faults](disk-faults.md).
+
 Unless stated otherwise, figures are from an otherwise idle 32-core EPYC machine, with all nodes on loopback and TLS on.
 
 ## Order of work after a restart

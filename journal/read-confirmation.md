@@ -1,5 +1,7 @@
 # Confirming reads from the client
 
+> **Superseded** by [request-path](request-path.md).
+
 **Problem.** A leader cannot know by itself that it still leads. Raft's ReadIndex asks the followers after the read arrives, so
 a GET takes two round trips, plus the wait for the previous round. The target is 1.5 times the latency of one.
 

@@ -1,5 +1,7 @@
 # The test region on real machines
 
+> **Superseded in part:** frame pacing, by [request-path](request-path.md); leader balancing by calls per second, by [load-balancing](load-balancing.md).
+
 All runs: virtual machines whose network is tunnelled through their own cores, TLS, `standard`. Each figure is one run.
 The current figures are in `docs/performance.md`; this entry has the path to them.
 

@@ -1,5 +1,7 @@
 # The tail of one cell
 
+> **Superseded in part:** the use of huge pages, by [storage-mechanisms](storage-mechanisms.md).
+
 **Problem.** One cell on 3 × 2 cores held a p99 of 10 ms only up to 23,000 calls/s, and one-core nodes had a p99 of 74 to 108 ms
 at 6,000 PUT/s. CPU profiles showed nothing. Execution traces (`/debug/pprof/trace`) did, once a small program listed every
 interval over 3 ms in which a goroutine ran, was runnable, or was in a system call.

@@ -1,5 +1,7 @@
 # CPU per write
 
+> **Superseded in part:** the use of huge pages, by [storage-mechanisms](storage-mechanisms.md).
+
 **Problem.** Once followers serve reads, all six cores of a cell limit its rate, and each write is paid three times. Applying,
 flushing and compacting were 37% of the `standard` mix's CPU.
 
