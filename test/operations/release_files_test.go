@@ -7,12 +7,18 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-var markdownLinkPattern = regexp.MustCompile(`\]\(([^) ]+)\)`)
+var (
+	markdownLinkPattern    = regexp.MustCompile(`\]\(([^) ]+)\)`)
+	markdownHeadingPattern = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	punctuationPattern     = regexp.MustCompile(`[^\w -]`)
+)
 
 func TestReleaseHasTheAPIDefinitionAndNoDeadLink(t *testing.T) {
 	directory := t.TempDir()
@@ -37,8 +43,24 @@ func checkRelativeLinks(t *testing.T, pagePath string) {
 		if target.IsAbs() {
 			continue
 		}
-		if _, err := os.Stat(filepath.Join(filepath.Dir(pagePath), target.Path)); err != nil {
+		targetPath := pagePath
+		if target.Path != "" {
+			targetPath = filepath.Join(filepath.Dir(pagePath), target.Path)
+		}
+		if _, err := os.Stat(targetPath); err != nil {
 			t.Errorf("%s links to %s, which does not exist or is not in the Makefile's RELEASE_FILES", pagePath, target)
+		} else if target.Fragment != "" && !slices.Contains(listHeadingAnchors(t, targetPath), target.Fragment) {
+			t.Errorf("%s links to %s, but that page has no such heading", pagePath, target)
 		}
 	}
+}
+
+func listHeadingAnchors(t *testing.T, pagePath string) (anchors []string) {
+	page, err := os.ReadFile(pagePath)
+	require.NoError(t, err)
+	for _, match := range markdownHeadingPattern.FindAllStringSubmatch(string(page), -1) {
+		words := punctuationPattern.ReplaceAllString(strings.ToLower(match[1]), "")
+		anchors = append(anchors, strings.ReplaceAll(words, " ", "-"))
+	}
+	return anchors
 }
