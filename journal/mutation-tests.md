@@ -29,6 +29,9 @@ Some survivors were hidden by a second mechanism:
   memtable. A restart ends a segment without a flush.
 - A bucket's deletion uses a range tombstone only above 100 records, so no test sent one through the journal of a move.
 
+Without `O_DSYNC`, `verify --faults power-loss` reported 37 and 56 lost writes in two runs. On a later commit three runs each took over two minutes
+and reported no lost write, so that mutant names a unit test of the descriptor's flags.
+
 ## Rules without a mutant
 
 `Leader.evaluateReads` checks the term and the ownership again after it has opened its view. Removing the first check changes no answer, because the

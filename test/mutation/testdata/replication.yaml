@@ -10,8 +10,7 @@ DirectWriteIsNotSynchronous:
   package: internal/storage/directio
   original: '|unix.O_DSYNC'
   replacement: ''
-  verify: --faults=power-loss
-  violation: durability
+  tests: TestFile_WritesToASynchronousDescriptor
 
 BufferedWriteIsNotSynced:
   package: internal/storage/raftlog
