@@ -16,6 +16,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -106,8 +107,7 @@ func newFakeRegion(t *testing.T) *fakeRegion {
 		results:        make(map[string]*cellindexv1.Response),
 		spanTimeOrigin: time.Now().Add(-24 * time.Hour),
 	}
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 1)
 	config := routing.MapConfig{
 		RegionID: "region-1",
 		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
@@ -126,8 +126,9 @@ func newFakeRegion(t *testing.T) *fakeRegion {
 		config.Cells = append(config.Cells, mapped)
 		r.electLeader(r.cells[id].nodes[0], r.cells[id].nodes[1:]...)
 	}
-	r.owners, err = routing.NewMap(config)
+	routingMap, err := routing.NewMap(config)
 	require.NoError(t, err)
+	r.owners = routingMap
 	require.NoError(t, r.maps.Set(r.owners))
 	return r
 }

@@ -122,18 +122,15 @@ func (e *copier) copyResults(bounds kv.Range) (err error) {
 	if err := e.copyJournal(); err != nil {
 		return err
 	}
-	e.batch.To.Cursor, err = e.scanKeys(
-		bounds,
-		min(e.limits.BatchSize, e.limits.TableSize),
-		func(key, page []byte) error {
-			e.batch.CopiedSize += len(key) + len(page)
-			share, err := dedup.FilterPage(nil, page, e.move.Span)
-			if len(share) > 0 {
-				e.batch.Changes.Set(key, share)
-			}
-			return err
-		},
-	)
+	visitRow := func(key, page []byte) error {
+		e.batch.CopiedSize += len(key) + len(page)
+		share, err := dedup.FilterPage(nil, page, e.move.Span)
+		if len(share) > 0 {
+			e.batch.Changes.Set(key, share)
+		}
+		return err
+	}
+	e.batch.To.Cursor, err = e.scanKeys(bounds, min(e.limits.BatchSize, e.limits.TableSize), visitRow)
 	if err != nil {
 		return err
 	}

@@ -10,24 +10,21 @@ import (
 )
 
 func newBucketCreateCommand(env *environment) *cobra.Command {
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		response, err := region.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{
+			Account: address.account,
+			Bucket:  address.bucket,
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(env, response, printLine("Created bucket "+address.formatBucket()+"."))
+	}
 	return &cobra.Command{
 		Use:     "create " + string(bucketAddress),
 		Short:   "Create an empty, unversioned bucket",
 		Example: "  cellindex bucket create acme/photos",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			bucketAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				response, err := region.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{
-					Account: address.account,
-					Bucket:  address.bucket,
-				})
-				if err != nil {
-					return err
-				}
-				return printResult(env, response, printLine("Created bucket "+address.formatBucket()+"."))
-			},
-		),
+		RunE:    newDataRunner(env, bucketAddress, runCommand),
 	}
 }

@@ -10,6 +10,16 @@ import (
 )
 
 func newBucketDeleteCommand(env *environment) *cobra.Command {
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		response, err := region.DeleteBucket(ctx, &cellindexv1.DeleteBucketRequest{
+			Account: address.account,
+			Bucket:  address.bucket,
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(env, response, printLine("Deleted bucket "+address.formatBucket()+"."))
+	}
 	return &cobra.Command{
 		Use:   "delete " + string(bucketAddress),
 		Short: "Delete an empty bucket",
@@ -17,19 +27,6 @@ func newBucketDeleteCommand(env *environment) *cobra.Command {
 bucket has any version or delete marker.`,
 		Example: "  cellindex bucket delete acme/photos",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			bucketAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				response, err := region.DeleteBucket(ctx, &cellindexv1.DeleteBucketRequest{
-					Account: address.account,
-					Bucket:  address.bucket,
-				})
-				if err != nil {
-					return err
-				}
-				return printResult(env, response, printLine("Deleted bucket "+address.formatBucket()+"."))
-			},
-		),
+		RunE:    newDataRunner(env, bucketAddress, runCommand),
 	}
 }

@@ -13,6 +13,21 @@ import (
 
 func newBucketListCommand(env *environment) *cobra.Command {
 	request := &cellindexv1.ListBucketsRequest{}
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		request.Account = address.account
+		result, err := listAllBuckets(ctx, region, request)
+		if err != nil {
+			return err
+		}
+		if result.Partial {
+			fmt.Fprintln(env.stderr, "Warning: a cell did not answer, so buckets may be missing.")
+		}
+		rows := table{{"BUCKET", "VERSIONING", "CREATED"}}
+		for _, bucket := range result.Buckets {
+			rows.addRow(bucket.Name, formatVersioning(bucket), formatUnixMilliseconds(bucket.CreationTimeMs))
+		}
+		return printResult(env, result, rows.print)
+	}
 	command := &cobra.Command{
 		Use:   "list " + string(accountAddress),
 		Short: "List the buckets of an account",
@@ -20,25 +35,7 @@ func newBucketListCommand(env *environment) *cobra.Command {
 hold one of them is unavailable, unless --allow-partial is set.`,
 		Example: "  cellindex bucket list acme --prefix logs-",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			accountAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				request.Account = address.account
-				result, err := listAllBuckets(ctx, region, request)
-				if err != nil {
-					return err
-				}
-				if result.Partial {
-					fmt.Fprintln(env.stderr, "Warning: a cell did not answer, so buckets may be missing.")
-				}
-				rows := table{{"BUCKET", "VERSIONING", "CREATED"}}
-				for _, bucket := range result.Buckets {
-					rows.addRow(bucket.Name, formatVersioning(bucket), formatUnixMilliseconds(bucket.CreationTimeMs))
-				}
-				return printResult(env, result, rows.print)
-			},
-		),
+		RunE:    newDataRunner(env, accountAddress, runCommand),
 	}
 	command.Flags().StringVar(&request.Prefix, "prefix", "", "List only names that start with `PREFIX`")
 	command.Flags().BoolVar(&request.AllowPartial, "allow-partial", false, "List the buckets of the cells that answer")

@@ -25,6 +25,25 @@ type bucketLocation struct {
 }
 
 func newBucketLocateCommand(env *environment) *cobra.Command {
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		location, err := locateBucket(ctx, region, address)
+		if err != nil {
+			return err
+		}
+		if !location.Confirmed {
+			fmt.Fprintf(
+				env.stderr,
+				"Warning: %s did not answer within %v; the result comes from the routing map.\n",
+				location.Cell,
+				locateTimeout,
+			)
+		}
+		rows := table{
+			{"CELL", "NODES", "ROUTING KEY"},
+			{location.Cell, strings.Join(location.Nodes, ","), location.RoutingKey},
+		}
+		return printResult(env, location, rows.print)
+	}
 	return &cobra.Command{
 		Use:   "locate " + string(bucketAddress),
 		Short: "Print the cell that owns a bucket",
@@ -32,29 +51,7 @@ func newBucketLocateCommand(env *environment) *cobra.Command {
 not exist. If the cell does not answer, the result comes from the routing map.`,
 		Example: "  cellindex bucket locate acme/photos --output json",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			bucketAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				location, err := locateBucket(ctx, region, address)
-				if err != nil {
-					return err
-				}
-				if !location.Confirmed {
-					fmt.Fprintf(
-						env.stderr,
-						"Warning: %s did not answer within %v; the result comes from the routing map.\n",
-						location.Cell,
-						locateTimeout,
-					)
-				}
-				rows := table{
-					{"CELL", "NODES", "ROUTING KEY"},
-					{location.Cell, strings.Join(location.Nodes, ","), location.RoutingKey},
-				}
-				return printResult(env, location, rows.print)
-			},
-		),
+		RunE:    newDataRunner(env, bucketAddress, runCommand),
 	}
 }
 

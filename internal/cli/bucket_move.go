@@ -30,15 +30,11 @@ Exit codes: 0 moved, 1 error or canceled, 2 invalid usage, 3 refused, 4 wait tim
 				return err
 			}
 			request.Account, request.Bucket = address.account, address.bucket
-			return options.runMoveRequest(
-				command.Context(),
-				env,
-				cellindexv1.Move_SUCCEEDED,
-				func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
-					move, err := moves.MoveBucket(command.Context(), request)
-					return move, explainRefusal(env, "move of "+address.formatBucket(), err)
-				},
-			)
+			sendRequest := func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
+				move, err := moves.MoveBucket(command.Context(), request)
+				return move, explainRefusal(env, "move of "+address.formatBucket(), err)
+			}
+			return options.runMoveRequest(command.Context(), env, cellindexv1.Move_SUCCEEDED, sendRequest)
 		},
 	}
 	flags := command.Flags()

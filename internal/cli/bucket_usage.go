@@ -11,36 +11,33 @@ import (
 )
 
 func newBucketUsageCommand(env *environment) *cobra.Command {
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		usage, err := region.GetBucketUsage(ctx, &cellindexv1.GetBucketUsageRequest{
+			Account: address.account,
+			Bucket:  address.bucket,
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(env, usage, table{
+			{"KIND", "COUNT", "BYTES"},
+			{"objects", fmt.Sprint(usage.ObjectCount), fmt.Sprint(usage.ObjectBytes)},
+			{
+				"noncurrent versions",
+				fmt.Sprint(usage.NoncurrentVersionCount),
+				fmt.Sprint(usage.NoncurrentVersionBytes),
+			},
+			{"delete markers", fmt.Sprint(usage.DeleteMarkerCount), "-"},
+			{"open uploads", fmt.Sprint(usage.UploadCount), "-"},
+			{"parts of open uploads", fmt.Sprint(usage.PartCount), fmt.Sprint(usage.PartBytes)},
+			{"pending garbage", fmt.Sprint(usage.GarbageRecordCount), fmt.Sprint(usage.GarbageBytes)},
+		}.print)
+	}
 	return &cobra.Command{
 		Use:     "usage " + string(bucketAddress),
 		Short:   "Print the exact object and byte counts of a bucket",
 		Example: "  cellindex bucket usage acme/photos",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			bucketAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				usage, err := region.GetBucketUsage(ctx, &cellindexv1.GetBucketUsageRequest{
-					Account: address.account,
-					Bucket:  address.bucket,
-				})
-				if err != nil {
-					return err
-				}
-				return printResult(env, usage, table{
-					{"KIND", "COUNT", "BYTES"},
-					{"objects", fmt.Sprint(usage.ObjectCount), fmt.Sprint(usage.ObjectBytes)},
-					{
-						"noncurrent versions",
-						fmt.Sprint(usage.NoncurrentVersionCount),
-						fmt.Sprint(usage.NoncurrentVersionBytes),
-					},
-					{"delete markers", fmt.Sprint(usage.DeleteMarkerCount), "-"},
-					{"open uploads", fmt.Sprint(usage.UploadCount), "-"},
-					{"parts of open uploads", fmt.Sprint(usage.PartCount), fmt.Sprint(usage.PartBytes)},
-					{"pending garbage", fmt.Sprint(usage.GarbageRecordCount), fmt.Sprint(usage.GarbageBytes)},
-				}.print)
-			},
-		),
+		RunE:    newDataRunner(env, bucketAddress, runCommand),
 	}
 }

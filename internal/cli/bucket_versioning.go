@@ -14,6 +14,22 @@ var versioningStates = map[string]bool{"enable": true, "enabled": true, "suspend
 
 func newBucketVersioningCommand(env *environment) *cobra.Command {
 	var change *cellindexv1.PutBucketVersioningRequest
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		if change != nil {
+			change.Account, change.Bucket = address.account, address.bucket
+			if _, err := region.PutBucketVersioning(ctx, change); err != nil {
+				return err
+			}
+		}
+		response, err := region.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+			Account: address.account,
+			Bucket:  address.bucket,
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(env, response.Bucket, printLine(formatVersioning(response.Bucket)))
+	}
 	return &cobra.Command{
 		Use:   "versioning " + string(bucketAddress) + " [enable | suspend]",
 		Short: "Print or change the versioning state of a bucket",
@@ -31,25 +47,6 @@ A bucket never returns to unversioned. Suspending keeps the existing versions.`,
 			}
 			return nil
 		},
-		RunE: newDataRunner(
-			env,
-			bucketAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				if change != nil {
-					change.Account, change.Bucket = address.account, address.bucket
-					if _, err := region.PutBucketVersioning(ctx, change); err != nil {
-						return err
-					}
-				}
-				response, err := region.GetBucket(ctx, &cellindexv1.GetBucketRequest{
-					Account: address.account,
-					Bucket:  address.bucket,
-				})
-				if err != nil {
-					return err
-				}
-				return printResult(env, response.Bucket, printLine(formatVersioning(response.Bucket)))
-			},
-		),
+		RunE: newDataRunner(env, bucketAddress, runCommand),
 	}
 }

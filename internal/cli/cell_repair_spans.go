@@ -32,12 +32,8 @@ its plan, changes nothing and exits 3, unless --accept-loss-in names the new own
 				if err != nil {
 					return explainRefusal(env, "repair", err)
 				}
-				if err := printResult(
-					env,
-					plan,
-					func(output io.Writer) error { return printSpanRepairPlan(output, plan) },
-				); err != nil || plan.Applied ||
-					request.DryRun {
+				err = printResult(env, plan, func(output io.Writer) error { return printSpanRepairPlan(output, plan) })
+				if err != nil || plan.Applied || request.DryRun {
 					return err
 				}
 				return withExitCode(

@@ -21,16 +21,13 @@ rebuilt. The command exits 1 unless every replica answers with the same digest.`
 		Args:    requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, cell := command.Context(), arguments[0]
-			response, err := callAnyEndpoint(
-				ctx,
-				env,
-				func(connection *grpc.ClientConn) (*cellindexv1.ScrubCellResponse, error) {
-					return cellindexv1.NewRecoveryServiceClient(connection).ScrubCell(
-						ctx,
-						&cellindexv1.ScrubCellRequest{Cell: cell},
-					)
-				},
-			)
+			sendRequest := func(connection *grpc.ClientConn) (*cellindexv1.ScrubCellResponse, error) {
+				return cellindexv1.NewRecoveryServiceClient(connection).ScrubCell(
+					ctx,
+					&cellindexv1.ScrubCellRequest{Cell: cell},
+				)
+			}
+			response, err := callAnyEndpoint(ctx, env, sendRequest)
 			if err != nil {
 				return err
 			}

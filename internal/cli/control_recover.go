@@ -26,13 +26,10 @@ intact, or while half of the nodes are unreachable.`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx := command.Context()
-			recovery, err := callAnyEndpoint(
-				ctx,
-				env,
-				func(connection *grpc.ClientConn) (*cellindexv1.ControlRecovery, error) {
-					return cellindexv1.NewAdminServiceClient(connection).RecoverControl(ctx, request)
-				},
-			)
+			sendRequest := func(connection *grpc.ClientConn) (*cellindexv1.ControlRecovery, error) {
+				return cellindexv1.NewAdminServiceClient(connection).RecoverControl(ctx, request)
+			}
+			recovery, err := callAnyEndpoint(ctx, env, sendRequest)
 			if err != nil {
 				return explainRefusal(env, "recovery", err)
 			}

@@ -43,14 +43,10 @@ A move that is already handed off cannot be canceled, and the command exits with
 		Example: "  cellindex move cancel move-k3t7qzv2ab",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return options.runMoveRequest(
-				command.Context(),
-				env,
-				cellindexv1.Move_CANCELED,
-				func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
-					return moves.CancelMove(command.Context(), &cellindexv1.CancelMoveRequest{Id: arguments[0]})
-				},
-			)
+			sendRequest := func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
+				return moves.CancelMove(command.Context(), &cellindexv1.CancelMoveRequest{Id: arguments[0]})
+			}
+			return options.runMoveRequest(command.Context(), env, cellindexv1.Move_CANCELED, sendRequest)
 		},
 	}
 	options.addFlags(command.Flags())

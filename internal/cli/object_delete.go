@@ -11,6 +11,20 @@ import (
 
 func newObjectDeleteCommand(env *environment) *cobra.Command {
 	request := &cellindexv1.DeleteObjectRequest{}
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		request.Account, request.Bucket, request.Key = address.account, address.bucket, address.key
+		response, err := region.DeleteObject(ctx, request)
+		if err != nil {
+			return err
+		}
+		effect := "Deleted "
+		if request.VersionId != "" {
+			effect = "Deleted version " + request.VersionId + " of "
+		} else if response.DeleteMarker {
+			effect = "Added delete marker " + response.VersionId + " to "
+		}
+		return printResult(env, response, printLine(effect+escapeText(address.key)+"."))
+	}
 	command := &cobra.Command{
 		Use:   "delete " + string(objectAddress),
 		Short: "Delete an object or one of its versions",
@@ -18,24 +32,7 @@ func newObjectDeleteCommand(env *environment) *cobra.Command {
 selects an entry to remove. Deleting a key that does not exist succeeds.`,
 		Example: "  cellindex object delete acme/photos/2026/a.jpg",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			objectAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				request.Account, request.Bucket, request.Key = address.account, address.bucket, address.key
-				response, err := region.DeleteObject(ctx, request)
-				if err != nil {
-					return err
-				}
-				effect := "Deleted "
-				if request.VersionId != "" {
-					effect = "Deleted version " + request.VersionId + " of "
-				} else if response.DeleteMarker {
-					effect = "Added delete marker " + response.VersionId + " to "
-				}
-				return printResult(env, response, printLine(effect+escapeText(address.key)+"."))
-			},
-		),
+		RunE:    newDataRunner(env, objectAddress, runCommand),
 	}
 	flags := command.Flags()
 	flags.Var((*nonEmptyString)(&request.VersionId), "version-id",

@@ -14,23 +14,20 @@ import (
 
 func newObjectGetCommand(env *environment) *cobra.Command {
 	request := &cellindexv1.GetObjectRequest{}
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		request.Account, request.Bucket, request.Key = address.account, address.bucket, address.key
+		response, err := region.GetObject(ctx, request)
+		if err != nil {
+			return err
+		}
+		return printResult(env, response, buildObjectTable(response.Object).print)
+	}
 	command := &cobra.Command{
 		Use:     "get " + string(objectAddress),
 		Short:   "Print the metadata of an object",
 		Example: "  cellindex object get acme/photos/2026/a.jpg --output json",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			objectAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				request.Account, request.Bucket, request.Key = address.account, address.bucket, address.key
-				response, err := region.GetObject(ctx, request)
-				if err != nil {
-					return err
-				}
-				return printResult(env, response, buildObjectTable(response.Object).print)
-			},
-		),
+		RunE:    newDataRunner(env, objectAddress, runCommand),
 	}
 	command.Flags().Var((*nonEmptyString)(&request.VersionId), "version-id",
 		"Read version `ID` instead of the current one")

@@ -32,6 +32,16 @@ type listingPage struct {
 func newObjectListCommand(env *environment) *cobra.Command {
 	var listing objectListing
 	var maxKeys uint32
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		go resources.TuneGarbageCollector(ctx)
+		listing.region, listing.address, listing.prefix = region, address, address.key+listing.prefix
+		output := bufio.NewWriterSize(env.stdout, 64<<10)
+		var printer listingPrinter = &listingTable{output: output, includeVersions: listing.includeVersions}
+		if env.outputFormat == "json" {
+			printer = &listingJSON{output: output, includeVersions: listing.includeVersions}
+		}
+		return cmp.Or(listing.printPages(ctx, cmp.Or(int(maxKeys), math.MaxInt), printer), output.Flush())
+	}
 	command := &cobra.Command{
 		Use:   "list " + string(prefixAddress),
 		Short: "List the objects or versions in a bucket",
@@ -39,20 +49,7 @@ func newObjectListCommand(env *environment) *cobra.Command {
 arrive. Each page of 1,000 is a snapshot; the whole listing is not.`,
 		Example: "  cellindex object list acme/photos/2026/ --delimiter /",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			prefixAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				go resources.TuneGarbageCollector(ctx)
-				listing.region, listing.address, listing.prefix = region, address, address.key+listing.prefix
-				output := bufio.NewWriterSize(env.stdout, 64<<10)
-				var printer listingPrinter = &listingTable{output: output, includeVersions: listing.includeVersions}
-				if env.outputFormat == "json" {
-					printer = &listingJSON{output: output, includeVersions: listing.includeVersions}
-				}
-				return cmp.Or(listing.printPages(ctx, cmp.Or(int(maxKeys), math.MaxInt), printer), output.Flush())
-			},
-		),
+		RunE:    newDataRunner(env, prefixAddress, runCommand),
 	}
 	flags := command.Flags()
 	flags.StringVar(&listing.prefix, "prefix", "", "List only keys that start with `PREFIX`")

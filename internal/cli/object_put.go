@@ -14,6 +14,21 @@ import (
 func newObjectPutCommand(env *environment) *cobra.Command {
 	request := &cellindexv1.PutObjectRequest{}
 	var tags map[string]string
+	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		request.Account, request.Bucket, request.Key = address.account, address.bucket, address.key
+		for _, key := range slices.Sorted(maps.Keys(tags)) {
+			request.Tags = append(request.Tags, &cellindexv1.Tag{Key: key, Value: tags[key]})
+		}
+		response, err := region.PutObject(ctx, request)
+		if err != nil {
+			return err
+		}
+		return printResult(
+			env,
+			response,
+			printLine("Wrote version "+response.VersionId+" of "+escapeText(address.key)+"."),
+		)
+	}
 	command := &cobra.Command{
 		Use:   "put " + string(objectAddress),
 		Short: "Write the metadata of an object",
@@ -21,25 +36,7 @@ func newObjectPutCommand(env *environment) *cobra.Command {
 them in the data plane. A failed condition changes nothing and exits with 1.`,
 		Example: "  cellindex object put acme/photos/2026/a.jpg --size 52311 --etag 9b2cf535 --location volume-7/91",
 		Args:    cobra.ExactArgs(1),
-		RunE: newDataRunner(
-			env,
-			objectAddress,
-			func(ctx context.Context, region *client.Client, address dataAddress) error {
-				request.Account, request.Bucket, request.Key = address.account, address.bucket, address.key
-				for _, key := range slices.Sorted(maps.Keys(tags)) {
-					request.Tags = append(request.Tags, &cellindexv1.Tag{Key: key, Value: tags[key]})
-				}
-				response, err := region.PutObject(ctx, request)
-				if err != nil {
-					return err
-				}
-				return printResult(
-					env,
-					response,
-					printLine("Wrote version "+response.VersionId+" of "+escapeText(address.key)+"."),
-				)
-			},
-		),
+		RunE:    newDataRunner(env, objectAddress, runCommand),
 	}
 	flags := command.Flags()
 	flags.Var((*byteSize)(&request.Size), "size", "Size of the object, such as 52311 or 5MiB")

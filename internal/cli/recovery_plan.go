@@ -66,12 +66,8 @@ func (o *recoveryOptions) runRecovery(
 
 // printPlan returns a refusal if plan lacks only the operator's confirmation.
 func (o *recoveryOptions) printPlan(env *environment, plan *cellindexv1.CellRecoveryPlan) error {
-	if err := printResult(
-		env,
-		plan,
-		func(output io.Writer) error { return printRecoveryPlan(output, plan) },
-	); err != nil || plan.Applied ||
-		o.dryRun {
+	err := printResult(env, plan, func(output io.Writer) error { return printRecoveryPlan(output, plan) })
+	if err != nil || plan.Applied || o.dryRun {
 		return err
 	}
 	return withExitCode(exitRefused, fmt.Errorf("recovery of %s requires --discard. Nothing was changed", plan.Cell))

@@ -85,12 +85,8 @@ func (r *resizer) startCellRemoval(
 		}
 		operation.Cells = union(operation.Cells, []string{cell.Status.Id})
 	}
-	if removedCount, limit := len(
-		operation.Cells,
-	), len(
-		r.routingMap.DataCells(),
-	)-1; removedCount < 1 ||
-		removedCount > limit {
+	removedCount, limit := len(operation.Cells), len(r.routingMap.DataCells())-1
+	if removedCount < 1 || removedCount > limit {
 		return newRefusal(
 			fmt.Sprintf("request names %d cells, expected 1 to %d, since one cell must remain", removedCount, limit),
 			nil,

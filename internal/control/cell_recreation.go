@@ -66,10 +66,10 @@ func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 func (l *leader) startIncarnation(
 	ctx context.Context, cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
 ) (incarnation uint64, err error) {
-	if err := l.updateState(
-		ctx,
-		func(_ *peerpb.ControlState, change *routing.Change) { change.SetCells = []routing.Cell{cell} },
-	); err != nil {
+	err = l.updateState(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
+		change.SetCells = []routing.Cell{cell}
+	})
+	if err != nil {
 		return 0, err
 	}
 	if err := l.distributeMap(ctx); err != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/control/controltest"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/replica"
@@ -121,8 +122,7 @@ func runInRegion(t *testing.T, shape topology, test func(*testing.T, *testRegion
 func formatNodeName(index int) string { return fmt.Sprintf("node-%02d", index+1) }
 
 func (r *testRegion) newRoutingMap() *routing.Map {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
-	require.NoError(r.t, err)
+	hasher := routingtest.NewHasher(r.t, 2)
 	config := routing.MapConfig{
 		RegionID: "test-region",
 		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},

@@ -34,14 +34,10 @@ func (m *mover) startMove(ctx context.Context, move *cellindexv1.Move) error {
 	if err != nil {
 		return err
 	}
-	size, err := callDataCell(
-		ctx,
-		m.region,
-		order.Source,
-		func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
-			return source.MeasureSpan(ctx, order.Proto())
-		},
-	)
+	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
+		return source.MeasureSpan(ctx, order.Proto())
+	}
+	size, err := callDataCell(ctx, m.region, order.Source, sendRequest)
 	if err != nil {
 		return err
 	}

@@ -94,16 +94,12 @@ func (m *mover) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]ro
 	if source := m.findCell(order.Source); err != nil || source == nil || !source.Status.Serving {
 		return nil, err
 	}
-	transfer, err := callDataCell(
-		ctx,
-		m.region,
-		order.Source,
-		func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
-			return source.ReconcileMove(
-				ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto(), CancelReason: move.CancelReason},
-			)
-		},
-	)
+	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
+		return source.ReconcileMove(
+			ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto(), CancelReason: move.CancelReason},
+		)
+	}
+	transfer, err := callDataCell(ctx, m.region, order.Source, sendRequest)
 	if err != nil {
 		return nil, err
 	}

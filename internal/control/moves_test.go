@@ -13,6 +13,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
 )
@@ -20,8 +21,7 @@ import (
 // newMoveLeader returns a leader that observes cells 0 to 3. Cell N is on node-N,
 // has N GiB free above the reserve, and serves N thousand calls/s.
 func newMoveLeader(t *testing.T) *leader {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 1)
 	config := routing.MapConfig{
 		RegionID: "test",
 		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
@@ -41,8 +41,9 @@ func newMoveLeader(t *testing.T) *leader {
 			Id: id.String(), Serving: true, Voters: []string{node}, CallsPerSecond: 1000 * float64(id),
 		}})
 	}
-	l.routingMap, err = routing.NewMap(config)
+	routingMap, err := routing.NewMap(config)
 	require.NoError(t, err)
+	l.routingMap = routingMap
 	l.state = newState(l.routingMap, 1)
 	return l
 }

@@ -33,9 +33,8 @@ func (r *region) sendOrders(ctx context.Context, orders []order) error {
 	calls.SetLimit(maxConcurrentOrders)
 	for _, next := range orders {
 		request := next.request
-		request.RegionId, request.CellId, request.ControlEpoch = r.routingMap.RegionID(), uint32(
-			next.cell.ID,
-		), r.controlEpoch()
+		request.RegionId, request.CellId = r.routingMap.RegionID(), uint32(next.cell.ID)
+		request.ControlEpoch = r.controlEpoch()
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 			defer cancel()

@@ -75,14 +75,10 @@ func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error
 
 // fetchOwnership is linearizable, unlike the report of cell, which can be from a deposed leader.
 func (l *leader) fetchOwnership(ctx context.Context, cell routing.CellID) (*ownership.State, error) {
-	message, err := callDataCell(
-		ctx,
-		l.region,
-		cell,
-		func(ctx context.Context, client peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
-			return client.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(cell)})
-		},
-	)
+	sendRequest := func(ctx context.Context, client peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
+		return client.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(cell)})
+	}
+	message, err := callDataCell(ctx, l.region, cell, sendRequest)
 	if err != nil {
 		return nil, fmt.Errorf("read the spans of %s: %w", cell, err)
 	}
@@ -106,14 +102,13 @@ func describeSpanRepairs(repairs []ownership.Repair) *cellindexv1.SpanRepairPlan
 // applySpanRepair does not report a failure as a refusal, because earlier assignments remain.
 func (l *leader) applySpanRepair(ctx context.Context, repair ownership.Repair) error {
 	for _, assignment := range repair.Assignments {
-		_, err := callDataCell(
-			ctx,
-			l.region,
-			assignment.Recipient,
-			func(ctx context.Context, cell peerpb.TransferServiceClient) (*peerpb.AssignSpanResponse, error) {
-				return cell.AssignSpan(ctx, assignment.Proto())
-			},
-		)
+		sendRequest := func(
+			ctx context.Context,
+			cell peerpb.TransferServiceClient,
+		) (*peerpb.AssignSpanResponse, error) {
+			return cell.AssignSpan(ctx, assignment.Proto())
+		}
+		_, err := callDataCell(ctx, l.region, assignment.Recipient, sendRequest)
 		if err != nil {
 			return fmt.Errorf(
 				"repair span %v in %v: %s; repeat the command",

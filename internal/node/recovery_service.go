@@ -64,17 +64,13 @@ func (s *recoveryService) ScrubCell(
 	}
 	target := peer.TargetIn(routingMap, cell)
 	target.AttemptTimeout, target.MaxAttemptCount = scrubTimeout, maxScrubAttemptCount
-	report, err := peer.CallLeader(
-		ctx,
-		s.node.caller,
-		target,
-		func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.DigestReport, error) {
-			return peerpb.NewNodeServiceClient(connection).CompareReplicas(
-				ctx,
-				&peerpb.CompareReplicasRequest{CellId: uint32(cell)},
-			)
-		},
-	)
+	sendRequest := func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.DigestReport, error) {
+		return peerpb.NewNodeServiceClient(connection).CompareReplicas(
+			ctx,
+			&peerpb.CompareReplicasRequest{CellId: uint32(cell)},
+		)
+	}
+	report, err := peer.CallLeader(ctx, s.node.caller, target, sendRequest)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/replica"
@@ -161,17 +162,17 @@ func (m *testMachine) listDirectory(path string) []string {
 }
 
 func (r *testRegion) initialize(cellCount int) {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), routing.MaxShardsPerAccount)
-	require.NoError(r.t, err)
+	hasher := routingtest.NewHasher(r.t, routing.MaxShardsPerAccount)
 	cells := []routing.Cell{{ID: routing.ControlCell, Nodes: []string{"w"}}}
 	for id := range routing.CellID(cellCount) {
 		cells = append(cells, routing.Cell{ID: id + 1, Nodes: []string{"a", "b", "c"}})
 	}
-	r.routingMap, err = routing.NewMap(routing.MapConfig{
+	routingMap, err := routing.NewMap(routing.MapConfig{
 		RegionID: r.id, Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher,
 		Nodes: r.describeNodes(), Cells: cells, Routes: routing.InitialRoutes(cellCount),
 	})
 	require.NoError(r.t, err)
+	r.routingMap = routingMap
 	r.pushMap(r.listMachines()...)
 	for route := range r.routingMap.Routes() {
 		r.bootstrapCell(route)

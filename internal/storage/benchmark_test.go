@@ -14,6 +14,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/index/indextest"
 	"github.com/vokara/cellindex/internal/storage"
@@ -101,8 +102,7 @@ func newLeader(b *testing.B) *leader {
 	store, err := engine.Open(b.TempDir())
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
-	require.NoError(b, err)
+	hasher := routingtest.NewHasher(b, 1)
 	return &leader{fs: fs, store: store, overlay: store.NewOverlay(), hasher: hasher}
 }
 

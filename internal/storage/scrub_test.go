@@ -17,17 +17,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 func flipByte(t *testing.T, store *Store, path string, offset int64) {
-	require.NoError(t, store.updateFile(path, func(file vfs.File) error {
-		content := []byte{0}
-		if _, err := file.ReadAt(content, offset); err != nil {
-			return err
-		}
-		_, err := file.WriteAt([]byte{^content[0]}, offset)
-		return err
-	}))
+	require.NoError(t, store.updateFile(path, func(file vfs.File) error { return faultfs.FlipByte(file, offset) }))
 }
 
 // flushKeys writes one table with keyCount even keys.

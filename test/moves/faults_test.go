@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -56,14 +55,6 @@ func (r faultyRegion) findVoters(cell routing.CellID) (nodes []*devcluster.Proce
 	return nodes
 }
 
-func (r faultyRegion) terminateNodes(signal os.Signal, nodes []*devcluster.Process) {
-	var exits sync.WaitGroup
-	for _, node := range nodes {
-		exits.Go(func() { node.Terminate(signal) })
-	}
-	exits.Wait()
-}
-
 func (r faultyRegion) partitionNodes(first, second []*devcluster.Process) {
 	require.NoError(r.t, faults.SetPartition(r.ruleFile, first, second))
 }
@@ -87,17 +78,25 @@ func (r faultyRegion) startMoveUntil(bucket, step string) (*cellindexv1.Move, fa
 
 func TestEachFaultAtEachStep(t *testing.T) {
 	for name, inject := range map[string]func(faultyRegion){
-		"kill source leader":         func(r faultyRegion) { r.terminateNodes(os.Kill, r.findLeader(sourceCell)) },
-		"cut off source leader":      func(r faultyRegion) { r.partitionNodes(r.findLeader(sourceCell), r.Nodes) },
-		"kill destination leader":    func(r faultyRegion) { r.terminateNodes(os.Kill, r.findLeader(destinationCell)) },
+		"kill source leader": func(r faultyRegion) {
+			devcluster.TerminateAll(os.Kill, r.findLeader(sourceCell)...)
+		},
+		"cut off source leader": func(r faultyRegion) { r.partitionNodes(r.findLeader(sourceCell), r.Nodes) },
+		"kill destination leader": func(r faultyRegion) {
+			devcluster.TerminateAll(os.Kill, r.findLeader(destinationCell)...)
+		},
 		"cut off destination leader": func(r faultyRegion) { r.partitionNodes(r.findLeader(destinationCell), r.Nodes) },
-		"kill destination":           func(r faultyRegion) { r.terminateNodes(os.Kill, r.findVoters(destinationCell)) },
+		"kill destination": func(r faultyRegion) {
+			devcluster.TerminateAll(os.Kill, r.findVoters(destinationCell)...)
+		},
 		"partition the cells": func(r faultyRegion) {
 			r.partitionNodes(r.findVoters(sourceCell), r.findVoters(destinationCell))
 		},
-		"kill control cell":    func(r faultyRegion) { r.terminateNodes(os.Kill, r.findVoters(routing.ControlCell)) },
+		"kill control cell": func(r faultyRegion) {
+			devcluster.TerminateAll(os.Kill, r.findVoters(routing.ControlCell)...)
+		},
 		"cut off control cell": func(r faultyRegion) { r.partitionNodes(r.findVoters(routing.ControlCell), r.Nodes) },
-		"power loss":           func(r faultyRegion) { r.terminateNodes(faults.PowerLossSignal, r.Nodes) },
+		"power loss":           func(r faultyRegion) { devcluster.TerminateAll(faults.PowerLossSignal, r.Nodes...) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startFaultyRegion(t, 2)
@@ -144,7 +143,7 @@ func TestClientWithOldMapFindsBucketAfterItsEarlierCellsAreLost(t *testing.T) {
 		r.RequireCLI("bucket", "move", bucket, "--to", destination)
 	}
 	requireOwner(redirected, 3)
-	r.terminateNodes(os.Kill, append(r.findVoters(1), r.findVoters(2)...))
+	devcluster.TerminateAll(os.Kill, append(r.findVoters(1), r.findVoters(2)...)...)
 	requireOwner(staleClient, 3)
 }
 

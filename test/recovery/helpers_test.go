@@ -1,33 +1,23 @@
 package recovery_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
 // wipeNodes restarts nodes with empty data directories, and waits until they have a routing map.
 func wipeNodes(t *testing.T, region *devtest.Region, nodes ...*devcluster.Process) {
-	for _, node := range nodes {
-		node.Kill()
-	}
-	for _, node := range nodes {
-		require.NoError(t, os.RemoveAll(node.DataDirectory))
-		require.NoError(t, node.Start())
-	}
-	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
-		return !slices.ContainsFunc(status.Nodes, func(node *cellindexv1.NodeStatus) bool {
-			return node.RoutingMapVersion == ""
-		})
-	})
+	ctx, cancel := context.WithTimeout(t.Context(), devtest.Timeout)
+	defer cancel()
+	require.NoError(t, region.WipeNodes(ctx, nodes...))
 }
 
 // getPrintedCommand runs a recovery without --discard, and returns the arguments that confirm it.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -85,9 +86,10 @@ func (c chain) scanEntries(ctx context.Context, visit func(position, kv.Batch) e
 	current := c.snapshot.position
 	for names := range slices.Chunk(c.segments, maxConcurrentRequests) {
 		segments := make([]peerpb.BackupSegment, len(names))
-		err := runConcurrently(ctx, names, func(ctx context.Context, i int, name segmentName) error {
+		readSegment := func(ctx context.Context, i int, name segmentName) error {
 			return c.readSegment(ctx, name, &segments[i])
-		})
+		}
+		err := concurrent.ForEach(ctx, maxConcurrentRequests, names, readSegment)
 		for i := range segments {
 			for err == nil && current.index < min(names[i].index, c.lastIndex) {
 				current = current.next()

@@ -8,8 +8,7 @@ import (
 	"path"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
@@ -99,7 +98,7 @@ func (d directory) deleteBlobs(ctx context.Context, isExpired func(name string) 
 	if err != nil {
 		return err
 	}
-	return runConcurrently(ctx, names, func(ctx context.Context, _ int, name string) error {
+	return concurrent.ForEach(ctx, maxConcurrentRequests, names, func(ctx context.Context, _ int, name string) error {
 		if !isExpired(name) {
 			return nil
 		}
@@ -111,14 +110,4 @@ func (d directory) deleteBlobs(ctx context.Context, isExpired func(name string) 
 
 func (d directory) deleteBlobsBefore(ctx context.Context, firstKeptName string) error {
 	return d.deleteBlobs(ctx, func(name string) bool { return name < firstKeptName })
-}
-
-// runConcurrently calls task for each item, and stops at the first error.
-func runConcurrently[Item any](ctx context.Context, items []Item, task func(context.Context, int, Item) error) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxConcurrentRequests)
-	for i, item := range items {
-		tasks.Go(func() error { return task(ctx, i, item) })
-	}
-	return tasks.Wait()
 }

@@ -161,7 +161,7 @@ func (s *shipper) shipLog(ctx context.Context) error {
 			s.lastSuccessTime = time.Now()
 			return nil
 		}
-		if err := runConcurrently(ctx, next.tables, s.uploadTable); err != nil {
+		if err := concurrent.ForEach(ctx, maxConcurrentRequests, next.tables, s.uploadTable); err != nil {
 			return err
 		}
 		if err := s.archive.log.writeMessage(ctx, next.name.String(), &next.BackupSegment); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -100,7 +101,7 @@ func (r Reader) buildStore(ctx context.Context, source chain, path string) (*sto
 		}
 		return r.downloadFile(ctx, source.archive, file, checkpointPath)
 	}
-	if err := runConcurrently(ctx, snapshot.Files, download); err != nil {
+	if err := concurrent.ForEach(ctx, maxConcurrentRequests, snapshot.Files, download); err != nil {
 		return nil, err
 	}
 	if err := r.Engine.InstallCheckpoint(checkpointPath, path); err != nil {

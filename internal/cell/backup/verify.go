@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -101,7 +102,8 @@ func (a archive) verifyInterval(ctx context.Context, snapshot, successor snapsho
 		return err
 	}
 	maps.DeleteFunc(files, func(name string, _ *peerpb.BackupSnapshot_File) bool { return verifiedFiles[name] != nil })
-	if err := runConcurrently(ctx, slices.Collect(maps.Values(files)), a.verifyFile); err != nil {
+	distinctFiles := slices.Collect(maps.Values(files))
+	if err := concurrent.ForEach(ctx, maxConcurrentRequests, distinctFiles, a.verifyFile); err != nil {
 		return err
 	}
 	interval, err := a.followLog(ctx, snapshot)

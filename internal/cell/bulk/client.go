@@ -57,14 +57,10 @@ func (c *Client) callLeader(ctx context.Context, account, bucket string, call se
 	for answerTime := time.Now(); ; {
 		target := peer.TargetIn(routing.MustParseMap(c.router.Map()), c.router.Locate(account, bucket))
 		target.AttemptTimeout, target.MaxAttemptCount = attemptTimeout, len(target.Nodes)
-		_, err := peer.CallLeader(
-			ctx,
-			c.caller,
-			target,
-			func(ctx context.Context, node *grpc.ClientConn) (struct{}, error) {
-				return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
-			},
-		)
+		sendRequest := func(ctx context.Context, node *grpc.ClientConn) (struct{}, error) {
+			return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
+		}
+		_, err := peer.CallLeader(ctx, c.caller, target, sendRequest)
 		if status.Code(err) == codes.Unimplemented {
 			return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
 				"a node of %v cannot import or export; finish the upgrade first", target.Cell)

@@ -6,12 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 )
 
 // NewRoutingMap returns a map in which the nodes of a Cell host cells 0 to 2, and cell 1 owns every key.
 func NewRoutingMap(t testing.TB) *routing.Map {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 1)
 	config := routing.MapConfig{
 		RegionID: "test",
 		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},

@@ -185,18 +185,15 @@ func (b *bucketWriter) recordCompletion(
 	response *cellindexv1.CompleteMultipartUploadResponse,
 ) error {
 	var expiredKeys [][]byte
-	err := kv.Scan(
-		b.reader,
-		encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)),
-		func(storageKey, value []byte) error {
-			oldest, err := decodeCompletion(value)
-			if err == nil && (oldest.expiry >= b.spanTime || len(expiredKeys) == maxExpiredPerCompletion) {
-				return kv.ErrStopScan
-			}
-			expiredKeys = append(expiredKeys, bytes.Clone(storageKey))
-			return err
-		},
-	)
+	visitRow := func(storageKey, value []byte) error {
+		oldest, err := decodeCompletion(value)
+		if err == nil && (oldest.expiry >= b.spanTime || len(expiredKeys) == maxExpiredPerCompletion) {
+			return kv.ErrStopScan
+		}
+		expiredKeys = append(expiredKeys, bytes.Clone(storageKey))
+		return err
+	}
+	err := kv.Scan(b.reader, encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)), visitRow)
 	if err != nil {
 		return err
 	}

@@ -76,20 +76,17 @@ func (s partSet) findPart(number int32) (part partRecord, found bool, err error)
 // scanParts visits the parts from number first, which is between 1 and maxPartNumber.
 func (s partSet) scanParts(first int32, visit func(*partRecord) error) error {
 	var part partRecord
-	return kv.Scan(
-		s.reader,
-		kv.Range{Start: s.encodeKey(first), End: s.encodeKey(maxPartNumber + 1)},
-		func(storageKey, value []byte) error {
-			number, err := decodePartKey(storageKey)
-			if err != nil {
-				return err
-			}
-			if part, err = decodePart(number, value); err != nil {
-				return err
-			}
-			return visit(&part)
-		},
-	)
+	visitRow := func(storageKey, value []byte) error {
+		number, err := decodePartKey(storageKey)
+		if err != nil {
+			return err
+		}
+		if part, err = decodePart(number, value); err != nil {
+			return err
+		}
+		return visit(&part)
+	}
+	return kv.Scan(s.reader, kv.Range{Start: s.encodeKey(first), End: s.encodeKey(maxPartNumber + 1)}, visitRow)
 }
 
 // A manifest lists the number and size of each part of a completed object. It

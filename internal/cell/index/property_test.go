@@ -148,11 +148,12 @@ func (c *comparison) compareDelete(t *rapid.T) {
 	if !isVersioned && id != "" && id != "null" {
 		expected = pb.Error_INVALID_ARGUMENT
 	}
-	switch actual := c.requireOutcome(expected, &pb.DeleteObjectRequest{
+	actual := c.requireOutcome(expected, &pb.DeleteObjectRequest{
 		Key:       key,
 		VersionId: id,
 		IfMatch:   ifMatch,
-	}).GetDeleteObject(); {
+	}).GetDeleteObject()
+	switch {
 	case actual == nil:
 	case isVersioned && id == "":
 		require.True(t, actual.DeleteMarker)

@@ -25,14 +25,10 @@ func (w *worker) runDestination(ctx context.Context) {
 
 func (w *worker) followDecision(ctx context.Context) error {
 	recoveryCount := w.barrier.getRecoveryCount()
-	decision, err := callLeader(
-		ctx,
-		w.config,
-		w.move.Source,
-		func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.MoveDecision, error) {
-			return source.GetMoveDecision(ctx, w.move.Proto())
-		},
-	)
+	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.MoveDecision, error) {
+		return source.GetMoveDecision(ctx, w.move.Proto())
+	}
+	decision, err := callLeader(ctx, w.config, w.move.Source, sendRequest)
 	switch {
 	case err != nil:
 		return err
@@ -47,24 +43,19 @@ func (w *worker) followDecision(ctx context.Context) error {
 
 // AcceptMove implements peerpb.TransferServiceServer.
 func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb.MoveProgress, error) {
-	return handleRequest(
-		ctx,
-		s,
-		request.Destination,
-		request,
-		func(ctx context.Context, t *term, move ownership.Move) (*peerpb.MoveProgress, error) {
-			if err := t.leader.Accept(move).Wait(ctx); err != nil {
-				return nil, err
-			}
-			if err := t.leader.CheckCanReceiveSpans(); err != nil {
-				return nil, err
-			}
-			view := t.leader.OpenView(move)
-			defer view.Close()
-			progress, err := view.ReadProgress()
-			return progress.Proto(), err
-		},
-	)
+	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.MoveProgress, error) {
+		if err := t.leader.Accept(move).Wait(ctx); err != nil {
+			return nil, err
+		}
+		if err := t.leader.CheckCanReceiveSpans(); err != nil {
+			return nil, err
+		}
+		view := t.leader.OpenView(move)
+		defer view.Close()
+		progress, err := view.ReadProgress()
+		return progress.Proto(), err
+	}
+	return handleRequest(ctx, s, request.Destination, request, handler)
 }
 
 // ActivateMove implements peerpb.TransferServiceServer.
@@ -72,19 +63,14 @@ func (s *Service) ActivateMove(
 	ctx context.Context,
 	request *peerpb.ActivateMoveRequest,
 ) (*peerpb.ActivateMoveResponse, error) {
-	return handleRequest(
-		ctx,
-		s,
-		request.Move.GetDestination(),
-		request.Move,
-		func(ctx context.Context, t *term, move ownership.Move) (*peerpb.ActivateMoveResponse, error) {
-			if err := t.leader.Activate(move, request.Proof).Wait(ctx); err != nil {
-				return nil, err
-			}
-			// The response lets the source delete its copy.
-			return &peerpb.ActivateMoveResponse{}, t.leader.WaitForOwnershipBackup(ctx)
-		},
-	)
+	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.ActivateMoveResponse, error) {
+		if err := t.leader.Activate(move, request.Proof).Wait(ctx); err != nil {
+			return nil, err
+		}
+		// The response lets the source delete its copy.
+		return &peerpb.ActivateMoveResponse{}, t.leader.WaitForOwnershipBackup(ctx)
+	}
+	return handleRequest(ctx, s, request.Move.GetDestination(), request.Move, handler)
 }
 
 // Transfer implements peerpb.TransferServiceServer. The source ends the stream by canceling it.
@@ -93,14 +79,9 @@ func (s *Service) Transfer(stream peerpb.TransferService_TransferServer) error {
 	if err != nil {
 		return err
 	}
-	_, err = handleRequest(
-		stream.Context(),
-		s,
-		first.Move.GetDestination(),
-		first.Move,
-		func(ctx context.Context, t *term, move ownership.Move) (*struct{}, error) {
-			return nil, (&receiver{term: t, move: move, stream: stream}).run(ctx, first)
-		},
-	)
+	handler := func(ctx context.Context, t *term, move ownership.Move) (*struct{}, error) {
+		return nil, (&receiver{term: t, move: move, stream: stream}).run(ctx, first)
+	}
+	_, err = handleRequest(stream.Context(), s, first.Move.GetDestination(), first.Move, handler)
 	return err
 }

@@ -70,14 +70,10 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 		Move:     openMoves[0].Proto(),
 		Disputes: ownership.EncodeDisputes(state.Disputes),
 	}
-	_, err = callLeader(
-		t.ctx,
-		t.config,
-		dispute.Peer,
-		func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.RevokeMoveResponse, error) {
-			return peer.RevokeMove(ctx, request)
-		},
-	)
+	sendRequest := func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.RevokeMoveResponse, error) {
+		return peer.RevokeMove(ctx, request)
+	}
+	_, err = callLeader(t.ctx, t.config, dispute.Peer, sendRequest)
 	return err
 }
 
@@ -97,14 +93,10 @@ func (t *term) commitResolution(state *ownership.State, dispute ownership.Disput
 }
 
 func (t *term) fetchOwnership(id routing.CellID) (*ownership.State, error) {
-	message, err := callLeader(
-		t.ctx,
-		t.config,
-		id,
-		func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
-			return peer.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(id)})
-		},
-	)
+	sendRequest := func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
+		return peer.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(id)})
+	}
+	message, err := callLeader(t.ctx, t.config, id, sendRequest)
 	if err != nil {
 		return nil, err
 	}
@@ -127,18 +119,14 @@ func (s *Service) GetOwnership(ctx context.Context, request *peerpb.GetOwnership
 
 // AssignSpan implements peerpb.TransferServiceServer.
 func (s *Service) AssignSpan(ctx context.Context, request *peerpb.Assignment) (*peerpb.AssignSpanResponse, error) {
-	return handleAsLeader(
-		ctx,
-		s,
-		request.Recipient,
-		func(ctx context.Context, t *term) (*peerpb.AssignSpanResponse, error) {
-			assignment, err := ownership.ParseAssignment(request)
-			if err != nil {
-				return nil, err
-			}
-			return &peerpb.AssignSpanResponse{}, t.leader.Assign(assignment).Wait(ctx)
-		},
-	)
+	handler := func(ctx context.Context, t *term) (*peerpb.AssignSpanResponse, error) {
+		assignment, err := ownership.ParseAssignment(request)
+		if err != nil {
+			return nil, err
+		}
+		return &peerpb.AssignSpanResponse{}, t.leader.Assign(assignment).Wait(ctx)
+	}
+	return handleAsLeader(ctx, s, request.Recipient, handler)
 }
 
 // RevokeMove implements peerpb.TransferServiceServer.
@@ -146,22 +134,17 @@ func (s *Service) RevokeMove(
 	ctx context.Context,
 	request *peerpb.RevokeMoveRequest,
 ) (*peerpb.RevokeMoveResponse, error) {
-	return handleRequest(
-		ctx,
-		s,
-		request.Cell,
-		request.Move,
-		func(ctx context.Context, t *term, move ownership.Move) (*peerpb.RevokeMoveResponse, error) {
-			rivals, err := ownership.ParseDisputes(request.Disputes)
-			if err != nil {
+	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.RevokeMoveResponse, error) {
+		rivals, err := ownership.ParseDisputes(request.Disputes)
+		if err != nil {
+			return nil, err
+		}
+		if state, _ := t.leader.Ownership(); state.CheckIncoming(move) == nil {
+			if err := t.leader.ArchiveStore(t.ctx); err != nil {
 				return nil, err
 			}
-			if state, _ := t.leader.Ownership(); state.CheckIncoming(move) == nil {
-				if err := t.leader.ArchiveStore(t.ctx); err != nil {
-					return nil, err
-				}
-			}
-			return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
-		},
-	)
+		}
+		return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
+	}
+	return handleRequest(ctx, s, request.Cell, request.Move, handler)
 }

@@ -99,14 +99,10 @@ func newMove(span routing.Span, source routing.CellID, epoch routing.Epoch) owne
 // reconcileMove does what the control cell does for a move.
 func (r *region) reconcileMove(move ownership.Move, cancelReason string) *peerpb.TransferStatus {
 	request := &peerpb.ReconcileMoveRequest{Move: move.Proto(), CancelReason: cancelReason}
-	actual, err := callLeader(
-		r.t.Context(),
-		r.config,
-		move.Source,
-		func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
-			return source.ReconcileMove(ctx, request)
-		},
-	)
+	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
+		return source.ReconcileMove(ctx, request)
+	}
+	actual, err := callLeader(r.t.Context(), r.config, move.Source, sendRequest)
 	require.NoError(r.t, err)
 	return actual
 }

@@ -33,15 +33,10 @@ func (s *source) checkDestinationFormats(ctx context.Context) error {
 		return errNoRoutingMap
 	}
 	nodes := routingMap.CellNodes(s.move.Destination)
-	reports := peer.CallAll(
-		ctx,
-		s.config.Pool,
-		nodes,
-		callAttemptTimeout,
-		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
-			return peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
-		},
-	)
+	sendRequest := func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
+		return peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
+	}
+	reports := peer.CallAll(ctx, s.config.Pool, nodes, callAttemptTimeout, sendRequest)
 	for _, node := range nodes {
 		if err := CheckFormat(peerpb.CurrentProtocol, reports[node.Name]); err != nil {
 			return err

@@ -12,24 +12,19 @@ import (
 
 // MeasureSpan implements peerpb.TransferServiceServer.
 func (s *Service) MeasureSpan(ctx context.Context, request *peerpb.Move) (*peerpb.SpanSize, error) {
-	return handleRequest(
-		ctx,
-		s,
-		request.Source,
-		request,
-		func(ctx context.Context, t *term, move ownership.Move) (*peerpb.SpanSize, error) {
-			state, err := t.leader.Confirm(ctx)
-			if err != nil {
-				return nil, err
-			}
-			// A recovery awaits the destination of an announced move. During a dispute,
-			// that would hide the cell to which the span can pass.
-			if err := state.CheckOwned(move.Span); err != nil {
-				return nil, err
-			}
-			return t.leader.MeasureSpan(move.Span)
-		},
-	)
+	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.SpanSize, error) {
+		state, err := t.leader.Confirm(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// A recovery awaits the destination of an announced move. During a dispute,
+		// that would hide the cell to which the span can pass.
+		if err := state.CheckOwned(move.Span); err != nil {
+			return nil, err
+		}
+		return t.leader.MeasureSpan(move.Span)
+	}
+	return handleRequest(ctx, s, request.Source, request, handler)
 }
 
 // ReconcileMove implements peerpb.TransferServiceServer.
@@ -37,44 +32,34 @@ func (s *Service) ReconcileMove(
 	ctx context.Context,
 	request *peerpb.ReconcileMoveRequest,
 ) (*peerpb.TransferStatus, error) {
-	return handleRequest(
-		ctx,
-		s,
-		request.Move.GetSource(),
-		request.Move,
-		func(ctx context.Context, t *term, move ownership.Move) (*peerpb.TransferStatus, error) {
-			status, err := t.readStatus(ctx, move)
-			if err != nil ||
-				(status != nil && (request.CancelReason == "" || status.State != peerpb.TransferStatus_RUNNING)) {
-				return status, err
-			}
-			if err := t.startOrCancel(ctx, move, request.CancelReason); err != nil {
-				return nil, err
-			}
-			if status, err = t.readStatus(ctx, move); status == nil && err == nil {
-				err = fmt.Errorf("%v ended and left no record", move)
-			}
+	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.TransferStatus, error) {
+		status, err := t.readStatus(ctx, move)
+		if err != nil ||
+			(status != nil && (request.CancelReason == "" || status.State != peerpb.TransferStatus_RUNNING)) {
 			return status, err
-		},
-	)
+		}
+		if err := t.startOrCancel(ctx, move, request.CancelReason); err != nil {
+			return nil, err
+		}
+		if status, err = t.readStatus(ctx, move); status == nil && err == nil {
+			err = fmt.Errorf("%v ended and left no record", move)
+		}
+		return status, err
+	}
+	return handleRequest(ctx, s, request.Move.GetSource(), request.Move, handler)
 }
 
 // GetMoveDecision implements peerpb.TransferServiceServer.
 func (s *Service) GetMoveDecision(ctx context.Context, request *peerpb.Move) (*peerpb.MoveDecision, error) {
-	return handleRequest(
-		ctx,
-		s,
-		request.Source,
-		request,
-		func(ctx context.Context, t *term, move ownership.Move) (*peerpb.MoveDecision, error) {
-			state, err := t.leader.Confirm(ctx)
-			if err != nil {
-				return nil, err
-			}
-			decision := state.Decide(move)
-			return &peerpb.MoveDecision{Proof: decision.Proof, Canceled: decision.Canceled}, nil
-		},
-	)
+	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.MoveDecision, error) {
+		state, err := t.leader.Confirm(ctx)
+		if err != nil {
+			return nil, err
+		}
+		decision := state.Decide(move)
+		return &peerpb.MoveDecision{Proof: decision.Proof, Canceled: decision.Canceled}, nil
+	}
+	return handleRequest(ctx, s, request.Source, request, handler)
 }
 
 // startOrCancel records a refusal to start as a cancellation. That makes it final:

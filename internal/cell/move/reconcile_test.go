@@ -15,14 +15,10 @@ import (
 func TestMeasureSpanRefusesASpanThatTheSourceDoesNotOwnEntirely(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		measureSpan := func(span routing.Span) codes.Code {
-			_, err := callLeader(
-				t.Context(),
-				r.config,
-				1,
-				func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
-					return source.MeasureSpan(ctx, newMove(span, 1, 3).Proto())
-				},
-			)
+			sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
+				return source.MeasureSpan(ctx, newMove(span, 1, 3).Proto())
+			}
+			_, err := callLeader(t.Context(), r.config, 1, sendRequest)
 			return status.Code(err)
 		}
 		require.Equal(t, codes.OK, measureSpan(routing.FullSpan))

@@ -148,12 +148,8 @@ func callLeader[Response any](
 	target.AttemptTimeout = callAttemptTimeout
 	ctx, cancel := context.WithTimeout(ctx, 5*callAttemptTimeout)
 	defer cancel()
-	return peer.CallLeader(
-		ctx,
-		config.Caller,
-		target,
-		func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
-			return call(ctx, peerpb.NewTransferServiceClient(connection))
-		},
-	)
+	sendRequest := func(ctx context.Context, connection *grpc.ClientConn) (*Response, error) {
+		return call(ctx, peerpb.NewTransferServiceClient(connection))
+	}
+	return peer.CallLeader(ctx, config.Caller, target, sendRequest)
 }

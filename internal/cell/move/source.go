@@ -80,14 +80,13 @@ func (s *source) runAttempt(ctx context.Context) error {
 	}
 	recoveryCount := s.barrier.getRecoveryCount()
 	request := &peerpb.ActivateMoveRequest{Move: s.move.Proto(), Proof: s.getOutgoing().Proof}
-	_, err := callLeader(
-		ctx,
-		s.config,
-		s.move.Destination,
-		func(ctx context.Context, destination peerpb.TransferServiceClient) (*peerpb.ActivateMoveResponse, error) {
-			return destination.ActivateMove(ctx, request)
-		},
-	)
+	sendRequest := func(
+		ctx context.Context,
+		destination peerpb.TransferServiceClient,
+	) (*peerpb.ActivateMoveResponse, error) {
+		return destination.ActivateMove(ctx, request)
+	}
+	_, err := callLeader(ctx, s.config, s.move.Destination, sendRequest)
 	if err != nil {
 		return fmt.Errorf("activate the span in %v: %w", s.move.Destination, err)
 	}

@@ -36,15 +36,11 @@ type stream struct {
 func openStream(ctx context.Context, config Config, move ownership.Move) (*stream, error) {
 	s := &stream{move: move.Proto()}
 	var leader peerpb.TransferServiceClient
-	progress, err := callLeader(
-		ctx,
-		config,
-		move.Destination,
-		func(ctx context.Context, node peerpb.TransferServiceClient) (*peerpb.MoveProgress, error) {
-			leader = node
-			return node.AcceptMove(ctx, s.move)
-		},
-	)
+	sendRequest := func(ctx context.Context, node peerpb.TransferServiceClient) (*peerpb.MoveProgress, error) {
+		leader = node
+		return node.AcceptMove(ctx, s.move)
+	}
+	progress, err := callLeader(ctx, config, move.Destination, sendRequest)
 	if err != nil {
 		return nil, err
 	}

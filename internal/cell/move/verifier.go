@@ -86,9 +86,8 @@ func (v *verifier) requestDigest(scope cell.DigestScope, expected *cell.Digest, 
 // compareDigests waits until at most maxPendingCount are unanswered, and compares the others.
 func (v *verifier) compareDigests(maxPendingCount int) error {
 	stream := v.stream
-	if err := stream.receiveUntil(
-		func() bool { return len(v.pending)-len(stream.digests) <= maxPendingCount },
-	); err != nil {
+	err := stream.receiveUntil(func() bool { return len(v.pending)-len(stream.digests) <= maxPendingCount })
+	if err != nil {
 		return err
 	}
 	for ; len(v.pending) > 0 && len(stream.digests) > 0; v.pending, stream.digests = v.pending[1:], stream.digests[1:] {

@@ -115,10 +115,8 @@ func (r *Recovery) addFragment(f fragment) {
 	case f.Cell == self || f.isRelevant:
 		r.State.Records = append(r.State.Records, f.Record)
 	}
-	if outcome := f.predictOutcome(
-		self,
-	); f.Peer != noCell ||
-		(f.Cell == self && outcome != cellindexv1.SpanRecovery_KEPT) {
+	outcome := f.predictOutcome(self)
+	if f.Peer != noCell || (f.Cell == self && outcome != cellindexv1.SpanRecovery_KEPT) {
 		span := &cellindexv1.SpanRecovery{Span: f.Span.Proto(), Outcome: outcome}
 		if f.Peer != noCell {
 			span.AwaitedCell = f.Peer.String()

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 )
 
 var testLimits = Usage{Cores: 1000, Records: 100e6, CallsPerSecond: math.Inf(1)}
@@ -94,8 +95,7 @@ func TestBucketMovesConverge(t *testing.T) {
 }
 
 func newMap(t *testing.T, filledCount, cellCount int) *routing.Map {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 2)
 	config := routing.MapConfig{
 		RegionID: "region",
 		Hasher:   hasher,

@@ -13,12 +13,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
@@ -77,20 +77,21 @@ func (s *Service) InitializeRegion(
 // contactNodes returns the nodes at addresses, sorted by name.
 func (s *Service) contactNodes(ctx context.Context, addresses []string) ([]initialNode, error) {
 	nodes := make([]initialNode, len(addresses))
-	err := runConcurrently(ctx, len(addresses), func(ctx context.Context, i int) (err error) {
+	connectNode := func(ctx context.Context, i int, address string) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, nodeStartTimeout)
 		defer cancel()
 		node := &nodes[i]
-		if node.connection, err = s.Pool.Get(addresses[i]); err != nil {
+		if node.connection, err = s.Pool.Get(address); err != nil {
 			return err
 		}
 		service := peerpb.NewNodeServiceClient(node.connection)
 		node.report, err = service.GetNodeReport(ctx, &peerpb.GetNodeReportRequest{}, grpc.WaitForReady(true))
 		if err != nil {
-			return fmt.Errorf("no node answers at %s: %s", addresses[i], status.Convert(err).Message())
+			return fmt.Errorf("no node answers at %s: %s", address, status.Convert(err).Message())
 		}
 		return nil
-	})
+	}
+	err := concurrent.ForEach(ctx, maxConcurrentNodes, addresses, connectNode)
 	slices.SortFunc(nodes, func(a, b initialNode) int { return cmp.Compare(a.report.GetName(), b.report.GetName()) })
 	return nodes, err
 }
@@ -130,38 +131,29 @@ func createCells(
 	nodes = slices.DeleteFunc(
 		slices.Clone(nodes), func(node initialNode) bool { return plan.replicasByNode[node.report.Name] == nil },
 	)
-	createReplicas := func(ctx context.Context, i int) error {
-		name := nodes[i].report.Name
+	createReplicas := func(ctx context.Context, _ int, node initialNode) error {
+		name := node.report.Name
 		for _, replica := range plan.replicasByNode[name] {
-			if _, err := peerpb.NewNodeServiceClient(nodes[i].connection).BootstrapReplica(ctx, replica); err != nil {
+			if _, err := peerpb.NewNodeServiceClient(node.connection).BootstrapReplica(ctx, replica); err != nil {
 				return fmt.Errorf("create %s on %s: %w", routing.CellID(replica.Cell.CellId), name, err)
 			}
 		}
 		return nil
 	}
 	// Of two concurrent calls, only the one that binds the first node continues.
-	if err := createReplicas(ctx, 0); err != nil {
+	if err := createReplicas(ctx, 0, nodes[0]); err != nil {
 		return nil, err
 	}
-	return plan.routingMap, runConcurrently(ctx, len(nodes), createReplicas)
+	return plan.routingMap, concurrent.ForEach(ctx, maxConcurrentNodes, nodes, createReplicas)
 }
 
 func distributeMap(ctx context.Context, routingMap *routing.Map, nodes []initialNode) error {
 	update := &cellindexv1.RoutingMapUpdate{Full: routingMap.Proto()}
-	return runConcurrently(ctx, len(nodes), func(ctx context.Context, i int) error {
-		if _, err := peerpb.NewNodeServiceClient(nodes[i].connection).PushRoutingMap(ctx, update); err != nil {
-			return fmt.Errorf("send the routing map to %s: %w", nodes[i].report.Name, err)
+	pushMap := func(ctx context.Context, _ int, node initialNode) error {
+		if _, err := peerpb.NewNodeServiceClient(node.connection).PushRoutingMap(ctx, update); err != nil {
+			return fmt.Errorf("send the routing map to %s: %w", node.report.Name, err)
 		}
 		return nil
-	})
-}
-
-// runConcurrently calls task for each index below count, and stops at the first error.
-func runConcurrently(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxConcurrentNodes)
-	for index := range count {
-		tasks.Go(func() error { return task(ctx, index) })
 	}
-	return tasks.Wait()
+	return concurrent.ForEach(ctx, maxConcurrentNodes, nodes, pushMap)
 }

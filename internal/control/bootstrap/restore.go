@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -45,8 +46,8 @@ func planRestoredRegion(
 	for i := range cells {
 		cells[i].Cell, _ = routingMap.Cell(cells[i].ID)
 	}
-	stage := func(ctx context.Context, i int) error { return stageStores(ctx, nodes[i], cells) }
-	if err := runConcurrently(ctx, len(nodes), stage); err != nil {
+	stage := func(ctx context.Context, _ int, node initialNode) error { return stageStores(ctx, node, cells) }
+	if err := concurrent.ForEach(ctx, maxConcurrentNodes, nodes, stage); err != nil {
 		return nil, err
 	}
 	effectsByCell, gracePeriod, err := newRestoredEffects(sourceMap, cells)
@@ -84,14 +85,15 @@ func findRestorePoints(
 	for _, listed := range sourceMap.DataCells() {
 		cells = append(cells, restoredCell{Cell: listed})
 	}
-	return sourceMap, cells, runConcurrently(ctx, len(cells), func(ctx context.Context, i int) (err error) {
+	findPoint := func(ctx context.Context, i int, _ restoredCell) (err error) {
 		cells[i].point, err = stored.FindLastPoint(ctx, cells[i].ID)
 		if errors.Is(err, backup.ErrNotRestorable) {
 			// A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
 			cells[i].state, err = cell.InitialEffects(cells[i].ID, 0)
 		}
 		return err
-	})
+	}
+	return sourceMap, cells, concurrent.ForEach(ctx, maxConcurrentNodes, cells, findPoint)
 }
 
 func newRestoredMap(

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
 // simulatedCell is the state that all replicas of a simulated cell share.
@@ -51,7 +52,7 @@ func (c *simulatedCell) advanceLocked() {
 	next := c.descriptor.CloneVT()
 	next.Version++
 	next.Members[index].Role = peerpb.Member_VOTER
-	removeMember(next, next.Replacement.GetOldReplicaId())
+	membership.RemoveMember(next, next.Replacement.GetOldReplicaId())
 	next.Replacement = nil
 	c.setDescriptorLocked(next)
 	c.electLeaderLocked()
@@ -88,13 +89,13 @@ func (c *simulatedCell) applyOrderLocked(request *peerpb.ChangeCellRequest) erro
 		c.caughtUpAt = time.Now().Add(c.fleet.config.CopyDuration)
 		c.fleet.statistics.CopyCount++
 	case *peerpb.ChangeCellRequest_CancelReplacement_:
-		removeMember(next, next.Replacement.GetNewReplicaId())
+		membership.RemoveMember(next, next.Replacement.GetNewReplicaId())
 		next.Replacement = nil
 	case *peerpb.ChangeCellRequest_GrantPermit:
-		removePermit(next, change.GrantPermit.OperationId)
+		membership.RemovePermit(next, change.GrantPermit.OperationId)
 		next.Permits = append(next.Permits, change.GrantPermit)
 	case *peerpb.ChangeCellRequest_ReleasePermit_:
-		removePermit(next, change.ReleasePermit.OperationId)
+		membership.RemovePermit(next, change.ReleasePermit.OperationId)
 	case *peerpb.ChangeCellRequest_TransferLeadership_:
 		c.fleet.statistics.TransferCount++
 		target := next.FindMember(change.TransferLeadership.ReplicaId)
@@ -119,7 +120,7 @@ func addLearner(descriptor *peerpb.CellDescriptor, change *peerpb.ChangeCellRequ
 	case old.IsVoter():
 		descriptor.Replacement = &peerpb.Replacement{OldReplicaId: old.ReplicaId}
 	default:
-		removeMember(descriptor, change.OldReplicaId)
+		membership.RemoveMember(descriptor, change.OldReplicaId)
 	}
 	if descriptor.Replacement != nil {
 		descriptor.Replacement.NewReplicaId = learner.ReplicaId
@@ -127,16 +128,4 @@ func addLearner(descriptor *peerpb.CellDescriptor, change *peerpb.ChangeCellRequ
 	descriptor.Members = append(descriptor.Members, learner)
 	descriptor.NextReplicaId++
 	return nil
-}
-
-func removeMember(descriptor *peerpb.CellDescriptor, replicaID uint64) {
-	descriptor.Members = slices.DeleteFunc(
-		descriptor.Members, func(member *peerpb.Member) bool { return member.ReplicaId == replicaID },
-	)
-}
-
-func removePermit(descriptor *peerpb.CellDescriptor, operationID string) {
-	descriptor.Permits = slices.DeleteFunc(
-		descriptor.Permits, func(permit *peerpb.Permit) bool { return permit.OperationId == operationID },
-	)
 }

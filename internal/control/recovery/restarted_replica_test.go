@@ -10,6 +10,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
@@ -27,8 +28,7 @@ func (h fakeHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*peerpb.
 }
 
 func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 1)
 	nodes := []string{"node-1"}
 	routingMap, err := routing.NewMap(routing.MapConfig{
 		RegionID: "test",

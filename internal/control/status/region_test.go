@@ -12,14 +12,14 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 )
 
 func formatNodeName(index int) string { return fmt.Sprint("node-", index) }
 
 // newTestMap puts cell N on nodes 3N to 3N+2, and node N in rack N mod 3.
 func newTestMap(t testing.TB, nodeCount, dataCellCount int) *routing.Map {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 2)
 	config := routing.MapConfig{RegionID: "east", Hasher: hasher, Routes: routing.InitialRoutes(dataCellCount)}
 	for i := range nodeCount {
 		config.Nodes = append(config.Nodes, routing.Node{

@@ -11,6 +11,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/replica"
@@ -74,7 +75,11 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 	require.NoError(t, err)
 	node := &testNode{t: t, network: network, authority: authority}
 	credentials := node.issue(security.Identity{Name: "node-1", Role: security.RoleNode}, "127.0.0.1")
-	listener, err := transport.Listen(transport.ServerConfig{Network: network, Address: "127.0.0.1:0", TLS: credentials.ServerConfig("h2")})
+	listener, err := transport.Listen(transport.ServerConfig{
+		Network: network,
+		Address: "127.0.0.1:0",
+		TLS:     credentials.ServerConfig("h2"),
+	})
 	require.NoError(t, err)
 	node.address, node.routingMap = listener.Address(), newTestMap(t, "region-1", listener.Address())
 	maps := mapstore.Open(mapstore.Config{})
@@ -100,8 +105,7 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 }
 
 func newTestMap(t testing.TB, regionID, address string) *routing.Map {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 1)
 	nodeNames := []string{"node-1"}
 	routingMap, err := routing.NewMap(routing.MapConfig{
 		RegionID: regionID,
@@ -126,7 +130,12 @@ func (n *testNode) issue(identity security.Identity, hosts ...string) *security.
 
 func (n *testNode) newClientConfig(role security.Role, accounts ...string) client.Config {
 	credentials := n.issue(security.Identity{Name: "caller", Role: role, Accounts: accounts})
-	return client.Config{Endpoints: []string{n.address}, Network: n.network, GetTLS: credentials.ClientConfig, CallTimeout: testTimeout}
+	return client.Config{
+		Endpoints:   []string{n.address},
+		Network:     n.network,
+		GetTLS:      credentials.ClientConfig,
+		CallTimeout: testTimeout,
+	}
 }
 
 func (n *testNode) connect(config client.Config) *client.Client {

@@ -79,9 +79,8 @@ func Open(config Config) (*Agent, error) {
 	config.Host.ExpectLogMarks(ledger.LogMarks())
 	agent := &Agent{config: config, ledger: ledger, newerMapAnnounced: make(chan struct{}, 1)}
 	if !found {
-		if err := agent.abandonDirectoryID(
-			"the generation files of the data directory are missing or corrupt",
-		); err != nil {
+		err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt")
+		if err != nil {
 			ledger.Close()
 			return nil, err
 		}

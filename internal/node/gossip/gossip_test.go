@@ -16,6 +16,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/witness"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
@@ -206,8 +207,7 @@ func TestRoutingMapSpreadsInBothDirections(t *testing.T) {
 	runInRegion(t, func(t *testing.T, region testRegion) {
 		first, last := region.startNode(vfs.NewMem(), "first"), region.startNode(vfs.NewMem(), "last")
 		region.startNode(vfs.NewMem(), "middle", "first", "last")
-		hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 1)
-		require.NoError(t, err)
+		hasher := routingtest.NewHasher(t, 1)
 		expected, err := routing.NewMap(routing.MapConfig{
 			RegionID: region.id, Version: routing.Version{ControlEpoch: 1, Sequence: 7}, Hasher: hasher,
 			Nodes:  []routing.Node{{Name: "dead", Address: "dead"}},

@@ -108,12 +108,8 @@ func newTarget(directory *datadir.Directory, node string, cell routing.CellID) *
 // may once have had this address.
 func (h *Host) checkTarget(target *peerpb.HostTarget) (routing.CellID, error) {
 	cell := routing.CellID(target.GetCellId())
-	if expected := newTarget(
-		h.config.Directory,
-		h.config.Self.Name,
-		cell,
-	); expected.RegionId == "" ||
-		!target.EqualVT(expected) {
+	expected := newTarget(h.config.Directory, h.config.Self.Name, cell)
+	if expected.RegionId == "" || !target.EqualVT(expected) {
 		return 0, status.Errorf(
 			codes.FailedPrecondition,
 			"call is for %s, expected %s",

@@ -10,11 +10,11 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 )
 
 func newMap(t *testing.T, regionID string, controlEpoch, sequence uint64) *routing.Map {
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 2)
 	routingMap, err := routing.NewMap(routing.MapConfig{
 		RegionID: regionID,
 		Version:  routing.Version{ControlEpoch: controlEpoch, Sequence: sequence},

@@ -145,14 +145,6 @@ func createLogWithEntries(t *testing.T, count uint64) (*Log, *faultfs.FS) {
 	return log, fs
 }
 
-func flipByte(t *testing.T, file vfs.File, offset int64) {
-	content := []byte{0}
-	_, err := file.ReadAt(content, offset)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte{^content[0]}, offset)
-	require.NoError(t, err)
-}
-
 // listVulnerableOffsets returns the offsets of some bytes of which the file has no second copy.
 func (s *segment) listVulnerableOffsets() []int64 {
 	lastOffset := s.size - 1
@@ -169,13 +161,13 @@ func TestDamageToSyncedDataIsCorruption(t *testing.T) {
 	require.Len(t, log.segments, 2)
 	for _, damaged := range log.segments {
 		for _, offset := range damaged.listVulnerableOffsets() {
-			flipByte(t, damaged.file, offset)
+			require.NoError(t, faultfs.FlipByte(damaged.file, offset))
 			_, err := Open(fs, testDirectory)
 			require.ErrorIs(t, err, kv.ErrCorruption, "segment %d, offset %d", damaged.sequence, offset)
-			flipByte(t, damaged.file, offset)
+			require.NoError(t, faultfs.FlipByte(damaged.file, offset))
 		}
 	}
-	flipByte(t, log.segments[0].file, int64(log.index.locations[0].offset))
+	require.NoError(t, faultfs.FlipByte(log.segments[0].file, int64(log.index.locations[0].offset)))
 	_, err := log.Entries(1, 2, 1)
 	require.ErrorIs(t, err, kv.ErrCorruption)
 }

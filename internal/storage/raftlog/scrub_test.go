@@ -11,13 +11,14 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 func TestVerifyFilesFindsDamageInAnOpenLog(t *testing.T) {
 	log, fs := createLogWithEntries(t, 15)
 	for _, damaged := range log.segments {
 		for _, offset := range damaged.listVulnerableOffsets() {
-			flipByte(t, damaged.file, offset)
+			require.NoError(t, faultfs.FlipByte(damaged.file, offset))
 			require.ErrorIs(
 				t,
 				log.VerifyFiles(t.Context(), nil),
@@ -26,7 +27,7 @@ func TestVerifyFilesFindsDamageInAnOpenLog(t *testing.T) {
 				damaged.sequence,
 				offset,
 			)
-			flipByte(t, damaged.file, offset)
+			require.NoError(t, faultfs.FlipByte(damaged.file, offset))
 		}
 	}
 	require.NoError(t, log.VerifyFiles(t.Context(), nil))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/directio"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 // cachingFS models the page cache of Linux for the files of a log. After a failed
@@ -117,7 +118,7 @@ func TestDamageToBothSlotsIsCorruptionWithoutTheMarker(t *testing.T) {
 	log, fs := createLogWithEntries(t, 3)
 	require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, markerName)))
 	for slot := range slotCount {
-		flipByte(t, log.segments[0].file, getSlotOffset(slot))
+		require.NoError(t, faultfs.FlipByte(log.segments[0].file, getSlotOffset(slot)))
 	}
 	_, err := Open(fs, testDirectory)
 	require.ErrorIs(t, err, kv.ErrCorruption)

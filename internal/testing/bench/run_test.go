@@ -13,6 +13,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/index/indextest"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
@@ -63,8 +64,7 @@ func preloadTarget(t *testing.T, workloadName string) (*memoryTarget, RunConfig)
 	spec.ObjectsPerBucket, spec.BucketsPerAccount, spec.ObjectsPerDirectory, spec.ListMaxKeys = 40, 1, 8, 5
 	dataset, err := workload.NewDataset(spec, 400)
 	require.NoError(t, err)
-	hasher, err := routing.NewHasher(make([]byte, routing.HashSeedSize), 2)
-	require.NoError(t, err)
+	hasher := routingtest.NewHasher(t, 2)
 	target := &memoryTarget{hasher: hasher, store: kvtest.NewStore()}
 	target.handle = target.executeRequest
 	for i := range 2 {
