@@ -154,7 +154,7 @@ func runEtcdMember(ctx context.Context, encodedConfig string) error {
 	}
 }
 
-// newServerConfig leaves history compaction off, so etcd never pays for it.
+// newServerConfig leaves history compaction off, so etcd's results exclude its cost.
 func (c memberConfig) newServerConfig() *embed.Config {
 	makeURLs := func(address string) []url.URL { return []url.URL{{Scheme: "https", Host: address}} }
 	var peers []string

@@ -18,8 +18,8 @@ const (
 	// rate, to 3% of the latter. It never overloads a system, since the backlog of
 	// compactions would spoil the following steps.
 	searchStepCount = 5
-	// A step ends once this many of its runs agree, so that one outlier cannot
-	// exclude half of the interval.
+	// A step ends once agreeingRunCount of its runs agree, so that one outlier cannot exclude half of the
+	// interval.
 	agreeingRunCount = 2
 )
 

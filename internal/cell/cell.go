@@ -38,9 +38,9 @@ type Cell struct {
 	config Config
 	// replica is nil until Serve is called.
 	replica atomic.Pointer[replica.Replica]
-	// leader is set from BeginTerm to EndTerm. termBegan signals each new one.
-	leader    atomic.Pointer[Leader]
-	termBegan chan struct{}
+	// leader is set from BeginTerm to EndTerm. termStarted signals each new one.
+	leader      atomic.Pointer[Leader]
+	termStarted chan struct{}
 	// storeUsers is read-locked while Submit reads the store. Serve locks it for good.
 	storeUsers sync.RWMutex
 
@@ -52,7 +52,7 @@ type Cell struct {
 
 // New returns the state machine for one run of a replica.
 func New(config Config) *Cell {
-	return &Cell{config: config, termBegan: make(chan struct{}, 1), scans: newScanQueue()}
+	return &Cell{config: config, termStarted: make(chan struct{}, 1), scans: newScanQueue()}
 }
 
 // Serve lets the cell answer calls through running, until ctx ends. When it
@@ -64,7 +64,7 @@ func (c *Cell) Serve(ctx context.Context, running *replica.Replica) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.termBegan:
+		case <-c.termStarted:
 			if leader := c.leader.Load(); leader != nil {
 				leader.runTasks(ctx)
 			}
@@ -110,7 +110,7 @@ func (c *Cell) BeginTerm(reader kv.Reader) error {
 	}
 	c.leader.Store(leader)
 	select {
-	case c.termBegan <- struct{}{}:
+	case c.termStarted <- struct{}{}:
 	default:
 	}
 	return nil

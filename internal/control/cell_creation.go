@@ -57,12 +57,8 @@ func (r *region) createReplicasFrom(
 	var members []*peerpb.Member
 	for _, name := range cell.Nodes {
 		node, _ := r.routingMap.Node(name)
-		nodes, members = append(
-			nodes, node,
-		), append(
-			members,
-			&peerpb.Member{Node: name, Rack: node.Rack, Address: node.Address},
-		)
+		nodes = append(nodes, node)
+		members = append(members, &peerpb.Member{Node: name, Rack: node.Rack, Address: node.Address})
 	}
 	request := &peerpb.BootstrapReplicaRequest{
 		RegionId:       r.routingMap.RegionID(),

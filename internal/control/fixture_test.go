@@ -132,12 +132,8 @@ func (r *testRegion) newRoutingMap() *routing.Map {
 	var nodes []placement.Node
 	for index := range r.nodeCount {
 		node := r.addRunningNode(formatNodeName(index), fmt.Sprint("rack-", index%r.rackCount+1))
-		config.Nodes, nodes = append(
-			config.Nodes, node,
-		), append(
-			nodes,
-			placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true},
-		)
+		config.Nodes = append(config.Nodes, node)
+		nodes = append(nodes, placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true})
 	}
 	config.Cells = []routing.Cell{{ID: routing.ControlCell, Nodes: r.ListNodeNames()[:r.replicaCount]}}
 	cells, err := placement.PlaceRegion(nodes, r.cellCount, r.replicaCount)

@@ -55,20 +55,16 @@ func findPermit(permits []*peerpb.Permit, operationID string) *peerpb.Permit {
 	return nil
 }
 
-// acquirePermits has every affected cell commit a permit for operation. It runs
-// before operation is committed: if it fails or this leader dies, the permits
-// belong to no operation, and reconcilePermits releases them.
+// acquirePermits has every affected cell commit a permit for operation. It runs before operation is
+// committed: if it fails or this leader crashes, the permits belong to no operation, and
+// reconcilePermits releases them.
 func (g *guard) acquirePermits(ctx context.Context, operation *cellindexv1.Operation) error {
 	var grants, releases []order
 	requested := newReservations(operation)
 	for _, cell := range g.cells {
 		for _, permit := range requested.listPermits(cell) {
-			grants, releases = append(
-				grants, newGrantOrder(cell, permit),
-			), append(
-				releases,
-				newReleaseOrder(cell, operation.Id),
-			)
+			grants = append(grants, newGrantOrder(cell, permit))
+			releases = append(releases, newReleaseOrder(cell, operation.Id))
 		}
 	}
 	err := g.sendOrders(ctx, grants)

@@ -12,7 +12,7 @@ import (
 const (
 	// maxAppendSize limits the entry bytes in one message, except for its first entry.
 	maxAppendSize = 1 << 20
-	// Applied entries stay cached for retransmission within these limits.
+	// Applied entries stay cached for retransmission up to maxCachedEntryCount and maxCachedEntrySize.
 	maxCachedEntryCount = 128
 	maxCachedEntrySize  = 1 << 20
 )

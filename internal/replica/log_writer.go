@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// The writer tries to truncate the log after this many ticks or bytes.
+	// The writer tries to truncate the log after truncationTicks ticks or truncationSize bytes.
 	truncationTicks = 100
 	truncationSize  = 1 << 20
 	// writeOverhead is what a write counts towards the backlog besides its entries.

@@ -87,7 +87,7 @@ func (s *peerSet) AckedIndex(voterID uint64) (quorum.Index, bool) {
 	return math.MaxInt64, true
 }
 
-// peer is what a leader has heard from one member in its term.
+// peer is what a leader has received from one member in its term.
 type peer struct {
 	id uint64
 	// connected is false until the first response and after a closed connection.

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// minPipelinedCommandCount is the smallest batch that is worth the messages and
-	// syncs of a second entry in flight.
+	// minPipelinedCommandCount is the smallest batch that amortizes the messages and syncs of a second
+	// entry in flight.
 	minPipelinedCommandCount = 16
 	// A batch of minDeepPipelineCommandCount gains little by growing. Proposing it
 	// lets evaluation overlap replication, instead of waiting for it.

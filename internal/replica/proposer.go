@@ -14,7 +14,7 @@ import (
 const (
 	// maxQueuedCommandCount is a backstop behind the node's admission control.
 	maxQueuedCommandCount = 1 << 16
-	// An entry takes no further command once it has reached either limit.
+	// An entry takes no further command once it has reached maxBatchCommandCount or maxBatchSize.
 	maxBatchCommandCount = 192
 	maxBatchSize         = 1 << 20
 	// maxFunctionEffectsSize keeps an entry that no message could carry out of the log.

@@ -85,7 +85,7 @@ func (n *raftNode) adoptTerm(term uint64) {
 	}
 }
 
-// commitWithoutLeader raises the commit index on the word of the voter senderID.
+// commitWithoutLeader raises the commit index to index, which the voter senderID has reported.
 func (n *raftNode) commitWithoutLeader(senderID, index uint64) {
 	// The library accepts a commit index only from a leader.
 	n.stepMessage(&raftpb.Message{

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// digestSilenceTicks is the silence after which a comparison gives up on a member.
+	// digestSilenceTicks is the silence after which a comparison stops waiting for a member.
 	digestSilenceTicks = 30
 	// digestChunkSize is the number of bytes hashed between two waits for the limiter.
 	digestChunkSize = 64 << 10

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// The delay after a deletion is random. Otherwise all replicas of a cell, and of the
-	// cells that started together, would flush at the same moment.
+	// The delay after a deletion is random, between minReclaimDelay and maxReclaimDelay. Otherwise all
+	// replicas of a cell, and of the cells that started together, would flush at the same moment.
 	minReclaimDelay = 10 * time.Second
 	maxReclaimDelay = 30 * time.Second
 	// Deleted ranges are reclaimed once they occupy minReclaimedSize and also

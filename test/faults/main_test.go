@@ -13,7 +13,7 @@ import (
 // faultedCell is the cell at which faults are aimed.
 const faultedCell routing.CellID = 1
 
-// failureModes are a process that dies, which closes its connections, and one that goes silent.
+// failureModes are a process that is killed, which closes its connections, and one that goes silent.
 var failureModes = []struct {
 	name   string
 	signal syscall.Signal

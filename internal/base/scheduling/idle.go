@@ -37,7 +37,7 @@ func (w *IdleWaiter) Wait() {
 	w.mutex.Unlock()
 
 	if w.waitForPoll() != nil {
-		// Out of file descriptors, for example. Only fairness suffers.
+		// Out of file descriptors, for example. This affects only fairness.
 		runtime.Gosched()
 	}
 

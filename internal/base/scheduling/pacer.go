@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// The share of a core grows geometrically with the urgency.
+	// The share of a core grows geometrically with the urgency, from minShare to maxShare.
 	minShare = 0.2
 	maxShare = 0.8
 

@@ -40,10 +40,10 @@ type Service struct {
 	Reader
 
 	config Config
-	// A node uploads one checkpoint at a time.
+	// snapshotSlot limits a node to one checkpoint upload at a time.
 	snapshotSlot    *semaphore.Weighted
 	snapshotLimiter *rate.Limiter
-	// It also stages one store at a time, which fills its disk's bandwidth.
+	// stagingSlot limits a node to staging one store at a time, which saturates its disk's bandwidth.
 	stagingSlot *semaphore.Weighted
 
 	mutex sync.Mutex

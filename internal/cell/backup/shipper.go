@@ -20,7 +20,7 @@ const (
 	// number of requests to the store.
 	shipInterval         = time.Second
 	settingsPollInterval = 500 * time.Millisecond
-	// A segment ends with the entry that reaches either limit.
+	// A segment ends with the entry that reaches maxSegmentEffectsSize or maxSegmentTableCount.
 	maxSegmentEffectsSize = 8 << 20
 	maxSegmentTableCount  = 16
 	// maxRetentionWithoutProgress bounds the ingested tables that the log keeps for a failed store.

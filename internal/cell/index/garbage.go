@@ -20,7 +20,7 @@ const maxChunkItemCount = 256
 // removes a reference calls one of the discard methods. Those read nothing, so
 // FetchGarbage decides whether the reference was the key's last.
 type garbageChunk struct {
-	// The times of the chunk's last mutation.
+	// spanTime and wallTimeMs are the times of the chunk's last mutation.
 	spanTime   time.Duration
 	wallTimeMs int64
 	items      []garbageItem

@@ -69,7 +69,7 @@ type versionCursor struct {
 	historyKey                 []byte
 	historySlot                sequence
 
-	// The entry at the cursor, and whether it comes from current.
+	// selected is the entry at the cursor, and atCurrent is whether it comes from current.
 	selected  version
 	atCurrent bool
 	err       error

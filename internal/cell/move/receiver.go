@@ -143,9 +143,7 @@ func (r *receiver) startDigest(request *peerpb.TransferDigestRequest) error {
 	r.leader.Go(&r.tasks, func() {
 		defer view.Close()
 		digest, err := view.ComputeDigest(cell.DigestScope{
-			StartCursor: string(
-				request.GetStartCursor(),
-			),
+			StartCursor:   string(request.GetStartCursor()),
 			EndCursor:     expected.Cursor,
 			JournaledKeys: request.GetJournaledKeys(),
 		})

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// The sizes count keys and values before compression. Each table costs the
+	// maxBatchSize and maxTableSize count keys and values before compression. Each table costs the
 	// destination's replicas three syncs, during which they apply nothing.
 	maxBatchSize = 256 << 10
 	maxTableSize = 32 << 20

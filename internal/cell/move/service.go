@@ -134,8 +134,8 @@ func convertError(err error) error {
 	}
 }
 
-// callLeader runs call against the leader of another cell. It gives up after a
-// few attempts, so that a retry uses the latest routing map.
+// callLeader runs call against the leader of another cell. It fails after a few attempts, so that a
+// retry uses the latest routing map.
 func callLeader[Response any](
 	ctx context.Context, config Config, id routing.CellID,
 	call func(context.Context, peerpb.TransferServiceClient) (*Response, error),

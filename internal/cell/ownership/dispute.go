@@ -31,10 +31,10 @@ func (d Dispute) isOpenMove(recovered routing.CellID, move Move) bool {
 	return isOpen && move.involvesCell(recovered) && move.Span.Overlaps(d.Span)
 }
 
-// Revoke ends an open move at the request of the recovered cell, which has
-// forgotten the move and so can never activate it. A source that has handed the
-// span off takes it back. A destination compares receipt with rivals, the disputes
-// of the recovered cell. Revoke changes nothing if move is not running.
+// Revoke ends an open move at the request of the recovered cell, which has forgotten the move and so
+// can never activate it. A source that has handed the span off takes it back. A destination compares
+// receipt with competitors, the disputes of the recovered cell. Revoke changes nothing if move is not
+// running.
 func (s *State) Revoke(move Move, receipt Receipt, competitors ...Dispute) (*State, error) {
 	if s.CheckIncoming(move) == nil {
 		return s.revokeIncoming(move, receipt, competitors)
@@ -150,8 +150,8 @@ func (s *State) addDispute(dispute Dispute) {
 	s.Disputes = append(s.Disputes, dispute)
 }
 
-// listRelinquished returns the spans of a resolved dispute whose data s no longer
-// needs. It refuses to give up data on the word of the routing map alone.
+// listRelinquished returns the spans of a resolved dispute whose data s no longer needs. It refuses to
+// delete data if the routing map is the only evidence.
 func (s *State) listRelinquished(dispute Dispute, peer *State) (spans []routing.Span, err error) {
 	for _, record := range s.clipRecords(dispute.Span) {
 		if !dispute.HasData || record.Cell == s.Cell {

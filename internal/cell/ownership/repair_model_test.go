@@ -52,8 +52,8 @@ func (m *regionModel) repairSpans() error {
 	return m.checkSettled()
 }
 
-// addFalseClaim gives a cell the record or dispute that a forgotten activation leaves behind, which
-// is too rare to wait for. A dispute believes its peer's records, so the key must have none.
+// addFalseClaim gives a cell the record or dispute that a forgotten activation leaves behind, which is
+// too rare to wait for. A dispute trusts its peer's records, so the key must have none.
 func (m *regionModel) addFalseClaim(route routing.Route) (isAdded bool) {
 	c, claimed := m.cells[m.random.IntN(len(m.cells))], m.cells[m.random.IntN(len(m.cells))]
 	claim := Record{Span: route.Span, Cell: claimed.Cell, Epoch: route.Epoch + routing.Epoch(m.random.IntN(3))}

@@ -80,8 +80,8 @@ func (s *State) Unfence(move Move) (*State, error) {
 	return s.changePhase(Fenced, Outgoing{Move: move, Phase: Copying})
 }
 
-// HandOff irrevocably gives up the span. prepared is a Progress that the
-// destination has committed, and now is the source's cell time.
+// HandOff irrevocably transfers ownership of the span. prepared is a Progress that the destination has
+// committed, and now is the source's cell time.
 func (s *State) HandOff(move Move, prepared Progress, now time.Duration) (*State, error) {
 	outgoing, _ := s.FindOutgoing(move)
 	fence := outgoing.FenceSequence

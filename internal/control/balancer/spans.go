@@ -108,7 +108,8 @@ func compareShares(a, b *cellShare) int { return cmp.Compare(a.fraction, b.fract
 func planMove(source, destination *cellShare, fraction float64) SpanMove {
 	source.isMoving, destination.isMoving = true, true
 	span := slices.MaxFunc(source.spans, func(a, b routing.Span) int { return cmp.Compare(a.Fraction(), b.Fraction()) })
-	// A sliver is not worth a move and a route of its own.
+	// A span moves whole if fraction is at least minFillFraction of it, since the remainder would need its
+	// own move and route.
 	if span.Fraction()*minFillFraction > fraction {
 		span = span.TakeLast(fraction)
 	}

@@ -95,8 +95,8 @@ func (r Region) inspectDirectories(
 	return result
 }
 
-// waitUntilStarted keeps a cell that was just recovered from counting as unreachable
-// in the recovery of the next one. It gives up after inspectionTimeout.
+// waitUntilStarted keeps a cell that was just recovered from counting as unreachable in the recovery
+// of the next one. It waits at most inspectionTimeout.
 func (r Region) waitUntilStarted(ctx context.Context, cell routing.CellID, node routing.Node) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()

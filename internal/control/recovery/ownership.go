@@ -24,7 +24,7 @@ import (
 const (
 	// maxConcurrentInspections is low, because a node inspects one replica at a time.
 	maxConcurrentInspections = 8
-	ownershipTimeout     = 5 * time.Second
+	ownershipTimeout         = 5 * time.Second
 )
 
 // correctOwnership returns the effects that recover the ownership of survivor,

@@ -113,8 +113,8 @@ func (s cellInventory) newPlan(source replicaCopy) plan {
 	return plan{summary: summary, source: source, descriptor: descriptor}
 }
 
-// planRecreation gives up the replicas on the mapped nodes. It refuses while any replica
-// is readable, or may be once it has started.
+// planRecreation discards the replicas on the mapped nodes. It refuses while any replica is readable,
+// or may be once it has started.
 func (s cellInventory) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 	if source, found := s.findMostCompleteCopy(""); found {
 		return nil, fmt.Errorf(
@@ -140,8 +140,8 @@ func (s cellInventory) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 	}, nil
 }
 
-// addMappedVoters extends members by a voter on each other node that the map lists.
-// The cell can have replaced any of its members since a surviving replica last heard of it.
+// addMappedVoters extends members by a voter on each other node that the map lists. The cell can have
+// replaced any of its members since a surviving replica last received a descriptor.
 func (s cellInventory) addMappedVoters(members []*peerpb.Member) []*peerpb.Member {
 	for _, node := range s.mappedNodes {
 		if peerpb.FindMemberOn(members, node) == nil {

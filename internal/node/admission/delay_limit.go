@@ -10,7 +10,8 @@ const (
 	catchUpDuration   = 15 * time.Second
 	// A backlog has ended once no wait has exceeded maxQueueDelay for backlogLifetime.
 	backlogLifetime = 5 * time.Second
-	// A queue grows arbitrarily fast during a stall, which says nothing about the later wait.
+	// maxGrowthFactor bounds the measured growth, which is arbitrarily fast during a stall and does not
+	// predict the later wait.
 	maxGrowthFactor = 4
 )
 

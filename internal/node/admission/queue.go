@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A shorter backlog means that the cell is slow, not that the account is busy.
+	// A backlog below minRefusedBacklog means that the cell is slow, not that the account is busy.
 	minRefusedBacklog = 8
 
 	// maxHeldSize bounds the memory of a cell's queued and active calls, each of

@@ -7,7 +7,7 @@ const (
 	// view and a yield, and short enough for other cells not to notice it.
 	batchDuration   = 500 * time.Microsecond
 	minUnitDuration = 2 * time.Microsecond
-	// Preemption inflates the measured time just when batching matters most.
+	// minBatchCost is a lower bound, because preemption inflates unitDuration under overload.
 	minBatchCost = 8
 
 	// maxWorkers bounds the concurrent disk reads of a node. A cell may have
@@ -15,10 +15,10 @@ const (
 	maxWorkers      = 32
 	reservedWorkers = 4
 
-	// A short yield shows that cores are unused or that workers wait for the disk,
-	// and in both cases another worker helps. A long one shows that other work
-	// needs the processors, and the cell falls back to workers for half of them.
-	// In between, it may have one worker per processor.
+	// A yield below idleYieldDuration shows that cores are unused or that workers wait for the disk, and
+	// in both cases another worker helps. One above busyYieldDuration shows that other work needs the
+	// processors, and the cell falls back to workers for half of them. In between, it may have one worker
+	// per processor.
 	idleYieldDuration = batchDuration / 16
 	busyYieldDuration = batchDuration
 	// Calls that take longer than maxCachedUnitDuration wait for the disk, so the same

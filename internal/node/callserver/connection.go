@@ -58,7 +58,7 @@ func (c *connection) Closed(*transport.Stream, error) {}
 
 func (c *connection) admitCall(received *call, size int, now time.Time) *cellindexv1.Error {
 	request, cellID := received.completeRequest(), routing.CellID(received.message.Cell)
-	if denial := c.caller.authorize(request.Account()); denial != nil {
+	if denial := c.caller.authorizeAccount(request.Account()); denial != nil {
 		return denial
 	}
 	if err := index.Validate(request); err != nil {

@@ -26,7 +26,7 @@ type executor struct {
 	id         routing.CellID
 	findCell   func(routing.CellID) Cell
 	queue      *admission.Queue[*call]
-	statistics *callstats.Cell
+	statistics *callstats.CellStats
 	probes     heldProbes
 }
 

@@ -74,7 +74,7 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 	authority, err := security.CreateAuthority(2 * time.Hour)
 	require.NoError(t, err)
 	node := &testNode{t: t, network: network, authority: authority}
-	credentials := node.issue(security.Identity{Name: "node-1", Role: security.RoleNode}, "127.0.0.1")
+	credentials := node.issueCredentials(security.Identity{Name: "node-1", Role: security.RoleNode}, "127.0.0.1")
 	listener, err := transport.Listen(transport.ServerConfig{
 		Network: network,
 		Address: "127.0.0.1:0",
@@ -119,7 +119,7 @@ func newTestMap(t testing.TB, regionID, address string) *routing.Map {
 	return routingMap
 }
 
-func (n *testNode) issue(identity security.Identity, hosts ...string) *security.Credentials {
+func (n *testNode) issueCredentials(identity security.Identity, hosts ...string) *security.Credentials {
 	directory := n.t.TempDir()
 	request := security.CertificateRequest{Identity: identity, Hosts: hosts, Validity: time.Hour}
 	require.NoError(n.t, security.IssueToDirectory(directory, n.authority, request))
@@ -129,7 +129,7 @@ func (n *testNode) issue(identity security.Identity, hosts ...string) *security.
 }
 
 func (n *testNode) newClientConfig(role security.Role, accounts ...string) client.Config {
-	credentials := n.issue(security.Identity{Name: "caller", Role: role, Accounts: accounts})
+	credentials := n.issueCredentials(security.Identity{Name: "caller", Role: role, Accounts: accounts})
 	return client.Config{
 		Endpoints:   []string{n.address},
 		Network:     n.network,

@@ -87,7 +87,7 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 // Do serves a unary gRPC call for a bucket of any cell. It authorizes the
 // caller, and then routes and retries the call like any client.
 func (s *Server) Do(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
-	if denial := newCaller(security.IdentifyCaller(ctx)).authorize(request.Account()); denial != nil {
+	if denial := newCaller(security.IdentifyCaller(ctx)).authorizeAccount(request.Account()); denial != nil {
 		return nil, denial
 	}
 	forwarder, err := s.getForwarder(ctx)
@@ -159,7 +159,7 @@ func newCaller(identity security.Identity) caller {
 	return caller{identity, identity.Authorize(security.AccessData)}
 }
 
-func (c caller) authorize(account string) *cellindexv1.Error {
+func (c caller) authorizeAccount(account string) *cellindexv1.Error {
 	denial := c.roleDenial
 	if denial == nil {
 		denial = c.identity.AuthorizeAccount(account)

@@ -9,8 +9,8 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// Cell holds the statistics of one cell on one node.
-type Cell struct {
+// CellStats holds the statistics of one cell on one node.
+type CellStats struct {
 	// Queue is the wait for admission. Read and Commit are the time from then until
 	// the reply, for reads and for mutations.
 	Queue, Read, Commit, LogSync latency.Histogram
@@ -22,7 +22,7 @@ type Cell struct {
 }
 
 // RecordCall counts a call that left the admission queue at startTime and has just ended.
-func (c *Cell) RecordCall(request *cellindexv1.Request, arrivalTime, startTime time.Time) {
+func (c *CellStats) RecordCall(request *cellindexv1.Request, arrivalTime, startTime time.Time) {
 	queued, executed := startTime.Sub(arrivalTime), time.Since(startTime)
 	c.Queue.Add(queued)
 	phase, histogram := "read", &c.Read

@@ -35,7 +35,7 @@ type Config struct {
 // Node holds the statistics of one node.
 type Node struct {
 	config    Config
-	cells     concurrent.Map[routing.CellID, *Cell]
+	cells     concurrent.Map[routing.CellID, *CellStats]
 	slowCalls slowCallLog
 
 	// mutex guards unreachableTimes and serializes additions to cells.
@@ -50,20 +50,20 @@ func NewNode(config Config) *Node {
 }
 
 // GetCell returns the statistics of a cell, which outlast its replica.
-func (n *Node) GetCell(id routing.CellID) *Cell {
+func (n *Node) GetCell(id routing.CellID) *CellStats {
 	if cell := n.cells.Load(id); cell != nil {
 		return cell
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.cells.Load(id) == nil {
-		n.cells.Store(id, &Cell{id: id, node: n})
+		n.cells.Store(id, &CellStats{id: id, node: n})
 	}
 	return n.cells.Load(id)
 }
 
 // Cells yields every cell that GetCell has returned.
-func (n *Node) Cells() iter.Seq2[routing.CellID, *Cell] { return n.cells.All() }
+func (n *Node) Cells() iter.Seq2[routing.CellID, *CellStats] { return n.cells.All() }
 
 // ProcessDelay returns how late the process has recently reacted to events.
 func (n *Node) ProcessDelay() time.Duration { return n.config.ProcessDelay.Delay() }

@@ -19,8 +19,8 @@ import (
 const (
 	segmentSuffix = ".log"
 	spareSuffix   = ".spare"
-	// Segment capacity doubles from the minimum to the maximum, so that an idle
-	// replica takes little space.
+	// Segment capacity doubles from minSegmentCapacity to maxSegmentCapacity, so that an idle replica
+	// takes little space.
 	minSegmentCapacity = 64 << 10
 	maxSegmentCapacity = 4 << 20
 	// maxSpareCount is the limit of a log that is not busy. See getSpareLimit.

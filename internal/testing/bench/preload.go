@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A chunk is long enough to fill a log entry, and short enough that the
-	// calls in flight span several cells.
+	// chunkSize is large enough to fill a log entry, and small enough that the calls in flight span
+	// several cells.
 	chunkSize       = 256
 	bulkConcurrency = 4096
 	bulkTimeout     = 2 * time.Minute

@@ -50,7 +50,7 @@ type Region struct {
 	// Nodes holds the initial data nodes, the control-only nodes, and the added nodes.
 	Nodes  []*Process
 	Router *Process
-	// The operator's certificate, if the region uses TLS.
+	// CertsDirectory holds the operator's certificate, if the region uses TLS.
 	CertsDirectory string
 	Credentials    *security.Credentials
 

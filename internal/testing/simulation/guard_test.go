@@ -13,9 +13,9 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-// TestStoppingEveryReservedNodeStopsNoCell judges the guard by its effect alone. While
-// a node is impaired and replicas move, operators concurrently ask to stop random
-// nodes, and then cut the power of all that they were granted.
+// TestStoppingEveryReservedNodeStopsNoCell checks the guard by its effect alone. While a node is
+// impaired and replicas move, operators concurrently ask to stop random nodes, and then cut the power
+// of all that they were granted.
 func TestStoppingEveryReservedNodeStopsNoCell(t *testing.T) {
 	runSeeds(t, []Config{{NodeCount: 7, CellCount: 3}}, func(t *testing.T, region *Region) {
 		load, i := region.StartLoad(), &injector{Region: region}

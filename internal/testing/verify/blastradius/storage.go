@@ -19,7 +19,8 @@ const (
 	writeStepBytes    = 1 << 20
 	writeStepInterval = 100 * time.Millisecond
 
-	// The copy of a move lasts until after the follower's restart and the leader's death.
+	// The copy of a move takes copySeconds, so it ends after the follower's restart and the leader's
+	// crash.
 	copySeconds          = 10
 	followerDownDuration = 3 * time.Second
 	leaderKillDelay      = 2 * time.Second

@@ -47,7 +47,8 @@ func Interruptions(maxCallDuration time.Duration, recorded *history.History) (vi
 	return violations
 }
 
-// classifyInterruption judges a bucket that was in cells and did not serve from start to end.
+// classifyInterruption classifies the outage of a bucket that was in cells and did not serve from
+// start to end.
 func classifyInterruption(
 	recorded *history.History, cells []string, start, end time.Duration,
 ) (guarantee Guarantee, isViolated bool) {

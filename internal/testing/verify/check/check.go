@@ -1,5 +1,5 @@
-// Package check judges a recorded history against the guarantees of the index.
-// It performs no I/O and shares no code with the implementation that it checks.
+// Package check validates a recorded history against the guarantees of the index. It performs no I/O
+// and shares no code with the implementation that it checks.
 package check
 
 import (

@@ -1,6 +1,6 @@
-// Package history defines what a verification run records: every call that its
-// clients made, and the final content of its buckets. Package load writes a
-// History and package check judges it, so a check can be repeated offline.
+// Package history defines what a verification run records: every call that its clients made, and the
+// final content of its buckets. Package load writes a History and package check validates it, so a
+// check can be repeated offline.
 package history
 
 import (
