@@ -42,7 +42,7 @@ func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) erro
 // receiveConcurrently keeps a page of a listing from delaying the replies behind it.
 func (r replyReceiver) receiveConcurrently(stream *transport.Stream, message []byte) {
 	r.client.decoders.Go(func() {
-		if r.receiveBatch(stream, [][]byte{message}) != nil {
+		if err := r.receiveBatch(stream, [][]byte{message}); err != nil {
 			stream.Close()
 		}
 	})

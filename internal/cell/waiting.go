@@ -57,7 +57,7 @@ func (l *Leader) runWaitingCalls() {
 	for {
 		calls, changed := l.replaceWaitingCalls(waitingCalls{})
 		l.cell.Submit(calls...)
-		if concurrent.WaitForClose(l.term, changed) != nil {
+		if err := concurrent.WaitForClose(l.term, changed); err != nil {
 			return
 		}
 	}

@@ -118,7 +118,10 @@ func startNodeAfterPredecessor(ctx context.Context, config node.Config) (*node.N
 	for {
 		running, err := node.Start(config)
 		isTaken := errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EADDRINUSE)
-		if !isTaken || !concurrent.Sleep(ctx, startRetryDelay) {
+		if !isTaken {
+			return running, err
+		}
+		if !concurrent.Sleep(ctx, startRetryDelay) {
 			return running, err
 		}
 	}

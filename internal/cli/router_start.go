@@ -67,7 +67,10 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 func connectWithRetries(ctx context.Context, config client.Config) *client.Client {
 	for {
 		region, err := client.New(ctx, config)
-		if err == nil || !concurrent.Sleep(ctx, 100*time.Millisecond) {
+		if err == nil {
+			return region
+		}
+		if !concurrent.Sleep(ctx, 100*time.Millisecond) {
 			return region
 		}
 		config.Logger.Warn("router has no routing map yet", "error", err)

@@ -27,7 +27,7 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, join
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
 		routingMap, replaced := c.config.Maps.Watch()
 		if isListed(routingMap, self) {
-			if concurrent.WaitForClose(ctx, replaced) != nil {
+			if err := concurrent.WaitForClose(ctx, replaced); err != nil {
 				return
 			}
 			delay = minJoinRetryDelay

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // RepairSpans implements cellindexv1.AdminServiceServer. recordOwners then updates the map.
@@ -59,15 +59,11 @@ func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error
 		}
 	}
 	states := make([]*ownership.State, len(dataCells))
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxConcurrentOrders)
-	for i, cell := range dataCells {
-		calls.Go(func() (err error) {
-			states[i], err = l.fetchOwnership(ctx, cell.ID)
-			return err
-		})
+	fetchState := func(ctx context.Context, i int, cell *status.Cell) (err error) {
+		states[i], err = l.fetchOwnership(ctx, cell.ID)
+		return err
 	}
-	if err := calls.Wait(); err != nil {
+	if err := concurrent.ForEach(ctx, maxConcurrentOrders, dataCells, fetchState); err != nil {
 		return nil, err
 	}
 	return ownership.PlanRepairs(slices.Collect(l.routingMap.Routes()), states)

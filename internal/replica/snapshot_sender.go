@@ -92,7 +92,10 @@ func (s *snapshotSender) sendSnapshot(ctx context.Context, address string, heade
 		s.executor.update(func() {
 			address, isReusable = s.outbox.getAddress(header.To), isReusable && s.log.firstIndex <= header.Index+1
 		})
-		if err == nil || isStoreDamaged(err) || !isReusable || !concurrent.Sleep(ctx, snapshotRetryDelay) {
+		if err == nil || isStoreDamaged(err) || !isReusable {
+			return err
+		}
+		if !concurrent.Sleep(ctx, snapshotRetryDelay) {
 			return err
 		}
 	}

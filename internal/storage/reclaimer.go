@@ -81,8 +81,13 @@ func (r *reclaimer) reclaimAfterDelay() {
 
 func (r *reclaimer) reclaimRanges(ranges []kv.Range) {
 	flushed, err := r.store.db.AsyncFlush()
-	if err != nil || concurrent.WaitForClose(r.store.health.closing, flushed) != nil ||
-		!concurrent.Sleep(r.store.health.closing, tableDeletionDelay) {
+	if err != nil {
+		return
+	}
+	if err := concurrent.WaitForClose(r.store.health.closing, flushed); err != nil {
+		return
+	}
+	if !concurrent.Sleep(r.store.health.closing, tableDeletionDelay) {
 		return
 	}
 	if remaining, size := r.selectOccupied(ranges); r.shouldReclaim(size) {

@@ -36,7 +36,7 @@ func (w *IdleWaiter) Wait() {
 	w.roundDone = make(chan struct{})
 	w.mutex.Unlock()
 
-	if w.waitForPoll() != nil {
+	if err := w.waitForPoll(); err != nil {
 		// Out of file descriptors, for example. This affects only fairness.
 		runtime.Gosched()
 	}

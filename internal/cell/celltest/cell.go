@@ -25,7 +25,7 @@ import (
 // GarbageGracePeriod is the grace period of every test cell.
 const GarbageGracePeriod = 20 * time.Second
 
-// Options configures a Cell.
+// Options configures a ReplicatedCell.
 type Options struct {
 	ID    routing.CellID
 	Spans []routing.Span

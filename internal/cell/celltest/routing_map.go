@@ -9,7 +9,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 )
 
-// NewRoutingMap returns a map in which the nodes of a Cell host cells 0 to 2, and cell 1 owns every key.
+// NewRoutingMap returns a map in which the nodes of a ReplicatedCell host cells 0 to 2, and cell 1 owns every key.
 func NewRoutingMap(t testing.TB) *routing.Map {
 	hasher := routingtest.NewHasher(t, 1)
 	config := routing.MapConfig{

@@ -32,7 +32,7 @@ func (t *term) resolveDisputes(peer routing.CellID) {
 			func(dispute ownership.Dispute) bool { return dispute.Peer != peer },
 		)
 		if len(disputes) == 0 {
-			if concurrent.WaitForClose(t.ctx, changed) != nil {
+			if err := concurrent.WaitForClose(t.ctx, changed); err != nil {
 				return
 			}
 		}

@@ -46,7 +46,7 @@ func (t *term) superviseWorkers() {
 		state, changed := t.leader.Ownership()
 		t.updateWorkers(state)
 		t.startDisputes(state)
-		if concurrent.WaitForClose(t.ctx, changed) != nil {
+		if err := concurrent.WaitForClose(t.ctx, changed); err != nil {
 			return
 		}
 	}

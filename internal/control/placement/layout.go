@@ -53,7 +53,7 @@ type nodeState struct {
 }
 
 type cellState struct {
-	// Cell.Nodes is unused; members replaces it.
+	// CellPlacement.Nodes is unused; members replaces it.
 	CellPlacement
 	members []*nodeState
 	// sharedCount is 0 outside visitOverlaps.

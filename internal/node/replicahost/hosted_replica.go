@@ -122,8 +122,10 @@ func (r *hostedReplica) superviseInstances() {
 	defer close(r.stopped)
 	finishReplay := sync.OnceFunc(func() { close(r.replayed) })
 	defer finishReplay()
-	if r.predecessorStopped != nil && concurrent.WaitForClose(r.host.ctx, r.predecessorStopped) != nil {
-		return
+	if r.predecessorStopped != nil {
+		if err := concurrent.WaitForClose(r.host.ctx, r.predecessorStopped); err != nil {
+			return
+		}
 	}
 	for r.runContext.Err() == nil {
 		err := r.run(finishReplay)

@@ -61,11 +61,14 @@ func (h *Host) ScrubCell(ctx context.Context, cell routing.CellID) (*peerpb.Dige
 // random phase spreads the cells of a region that started together.
 func (i *instance) runScrubs() {
 	limits := i.host.scrubs
-	if concurrent.WaitForClose(i.ctx, i.host.recovered) != nil {
+	if err := concurrent.WaitForClose(i.ctx, i.host.recovered); err != nil {
 		return
 	}
 	for delay := rand.N(limits.interval); concurrent.Sleep(i.ctx, delay); delay = limits.interval {
-		if !i.replica.TermState().Serving || limits.slot.Acquire(i.ctx, 1) != nil {
+		if !i.replica.TermState().Serving {
+			continue
+		}
+		if err := limits.slot.Acquire(i.ctx, 1); err != nil {
 			continue
 		}
 		_, err := i.scrubReplicas(i.ctx)

@@ -52,7 +52,7 @@ func newSnapshotLimits(config Config) *snapshotLimits {
 func (b transferBudget) acquireSlot(ctx context.Context, direction string) (release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotSlotTimeout)
 	defer cancel()
-	if b.slots.Acquire(ctx, 1) != nil {
+	if err := b.slots.Acquire(ctx, 1); err != nil {
 		return nil, status.Errorf(codes.ResourceExhausted,
 			"the node has %d %s snapshot transfers already", maxConcurrentSnapshots, direction)
 	}

@@ -9,9 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/bulk"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -64,12 +63,8 @@ func PreloadByImport(
 	p.reportTime, p.occupied = time.Now(), map[int]chunk{}
 	concurrency := min(importsPerCore*runtime.GOMAXPROCS(0), maxConcurrentImportCount)
 	runs := p.splitIntoRuns(p.selectBuckets(share), concurrency)
-	imports, importContext := errgroup.WithContext(ctx)
-	imports.SetLimit(concurrency)
-	for _, run := range runs {
-		imports.Go(func() error { return p.importRun(importContext, run.buckets) })
-	}
-	if err := imports.Wait(); err != nil {
+	importRun := func(ctx context.Context, _ int, run *bucketRun) error { return p.importRun(ctx, run.buckets) }
+	if err := concurrent.ForEach(ctx, concurrency, runs, importRun); err != nil {
 		return err
 	}
 	return putChunks(ctx, target, dataset, slices.Collect(maps.Values(p.occupied)), func(putCount, _ uint64) {

@@ -109,7 +109,10 @@ func (t *trial) removeMostOfRegion(ctx context.Context) error {
 func (t *trial) runWhenCellsServe(ctx context.Context, commandLine string) devcluster.CommandResult {
 	for {
 		result, _ := t.RunCommand(ctx, strings.Fields(commandLine)...)
-		if !strings.Contains(result.Stderr, "is not serving, so") || !concurrent.Sleep(ctx, time.Second) {
+		if !strings.Contains(result.Stderr, "is not serving, so") {
+			return result
+		}
+		if !concurrent.Sleep(ctx, time.Second) {
 			return result
 		}
 	}
