@@ -34,6 +34,16 @@ type TermState struct {
 	Serving bool
 	// Voters lists the voters' replica IDs. It is nil in a joint configuration.
 	Voters []uint64
+	// Replaced is closed once the replica has published the next state.
+	Replaced chan struct{}
+}
+
+func (s *localState) publishTermState(state *TermState) {
+	state.Replaced = make(chan struct{})
+	previous := s.termState.Swap(state)
+	if previous != nil {
+		close(previous.Replaced)
+	}
 }
 
 func (s *localState) ticksSince(tick uint64) uint64 { return s.tickCount - tick }

@@ -87,7 +87,7 @@ func (r *role) publishTermStateLocked() {
 	if descriptor != nil && !membership.IsJoint(descriptor) {
 		state.Voters = membership.NewConfState(descriptor).Voters
 	}
-	r.local.termState.Store(state)
+	r.local.publishTermState(state)
 }
 
 // observeResponseLocked records a response. It returns the sender's record, or

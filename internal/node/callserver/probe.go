@@ -7,12 +7,13 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 const (
-	// probeCheckInterval is the longest time from a change of the leader to the answer of a held probe.
-	probeCheckInterval = 5 * time.Millisecond
+	// probeCheckInterval is how late a held probe may be answered after it expires or its replica stops.
+	probeCheckInterval = 100 * time.Millisecond
 	// maxHeldProbeCount bounds the probes that a node holds for one cell. It answers further ones at once.
 	maxHeldProbeCount = 1 << 14
 )
@@ -35,20 +36,13 @@ func (c *connection) answerProbe(probe *call) {
 		c.server.relay.forwardCall(probe, hosted, address)
 		return
 	}
-	state := describeReplica(hosted)
-	if !state.IsLeader && state.EqualVT(probe.message.KnownState) {
-		executor.probes.hold(probe)
-	} else {
+	state := executor.probes.holdIfUnchanged(probe)
+	if state != nil {
 		probe.sendReply(&callpb.Reply{Replica: state})
 	}
 }
 
-// describeReplica returns an empty state if hosted is nil.
-func describeReplica(hosted Cell) *callpb.ReplicaState {
-	if hosted == nil {
-		return &callpb.ReplicaState{}
-	}
-	term := hosted.TermState()
+func describeReplica(term *replica.TermState) *callpb.ReplicaState {
 	state := &callpb.ReplicaState{
 		Incarnation: term.Incarnation,
 		Term:        term.Term,
@@ -68,36 +62,56 @@ type heldProbes struct {
 	findCell func() Cell
 
 	mutex sync.Mutex
-	// timer runs while probes is not empty.
-	timer  *time.Timer
+	// One goroutine runs answerProbes while probes is not empty.
 	probes []*call
 }
 
-func (h *heldProbes) hold(probe *call) {
+// getTermState returns an empty state if the node no longer hosts the cell.
+func (h *heldProbes) getTermState() *replica.TermState {
+	if hosted := h.findCell(); hosted != nil {
+		return hosted.TermState()
+	}
+	return &replica.TermState{}
+}
+
+// holdIfUnchanged returns nil if it holds probe, and otherwise the state with which to answer it.
+func (h *heldProbes) holdIfUnchanged(probe *call) *callpb.ReplicaState {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	switch len(h.probes) {
-	case 0:
-		h.timer = time.AfterFunc(probeCheckInterval, h.answerDueProbes)
-	case maxHeldProbeCount:
-		probe.sendReply(&callpb.Reply{Replica: probe.message.KnownState})
-		return
+	state := describeReplica(h.getTermState())
+	if state.IsLeader || !state.EqualVT(probe.message.KnownState) || len(h.probes) == maxHeldProbeCount {
+		return state
+	}
+	if len(h.probes) == 0 {
+		go h.answerProbes()
 	}
 	probe.startTime = time.Now()
 	h.probes = append(h.probes, probe)
+	return nil
 }
 
-func (h *heldProbes) answerDueProbes() {
-	state, due := h.takeDueProbes()
-	for _, probe := range due {
-		probe.sendReply(&callpb.Reply{Replica: state})
+func (h *heldProbes) answerProbes() {
+	for ticks := time.Tick(probeCheckInterval); ; {
+		term, due, remainingCount := h.takeDueProbes()
+		state := describeReplica(term)
+		for _, probe := range due {
+			probe.sendReply(&callpb.Reply{Replica: state})
+		}
+		if remainingCount == 0 {
+			return
+		}
+		select {
+		case <-term.Replaced:
+		case <-ticks:
+		}
 	}
 }
 
-func (h *heldProbes) takeDueProbes() (state *callpb.ReplicaState, due []*call) {
+func (h *heldProbes) takeDueProbes() (term *replica.TermState, due []*call, remainingCount int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	state, now := describeReplica(h.findCell()), time.Now()
+	term = h.getTermState()
+	state, now := describeReplica(term), time.Now()
 	h.probes = slices.DeleteFunc(h.probes, func(probe *call) bool {
 		isDue := now.Sub(probe.startTime) >= callpb.MaxProbeHoldDuration || !state.EqualVT(probe.message.KnownState)
 		if isDue {
@@ -105,8 +119,5 @@ func (h *heldProbes) takeDueProbes() (state *callpb.ReplicaState, due []*call) {
 		}
 		return isDue
 	})
-	if len(h.probes) > 0 {
-		h.timer.Reset(probeCheckInterval)
-	}
-	return state, due
+	return term, due, len(h.probes)
 }

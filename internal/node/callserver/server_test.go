@@ -106,14 +106,15 @@ func TestServer_RefusesClientWithMapOfOtherRegion(t *testing.T) {
 // followerCell is a fakeCell that follows another replica in the given term.
 type followerCell struct {
 	fakeCell
-	term atomic.Uint64
+	state atomic.Pointer[replica.TermState]
 }
 
-func (f *followerCell) TermState() *replica.TermState { return &replica.TermState{Term: f.term.Load()} }
+func (f *followerCell) TermState() *replica.TermState { return f.state.Load() }
 
 func TestServer_HoldsProbeUntilTheStateChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, follower := startTestNodeOn(t, transporttest.NewNetwork(), nil), &followerCell{}
+		follower.state.Store(&replica.TermState{Replaced: make(chan struct{})})
 		node.server.config.FindCell = func(routing.CellID) Cell { return follower }
 		stream, replies := node.openStream()
 		probe := &callpb.Call{Kind: callpb.Call_PROBE, Cell: 1}
@@ -126,8 +127,8 @@ func TestServer_HoldsProbeUntilTheStateChanges(t *testing.T) {
 
 		require.Zero(t, measureProbe())
 		require.Equal(t, callpb.MaxProbeHoldDuration, measureProbe())
-		time.AfterFunc(99*time.Millisecond, func() { follower.term.Add(1) })
-		require.Equal(t, 100*time.Millisecond, measureProbe())
+		time.AfterFunc(99*time.Millisecond, func() { close(follower.state.Swap(&replica.TermState{Term: 1}).Replaced) })
+		require.Equal(t, 99*time.Millisecond, measureProbe())
 		require.EqualValues(t, 1, probe.KnownState.Term)
 	})
 }
