@@ -62,6 +62,8 @@ type leaderSearch struct {
 	members []*member
 	// leader is nil while none is known.
 	leader *leaderRoute
+	// successor is nil unless the answer to probeSuccessor is pending.
+	successor *member
 	// failure is the latest reason for having no leader.
 	failure                           error
 	nextProbeTime, nextRelayProbeTime time.Duration
@@ -100,6 +102,26 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 	if l.isUnreachable(outageDuration) && now >= l.nextRelayProbeTime {
 		l.nextRelayProbeTime = now + refreshInterval
 		l.probeThroughFollowers()
+	}
+}
+
+// probeSuccessor probes the node that a former leader has named, and postpones the next round until it
+// answers. A leadership transfer then costs each client one probe instead of two rounds.
+func (l *leaderSearch) probeSuccessor(nodeName string, now time.Duration) {
+	node, _ := l.client.getMap().Node(nodeName)
+	for _, m := range l.members {
+		if m.address == node.Address && now >= m.probeExpiryTime {
+			l.successor, l.nextProbeTime = m, now+l.client.latency.getSilenceTimeout()
+			m.state = nil
+			l.probeMember(m, now)
+		}
+	}
+}
+
+// resumeRounds ends the wait of probeSuccessor if it was for m.
+func (l *leaderSearch) resumeRounds(m *member) {
+	if m == l.successor && m != nil {
+		l.successor, l.nextProbeTime = nil, 0
 	}
 }
 
@@ -164,6 +186,7 @@ func (l *leaderSearch) sendProbe(m *member, probe *callpb.Call) {
 
 func (l *leaderSearch) disconnectMember(m *member, cause error) {
 	m.stream, m.state, l.failure = nil, nil, cause
+	l.resumeRounds(m)
 }
 
 // handleProbeReply returns the route that must replace l.leader, or nil.
@@ -174,6 +197,7 @@ func (l *leaderSearch) handleProbeReply(
 	stream *transport.Stream, reply *callpb.Reply, now, outageDuration time.Duration,
 ) *leaderRoute {
 	m, state := l.findMember(stream), reply.Replica
+	l.resumeRounds(m)
 	switch {
 	case m == nil, reply.Error != nil && state.Relayed:
 		return nil

@@ -72,7 +72,7 @@ func (s *session) checkProgressLocked() {
 		return
 	}
 	s.progress.outageTime = s.now
-	if s.owners.isRoundOver(s.now, waitDuration) {
+	if s.needsOwnerSearchLocked(waitDuration) && s.owners.isRoundOver(s.now, waitDuration) {
 		s.owners.startRound(s.now)
 		s.client.maps.requestPoll()
 	}

@@ -90,6 +90,7 @@ func (s *session) retryLocked(c *call) bool {
 	case cellindexv1.Error_NOT_LEADER:
 		s.enqueueLocked(c)
 		s.dropLeaderLocked(c.failure)
+		s.search.probeSuccessor(c.failure.Leader, s.now)
 	case cellindexv1.Error_WRONG_CELL:
 		s.redirectLocked(c, c.failure.Redirect)
 		s.progress.recordResult(s.now, s.calls.len())

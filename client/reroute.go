@@ -37,11 +37,15 @@ func (o *ownerSearch) startRound(now time.Duration) {
 	clear(o.triedRoutes)
 }
 
+// needsOwnerSearchLocked allows more time to a leader whose node answers, since it will
+// usually answer or redirect the calls too.
+func (s *session) needsOwnerSearchLocked(waitDuration time.Duration) bool {
+	return waitDuration >= refreshInterval || waitDuration >= rerouteTimeout && !s.search.hasContact()
+}
+
 // rerouteLocked forwards c to another cell, and reports whether it did.
 func (s *session) rerouteLocked(c *call) bool {
-	// A leader whose node answers will usually answer or redirect the calls too.
-	waitDuration := min(s.progress.getWaitDuration(s.now), s.now-c.arrivalTime)
-	if waitDuration < rerouteTimeout || waitDuration < refreshInterval && s.search.hasContact() {
+	if !s.needsOwnerSearchLocked(min(s.progress.getWaitDuration(s.now), s.now-c.arrivalTime)) {
 		return false
 	}
 	c.cell = s.owners.chooseCell(s.client.routes, c)
