@@ -84,7 +84,7 @@ func (m *Model) Update(cells []*status.Cell, reports status.Reports, now time.Ti
 		// Whatever else runs on a shared machine slows all of its nodes alike.
 		m.nodes, m.defaultCost = nil, 1/min(machines[0].CoreCount, maxCoresPerCell)
 	default:
-		m.updateNodes(machines, elapsed)
+		m.updateNodes(machines, chooseUtilizationLimit(reports), elapsed)
 	}
 }
 
@@ -126,7 +126,7 @@ func (m *Model) measureMachines(cells []*status.Cell, reports status.Reports) (m
 	return machines
 }
 
-func (m *Model) updateNodes(machines []measuredMachine, elapsed time.Duration) {
+func (m *Model) updateNodes(machines []measuredMachine, utilizationLimit float64, elapsed time.Duration) {
 	var usedCores, totalCores, totalWork float64
 	for _, machine := range machines {
 		usedCores += machine.Utilization * machine.getReferenceCores()
@@ -140,7 +140,10 @@ func (m *Model) updateNodes(machines []measuredMachine, elapsed time.Duration) {
 	m.nodes = make(map[string]nodeCost, len(previous))
 	for _, machine := range machines {
 		actual, predicted := machine.Utilization, overhead*machine.work/machine.getReferenceCores()
-		saturation := max(0, actual-saturatedUtilization) / (1 - saturatedUtilization)
+		saturation := 0.0
+		if actual > utilizationLimit || m.IsSaturated(machine.nodes[0].Name) {
+			saturation = max(0, actual-saturatedUtilization) / (1 - saturatedUtilization)
+		}
 		lowest, highest := max(1-actual, minCorrection), math.Pow(maxCorrection, saturation)
 		coresPerNode := machine.getReferenceCores() / float64(len(machine.nodes))
 		sample := clampRatio(actual, predicted, lowest, highest) / coresPerNode

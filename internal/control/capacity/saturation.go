@@ -13,6 +13,8 @@ const (
 	// Below saturatedUtilization, utilization says little about a machine's headroom: where
 	// packets share interrupts, it hardly depends on the rate of calls.
 	saturatedUtilization = 0.9
+	// Above a median of busyRegionUtilization, only call delays distinguish the nodes.
+	busyRegionUtilization = 0.85
 	// A call delay shows saturation from slowDelayFactor times the region's median, and minSlowDelay.
 	slowDelayFactor = 3
 	minSlowDelay    = 20 * time.Millisecond
@@ -33,14 +35,30 @@ func (d *saturationDetector) IsSaturated(node string) bool {
 func (d *saturationDetector) addObservation(cells []*status.Cell, reports status.Reports, elapsed time.Duration) {
 	delays := measureCallDelays(cells)
 	slowDelay := max(minSlowDelay, slowDelayFactor*findMedian(slices.Collect(maps.Values(delays))))
+	utilizationLimit := chooseUtilizationLimit(reports)
 	previous, decay := d.shares, math.Exp(-float64(min(elapsed, saturationTime))/float64(saturationTime))
 	d.shares = make(map[string]float64, len(reports))
 	for name, report := range reports {
 		d.shares[name] = previous[name] * decay
-		if report.Machine.GetUtilization() > saturatedUtilization || delays[name] > slowDelay {
+		if report.Machine.GetUtilization() > utilizationLimit || delays[name] > slowDelay {
 			d.shares[name] += 1 - decay
 		}
 	}
+}
+
+// chooseUtilizationLimit returns the utilization above which a node counts as saturated. None does
+// if most data nodes are nearly that busy, because their differences are then noise.
+func chooseUtilizationLimit(reports status.Reports) float64 {
+	var utilizations []float64
+	for _, report := range reports {
+		if !report.ControlOnly {
+			utilizations = append(utilizations, report.Machine.GetUtilization())
+		}
+	}
+	if findMedian(utilizations) > busyRegionUtilization {
+		return 1
+	}
+	return saturatedUtilization
 }
 
 // measureCallDelays returns, by node, the median of what the leaders measure for its replicas.
