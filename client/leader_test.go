@@ -44,6 +44,30 @@ func TestClient_FindsLeaderThatIsNotInTheMap(t *testing.T) {
 	})
 }
 
+func TestClient_FollowsATransferWithOneProbe(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		nodes := region.cells[1].nodes
+		region.electLeader(nodes[1], nodes[0], nodes[2])
+		region.updateState(func() { region.probeCount = 0 })
+		requirePut(t, c, account, 2)
+		region.updateState(func() { require.Equal(t, 1, region.probeCount) })
+	})
+}
+
+func TestClient_FindsTheLeaderAfterAnOutdatedHint(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+			c, account := connectAndWrite(t, region, Config{CallTimeout: 2 * silenceTimeout})
+			nodes := region.cells[1].nodes
+			region.electLeader(nodes[1], nodes[0], nodes[2])
+			region.electLeader(nodes[2], nodes[1])
+			region.updateState(func() { nodes[1].silent = isSilent })
+			requirePut(t, c, account, 2)
+		})
+	}
+}
+
 func TestClient_CorrectsDeadlineWhenSpanTimeJumps(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})

@@ -47,7 +47,8 @@ type fakeRegion struct {
 	// spanTimeOrigin is the simulated time at which span time was 0.
 	spanTimeOrigin time.Time
 	// attempts holds every call that a leader received.
-	attempts []*callpb.Call
+	attempts   []*callpb.Call
+	probeCount int
 	// refuse, if set, can fail a call before it is executed.
 	refuse func(*callpb.Call) *cellindexv1.Error
 }
@@ -245,6 +246,7 @@ func (n *fakeNode) handleCall(received *callpb.Call, reply *callpb.Reply) {
 	isProbe := received.Kind == callpb.Call_PROBE
 	if isProbe {
 		reply.Replica = n.state
+		n.region.probeCount++
 	}
 	switch {
 	case received.Kind == callpb.Call_PING:
@@ -255,6 +257,7 @@ func (n *fakeNode) handleCall(received *callpb.Call, reply *callpb.Reply) {
 		reply.Response, reply.Error = n.executeCall(received, reply)
 	case !n.state.IsLeader, n.staleCounter != 0:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not the leader")
+		reply.Error.Leader = n.state.LeaderAddress
 	default:
 		n.region.attempts = append(n.region.attempts, received)
 		reply.Response, reply.Error = n.executeCall(received, reply)

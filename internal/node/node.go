@@ -242,6 +242,7 @@ func (n *Node) openHost() (err error) {
 	n.runInBackground(n.callStats.LogSlowCalls)
 	shared := replica.NodeConfig{
 		ProcessDelay:   processDelay,
+		Congestion:     &scheduling.CongestionMeter{},
 		ObserveLogSync: n.callStats.RecordLogSync,
 		GrantLeases:    n.config.ReadLease,
 		StartTime:      time.Now(),

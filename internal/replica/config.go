@@ -51,8 +51,9 @@ type Config struct {
 
 // NodeConfig is the part of Config that all replicas of a node share. The zero value is usable.
 type NodeConfig struct {
-	// ProcessDelay may be nil.
+	// ProcessDelay and Congestion may be nil.
 	ProcessDelay *scheduling.DelayMeter
+	Congestion   *scheduling.CongestionMeter
 	// ObserveLogSync may be nil. It must not block.
 	ObserveLogSync func(routing.CellID, time.Duration)
 	// GrantLeases makes the replica promise its leader not to vote for LeaseDuration. With a

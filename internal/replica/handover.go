@@ -130,7 +130,8 @@ func (h *handover) transferIfSlowLocked(lead *leadership) {
 	}
 	isSlow := successor != raft.None && isMuchHigher(delay, h.rankSuccessorLocked(lead.peers.byID[successor], now))
 	isPersistentlySlow := h.speed.recordTick(isSlow)
-	if isPersistentlySlow {
+	mustTransfer := isPersistentlySlow && h.speed.congestion.AllowHandover(now)
+	if mustTransfer {
 		h.local.logger.Warn("transferring leadership because the node is slow",
 			"delay", delay,
 			"process_delay", h.speed.process.Delay(),

@@ -99,6 +99,7 @@ func (r *Replica) receiveFromFollowerLocked(message *peerpb.RaftMessage) {
 		return
 	}
 	peer.recordProgress(message)
+	r.speed.observeResponse(message)
 	peer.probeAllowed = message.Type == peerpb.RaftMessage_HEARTBEAT_RESPONSE || message.Reject
 	r.log.missed = false
 	r.raft.stepPeerMessage(message)

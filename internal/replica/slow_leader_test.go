@@ -59,6 +59,25 @@ func TestLeaderStaysUnlessAnotherVoterIsMuchFaster(t *testing.T) {
 	}
 }
 
+func TestSlowLeaderStaysAmongCongestedPeers(t *testing.T) {
+	for peerDelay, expectedToStay := range map[time.Duration]bool{
+		10 * time.Millisecond: false, 30 * time.Millisecond: true,
+	} {
+		runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+			slowTime := time.Now().Add(5 * time.Second)
+			g.SetFilter(func(from, _ *node, message *peerpb.RaftMessage) (rule deliveryRule) {
+				message.LocalDelayNanoseconds = int64(peerDelay)
+				if from == leader && time.Now().After(slowTime) {
+					rule.Delay = 100 * time.Millisecond
+				}
+				return rule
+			})
+			time.Sleep(10 * time.Second)
+			require.Equal(t, expectedToStay, leader.Replica().TermState().Serving, "peer delay %v", peerDelay)
+		})
+	}
+}
+
 func TestUnreachableLeaderHandsOverOnce(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, unreachable *node) {
 		time.Sleep(time.Second)

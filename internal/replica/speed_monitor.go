@@ -15,6 +15,8 @@ const (
 	// A delay is much higher than another if it exceeds slowFactor times that plus slowMargin.
 	slowFactor = 2
 	slowMargin = 15 * time.Millisecond
+	// congestionFactor times the excess delay of the node's peers does not count against a leader.
+	congestionFactor = 5
 	// slowTickLimit is the excess of slow ticks over others at which a leader hands over.
 	slowTickLimit = 10
 	// declineTicks is how long a replica declines the leadership after it has left it for
@@ -26,9 +28,10 @@ func isMuchHigher(delay, other time.Duration) bool { return delay > slowFactor*o
 
 // speedMonitor holds what a replica knows about its own call delay.
 type speedMonitor struct {
-	local   *localState
-	outbox  *outbox
-	process *scheduling.DelayMeter
+	local      *localState
+	outbox     *outbox
+	process    *scheduling.DelayMeter
+	congestion *scheduling.CongestionMeter
 
 	logSync scheduling.RecentDelay
 
@@ -67,11 +70,13 @@ func (m *speedMonitor) getLeaderDelay(lead *leadership, now time.Time) time.Dura
 	return m.getLocalDelay() + roundTrip
 }
 
-// publishLeaderDelay is like getLeaderDelay, but also updates readDelay and the round trip of the process.
+// publishLeaderDelay returns the part of getLeaderDelay that the congestion of the region does not
+// explain. It also updates readDelay and the round trip of the process.
 func (m *speedMonitor) publishLeaderDelay(lead *leadership, now time.Time) time.Duration {
 	delay := m.getLeaderDelay(lead, now)
 	m.process.ReportRoundTrip(delay-m.getLocalDelay(), now)
-	m.readDelay.Store(int64(delay - m.logSync.Median()))
+	delay -= congestionFactor * m.congestion.GetExcessDelay()
+	m.readDelay.Store(int64(max(delay-m.logSync.Median(), 0)))
 	return delay
 }
 
@@ -97,6 +102,13 @@ func (m *speedMonitor) annotateResponse(response *peerpb.RaftMessage) {
 	response.LocalDelayNanoseconds = int64(m.getLocalDelay())
 	response.RoundTripNanoseconds = int64(m.getShortestRoundTrip(time.Now()))
 	response.DeclinesLeadership = m.isDecliningLeadership()
+}
+
+// observeResponse takes the figures that annotateResponse has added.
+func (m *speedMonitor) observeResponse(response *peerpb.RaftMessage) {
+	if response.Type == peerpb.RaftMessage_HEARTBEAT_RESPONSE {
+		m.congestion.RecordPeerDelay(time.Duration(response.LocalDelayNanoseconds))
+	}
 }
 
 // setProbing starts or ends the measurement of a follower's round trips.

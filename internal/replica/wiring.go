@@ -45,7 +45,9 @@ func (r *Replica) connectRoles() {
 		isStalled:    r.isStalledLocked,
 		timer:        time.NewTimer(electionTimeout),
 	}
-	r.speed = speedMonitor{local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay}
+	r.speed = speedMonitor{
+		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,
+	}
 	r.handover = handover{local: &r.local, raft: &r.raft, speed: &r.speed, isStalled: r.isStalledLocked}
 }
 

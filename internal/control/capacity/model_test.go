@@ -33,6 +33,19 @@ func TestNodesOfOneMachineHaveEqualCostsWhateverTheyMeasure(t *testing.T) {
 	}
 }
 
+func TestUtilizationDoesNotDistinguishTheNodesOfASaturatedRegion(t *testing.T) {
+	reports := newReports("host-%d:1", 3)
+	for name, utilization := range map[string]float64{"node-0": 0.88, "node-1": 0.93, "node-2": 1} {
+		reports[name].Machine.Utilization = utilization
+	}
+	var model Model
+	for second := range int64(10) {
+		model.Update(nil, reports, time.Unix(second, 0))
+	}
+	require.False(t, model.IsSaturated("node-2"))
+	require.InEpsilon(t, model.GetNodeCost("node-0"), model.GetNodeCost("node-2"), 0.001)
+}
+
 func TestNodesOfOneMachineShareItsReplicaLimit(t *testing.T) {
 	require.Equal(t, maxReplicasPerNode, GetReplicaLimits(newReports("host-%d:1", 8))["node-0"])
 	require.Equal(t, 128, GetReplicaLimits(newReports("host:%d", 8))["node-0"])

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/faultfs"
@@ -156,7 +157,7 @@ func (n *Node) startReplica() {
 		ReplicaID: n.replicaID, Descriptor: n.descriptor, Log: n.log, Store: n.store,
 		StateMachine: StatelessMachine{}, Network: endpoint{n, n.disk, n.Member().Address},
 	}
-	config.Node.GrantLeases = options.GrantLeases
+	config.Node = replica.NodeConfig{GrantLeases: options.GrantLeases, Congestion: &scheduling.CongestionMeter{}}
 	if options.NewStateMachine != nil {
 		config.StateMachine = options.NewStateMachine(n)
 	}

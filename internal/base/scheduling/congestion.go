@@ -1,0 +1,66 @@
+package scheduling
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// Up to ordinaryPeerDelay, peers have headroom.
+	ordinaryPeerDelay = 15 * time.Millisecond
+	// The interval between handovers is handoverIntervalFactor times the
+	// peers' excess delay, up to maxHandoverInterval.
+	handoverIntervalFactor = 200
+	maxHandoverInterval    = 20 * time.Second
+)
+
+// CongestionMeter tells a node whether its peers are slow too. Among saturated nodes some
+// peer always looks much faster for a moment, and passing work to it only adds to the load.
+// A nil CongestionMeter reports no congestion. See journal/deep.md.
+type CongestionMeter struct {
+	mutex        sync.Mutex
+	peerDelays   [64]time.Duration
+	nextIndex    int
+	excessDelay  time.Duration
+	handoverTime time.Time
+}
+
+// RecordPeerDelay adds the delay that any peer has reported for itself.
+func (m *CongestionMeter) RecordPeerDelay(delay time.Duration) {
+	if m == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.peerDelays[m.nextIndex] = max(delay-ordinaryPeerDelay, 0)
+	m.nextIndex = (m.nextIndex + 1) % len(m.peerDelays)
+	sorted := m.peerDelays
+	slices.Sort(sorted[:])
+	m.excessDelay = sorted[len(sorted)*3/4]
+}
+
+// GetExcessDelay returns by how much the upper quartile of the recent reports exceeds an ordinary delay.
+func (m *CongestionMeter) GetExcessDelay() time.Duration {
+	if m == nil {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.excessDelay
+}
+
+// AllowHandover reports whether the node may pass a leadership to a peer now, and if so counts
+// that. Congested peers get one at a time, because all at once would overload them in turn.
+func (m *CongestionMeter) AllowHandover(now time.Time) bool {
+	if m == nil {
+		return true
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.excessDelay > 0 && now.Sub(m.handoverTime) < min(handoverIntervalFactor*m.excessDelay, maxHandoverInterval) {
+		return false
+	}
+	m.handoverTime = now
+	return true
+}
