@@ -220,7 +220,8 @@ func (l *leaderSearch) handleProbeReply(
 	case state.IsLeader && (order > 0 || isUnreachable || l.leader.state.Relayed && !state.Relayed):
 		return &leaderRoute{stream: stream, state: state}
 	case state.LeaderAddress != "" && !state.Relayed:
-		if added := l.addMember(state.LeaderAddress); added != nil {
+		added := l.addMember(state.LeaderAddress)
+		if added != nil {
 			l.probeMember(added, now)
 		}
 	}

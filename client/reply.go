@@ -50,7 +50,7 @@ func (c *call) learnRoute(routes *routeTable, reply *callpb.Reply, now time.Dura
 	case reply.SpanTime == 0:
 	case reply.Span != nil:
 		if span, err := routing.ParseSpan(reply.Span); err == nil && span.Contains(c.key) {
-			c.owner = routes.confirm(span, c.cell, reply.SpanTime, now)
+			c.owner = routes.confirmOwner(span, c.cell, reply.SpanTime, now)
 		}
 	case c.owner != nil:
 		c.owner.observeTime(reply.SpanTime, now)
@@ -79,7 +79,8 @@ func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
 	}
 	s.endAttemptLocked(c)
 	c.failure = failure
-	if !s.retryLocked(c) {
+	isRetried := s.retryLocked(c)
+	if !isRetried {
 		s.failLocked(c, failure)
 	}
 }

@@ -76,8 +76,8 @@ func (t *routeTable) searchLocked(key routing.Key) int {
 	return sort.Search(len(t.confirmed), func(i int) bool { return t.confirmed[i].span.Last.Compare(key) >= 0 })
 }
 
-// confirm records that cell answered as the owner of span.
-func (t *routeTable) confirm(span routing.Span, cell CellID, spanTime int64, now time.Duration) *spanOwner {
+// confirmOwner records that cell answered as the owner of span.
+func (t *routeTable) confirmOwner(span routing.Span, cell CellID, spanTime int64, now time.Duration) *spanOwner {
 	owner := &spanOwner{cell: cell}
 	owner.observeTime(spanTime, now)
 	replacements := []confirmedRoute{{span, owner}}

@@ -48,7 +48,7 @@ func (c dataCell) Serve(ctx context.Context, running *replica.Replica) {
 	c.Cell.Serve(ctx, running)
 }
 
-func (n *Node) findCell(id routing.CellID) callserver.Cell {
+func (n *Node) findCell(id routing.CellID) callserver.CellReplica {
 	if found := n.cells.Load(id); found != nil {
 		return found
 	}

@@ -61,7 +61,7 @@ type Node struct {
 	host      *replicahost.Host
 	gossip    *gossip.Agent
 	calls     *callserver.Server
-	callStats *callstats.Node
+	callStats *callstats.NodeStats
 	control   *control.Controller
 	moves     *move.Service
 	backups   *backup.Service
@@ -165,8 +165,10 @@ func (n *Node) openDirectory() (err error) {
 
 // bindOnFirstMap binds a node that joins a region by fetching its map.
 func (n *Node) bindOnFirstMap(ctx context.Context) {
-	if routingMap, replaced := n.maps.Watch(); routingMap == nil && concurrent.WaitForClose(ctx, replaced) != nil {
-		return
+	if routingMap, replaced := n.maps.Watch(); routingMap == nil {
+		if err := concurrent.WaitForClose(ctx, replaced); err != nil {
+			return
+		}
 	}
 	if err := n.directory.BindRegion(ctx, n.maps.Current().RegionID()); err != nil {
 		n.config.Logger.Error("failed to bind the data directory to the region", "error", err)

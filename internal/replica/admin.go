@@ -95,7 +95,7 @@ func (r *Replica) TransferLeadership(ctx context.Context, replicaID uint64) erro
 
 // AdoptTerm makes the replica a follower in term, unless it has reached that term.
 func (r *Replica) AdoptTerm(term uint64) {
-	r.executor.update(func() { r.raft.adoptTerm(term) })
+	r.executor.runEvent(func() { r.raft.adoptTerm(term) })
 }
 
 // CompareDigests has every member scan its store as of one log index and verify its

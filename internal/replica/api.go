@@ -53,7 +53,7 @@ func (r *Replica) ConfirmLeadership(ctx context.Context) error { return r.role.c
 // On failure complete gets a *NotLeaderError. It runs on any goroutine and must not block.
 func (r *Replica) AwaitReadIndex(complete func(error)) {
 	queued := false
-	r.executor.update(func() {
+	r.executor.runEvent(func() {
 		queued = r.role.leading == nil && r.raft.hasLeader() && r.local.formsMajorityWithLeader(r.local.id)
 		if queued {
 			r.followerReads.addRead(r.local.tickCount, complete)
@@ -77,7 +77,7 @@ func (r *Replica) ReadDelay() time.Duration { return time.Duration(r.speed.readD
 // RetainLog makes every replica keep the entries from firstIndex, within the same limits
 // as for a lagging member. It lasts until the term ends. 0 retains nothing.
 func (r *Replica) RetainLog(firstIndex uint64) {
-	r.executor.update(func() {
+	r.executor.runEvent(func() {
 		if r.role.leading != nil {
 			r.role.leading.firstRetainedIndex = firstIndex
 		}
@@ -88,7 +88,7 @@ func (r *Replica) RetainLog(firstIndex uint64) {
 // the end of the synced log. Those of a system entry are empty.
 func (r *Replica) ReadEffects(firstIndex uint64) ([]kv.Batch, error) {
 	var lastIndex uint64
-	r.executor.update(func() { lastIndex = min(r.log.appliedIndex, r.log.lastIndex) })
+	r.executor.runEvent(func() { lastIndex = min(r.log.appliedIndex, r.log.lastIndex) })
 	if firstIndex > lastIndex {
 		return nil, nil
 	}
@@ -106,7 +106,7 @@ func (r *Replica) ReadEffects(firstIndex uint64) ([]kv.Batch, error) {
 // disk. It retains the messages, and ignores those for another cell,
 // incarnation or replica.
 func (r *Replica) Step(senderAddress string, messages ...*peerpb.RaftMessage) {
-	r.executor.update(func() {
+	r.executor.runEvent(func() {
 		for _, message := range messages {
 			if r.executor.isRunning() && r.local.isRecipient(message.CellId, message.Incarnation, message.To) {
 				r.outbox.setAddress(message.From, senderAddress)
@@ -128,13 +128,13 @@ func (r *Replica) InstallSnapshot(ctx context.Context, header *peerpb.SnapshotHe
 // ReportAddress has the same effect on the address of replicaID as a message
 // from address. The leader records changed addresses in the descriptor.
 func (r *Replica) ReportAddress(replicaID uint64, address string) {
-	r.executor.update(func() { r.outbox.setAddress(replicaID, address) })
+	r.executor.runEvent(func() { r.outbox.setAddress(replicaID, address) })
 }
 
 // ReportDisconnected tells the replica that the connection to address has
 // closed. If the leader was there, an election starts without a timeout.
 func (r *Replica) ReportDisconnected(address string) {
-	r.executor.update(func() {
+	r.executor.runEvent(func() {
 		for _, member := range r.Descriptor().Members {
 			id := member.ReplicaId
 			switch {
@@ -152,7 +152,7 @@ func (r *Replica) ReportDisconnected(address string) {
 // ReportLeaderUnreachable tells a follower that neither a client nor its own node can
 // connect to the leader's address. It asks the leader, over their open link, to hand over.
 func (r *Replica) ReportLeaderUnreachable() {
-	r.executor.update(func() {
+	r.executor.runEvent(func() {
 		if r.role.leading == nil && r.raft.hasLeader() {
 			r.outbox.sendMessage(&peerpb.RaftMessage{
 				Type: peerpb.RaftMessage_LEADER_UNREACHABLE,

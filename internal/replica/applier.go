@@ -31,7 +31,7 @@ type applier struct {
 // applyCommitted is the task that applies entries and completes their commands.
 func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Message) error {
 	if len(entries) == 0 {
-		a.executor.update(func() { a.reportAppliedLocked(responses) })
+		a.executor.runEvent(func() { a.reportAppliedLocked(responses) })
 		return nil
 	}
 	if err := applyEntries(a.store, entries, a); err != nil {
@@ -41,7 +41,7 @@ func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Me
 	last := entries[len(entries)-1]
 	var lead *leadership
 	var applied []*proposal
-	a.executor.update(func() {
+	a.executor.runEvent(func() {
 		a.log.appliedIndex = last.GetIndex()
 		a.reportAppliedLocked(responses)
 		lead = a.role.leading
@@ -92,13 +92,13 @@ func (a *applier) runStoreWrite(write func() error) error {
 	if a.term.lead == nil {
 		return write()
 	}
-	a.executor.update(a.lock.beginStoreWrite)
+	a.executor.runEvent(a.lock.beginStoreWrite)
 	if err := write(); err != nil {
 		return err
 	}
 	for {
 		isResumed := false
-		a.executor.update(func() { isResumed = a.lock.tryResumeTask() })
+		a.executor.runEvent(func() { isResumed = a.lock.tryResumeTask() })
 		if isResumed {
 			return nil
 		}
@@ -117,6 +117,6 @@ func (a *applier) observeSystemEntry(index uint64, entry *peerpb.SystemEntry) {
 	case entry.GetComputeDigest():
 		a.scrubber.startDigest(index)
 	case entry.GetCell() != nil:
-		a.executor.update(func() { a.descriptors.applyDescriptorLocked(index, entry.GetCell()) })
+		a.executor.runEvent(func() { a.descriptors.applyDescriptorLocked(index, entry.GetCell()) })
 	}
 }

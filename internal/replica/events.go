@@ -120,13 +120,13 @@ func (r *Replica) isStalledLocked() bool {
 
 // runTimers drives all timeouts.
 func (r *Replica) runTimers() error {
-	runTicker(r.executor.ctx, r.runTick, r.election.timer, func() { r.executor.update(r.election.startCampaign) })
+	runTicker(r.executor.ctx, r.runTick, r.election.timer, func() { r.executor.runEvent(r.election.startCampaign) })
 	return nil
 }
 
 func (r *Replica) runTick(heartbeatDue bool) {
 	var addresses []string
-	r.executor.update(func() {
+	r.executor.runEvent(func() {
 		r.tickLocked(heartbeatDue)
 		r.raft.drainReady()
 		addresses = r.outbox.takeUnflushed(nil)

@@ -32,13 +32,13 @@ func (e *executor) isRunning() bool { return e.ctx.Err() == nil }
 // getStopCause returns nil while the replica runs.
 func (e *executor) getStopCause() error { return context.Cause(e.ctx) }
 
-// update runs event under the mutex and processes its consequences. After
+// runEvent runs event under the mutex and processes its consequences. After
 // releasing the mutex it sends messages and runs callbacks. It returns false,
 // and skips event, if the replica has stopped.
 //
 // Processing an event on the goroutine that has it saves a goroutine wake-up
 // for every message and proposal, which costs more than the processing.
-func (e *executor) update(event func()) (running bool) {
+func (e *executor) runEvent(event func()) (running bool) {
 	defer e.containPanic()
 	e.mu.Lock()
 	defer e.unlockAndDispatch()

@@ -56,7 +56,7 @@ type leadership struct {
 
 // runEvent is like executor.runEvent, but skips event and returns false if the leadership has ended.
 func (l *leadership) runEvent(event func()) (isCurrent bool) {
-	l.executor.update(func() {
+	l.executor.runEvent(func() {
 		isCurrent = !l.ended
 		if isCurrent {
 			event()

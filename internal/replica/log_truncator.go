@@ -34,7 +34,7 @@ func (t *logTruncator) truncateLog() error {
 		retainedSize = min(max(int64(storeSize/retentionDivisor), minRetainedSize), maxRetainedSize)
 	}
 	var index uint64
-	t.executor.update(func() {
+	t.executor.runEvent(func() {
 		index = min(flushedIndex, t.log.appliedIndex, t.log.lastIndex)
 		if replicatedIndex := t.getReplicatedIndexLocked(); log.SizeBetween(replicatedIndex, index) <= retainedSize {
 			index = min(index, replicatedIndex)

@@ -98,7 +98,7 @@ func (w *logWriter) runWorker() error {
 	for w.executor.waitForSignal(w.wake) {
 		for {
 			busy, truncationDue := false, false
-			w.executor.update(func() {
+			w.executor.runEvent(func() {
 				w.finishWritesLocked(writes, syncDuration)
 				clear(writes)
 				writes, w.queue, w.queuedSize = w.queue, writes[:0], 0

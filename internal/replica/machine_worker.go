@@ -30,7 +30,7 @@ func (w *machineWorker) runTasks() error {
 	for {
 		var task func() error
 		var batch *evaluation
-		w.executor.update(func() { task, batch = w.takeWorkLocked() })
+		w.executor.runEvent(func() { task, batch = w.takeWorkLocked() })
 		if batch != nil {
 			w.proposer.evaluateBatch(batch)
 		}

@@ -55,7 +55,7 @@ func (p *proposer) submitCommands(commands []Command) {
 	var batch *evaluation
 	var err error
 	queued := false
-	p.executor.update(func() {
+	p.executor.runEvent(func() {
 		switch lead := p.role.leading; {
 		case lead == nil:
 		case len(lead.proposals.queued) >= maxQueuedCommandCount:
@@ -86,7 +86,7 @@ func (p *proposer) executeFunction(ctx context.Context, function func(kv.Transac
 	}
 	command := &functionCommand{function: function, result: make(chan error, 1)}
 	queued := false
-	p.executor.update(func() {
+	p.executor.runEvent(func() {
 		if lead := p.role.leading; lead != nil {
 			lead.proposals.addCommands(command)
 			queued = true
@@ -126,7 +126,7 @@ func (p *proposer) tryBeginEvaluationLocked() *evaluation {
 func (p *proposer) evaluateBatch(batch *evaluation) {
 	effects, count := p.evaluateOrFail(batch.commands)
 	accepted := false
-	p.executor.update(func() {
+	p.executor.runEvent(func() {
 		p.lock.endEvaluation()
 		if lead := batch.lead; !lead.ended {
 			lead.proposals.addEvaluated(&proposal{effects: effects, commands: batch.commands[:count]})

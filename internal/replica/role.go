@@ -101,7 +101,7 @@ func (r *role) observeResponseLocked(response *peerpb.RaftMessage) *peer {
 
 func (r *role) confirmRead(term uint64, complete func(error)) {
 	queued := false
-	r.executor.update(func() {
+	r.executor.runEvent(func() {
 		if lead := r.leading; lead != nil && lead.serving && lead.term == term {
 			lead.reads.addRead(r.local.tickCount, complete)
 			queued = true

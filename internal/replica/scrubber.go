@@ -111,7 +111,7 @@ func (s *scrubber) answerDigestRequestLocked(request *peerpb.RaftMessage) {
 func (s *scrubber) startDigest(index uint64) {
 	s.store.SetIngestionBarrier() // A restart may compute this digest again.
 	snapshot := s.store.NewSnapshot()
-	running := s.executor.update(func() {
+	running := s.executor.runEvent(func() {
 		s.cancelDigestLocked()
 		ctx, cancel := context.WithCancel(s.executor.ctx)
 		job := &digestJob{index: index, cancel: cancel}
@@ -122,7 +122,7 @@ func (s *scrubber) startDigest(index uint64) {
 			if err != nil && ctx.Err() == nil {
 				return fmt.Errorf("%w at index %d: %w", ErrScrubFailed, index, err)
 			}
-			s.executor.update(func() { job.value = value })
+			s.executor.runEvent(func() { job.value = value })
 			return nil
 		})
 	})

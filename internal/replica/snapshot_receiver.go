@@ -59,7 +59,7 @@ func (s *snapshotReceiver) installSnapshot(
 		installed: make(chan struct{}),
 	}
 	accepted := false
-	s.executor.update(func() {
+	s.executor.runEvent(func() {
 		s.offered = snapshot
 		s.raft.stepMessage(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: &header.From, To: &header.To, Term: &header.Term,
@@ -92,7 +92,7 @@ func (s *snapshotReceiver) persistSnapshot(snapshot *incomingSnapshot, hardState
 	if err := s.log.durable.Sync(); err != nil {
 		return err
 	}
-	s.executor.update(func() { s.restorable = snapshot })
+	s.executor.runEvent(func() { s.restorable = snapshot })
 	if !s.executor.waitForSignal(snapshot.restored) {
 		return s.executor.getStopCause()
 	}
@@ -108,14 +108,14 @@ func (s *snapshotReceiver) takeRestorableLocked() *incomingSnapshot {
 // restoreSnapshot is the task that replaces the store's content.
 func (s *snapshotReceiver) restoreSnapshot(snapshot *incomingSnapshot) error {
 	header := snapshot.header
-	s.executor.update(s.scrubber.cancelDigestLocked) // Its view of the store may not survive the ingestion.
+	s.executor.runEvent(s.scrubber.cancelDigestLocked) // Its view of the store may not survive the ingestion.
 	if err := snapshot.ingest(); err != nil {
 		return fmt.Errorf("ingest snapshot at index %d: %w", header.Index, err)
 	}
 	if err := readStore(s.store, s.stateMachine.Restore); err != nil {
 		return fmt.Errorf("restore state from snapshot at index %d: %w", header.Index, err)
 	}
-	s.executor.update(func() {
+	s.executor.runEvent(func() {
 		s.log.appliedIndex = header.Index
 		s.local.descriptor.Store(header.Cell)
 		s.role.publishTermStateLocked()

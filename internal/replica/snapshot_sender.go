@@ -89,7 +89,7 @@ func (s *snapshotSender) sendSnapshot(ctx context.Context, address string, heade
 	for startTime := time.Now(); ; {
 		err := s.network.SendSnapshot(ctx, address, header, checkpoint)
 		isReusable := time.Since(startTime) < checkpointReuseDuration
-		s.executor.update(func() {
+		s.executor.runEvent(func() {
 			address, isReusable = s.outbox.getAddress(header.To), isReusable && s.log.firstIndex <= header.Index+1
 		})
 		if err == nil || isStoreDamaged(err) || !isReusable {

@@ -31,7 +31,7 @@ func Start(config Config) (*Replica, error) {
 		r.executor.cancel(err)
 		return nil, fmt.Errorf("start replica %d: %w", config.ReplicaID, err)
 	}
-	r.executor.update(func() {
+	r.executor.runEvent(func() {
 		if r.log.appliedIndex > 0 && r.Descriptor().FindMember(config.ReplicaID) == nil {
 			r.executor.failLocked(ErrRemoved)
 			return

@@ -47,8 +47,8 @@ type memberTable struct {
 
 func (t *tableReplicator) stageTables(ctx context.Context, lead *leadership, tables []kv.Table) error {
 	staging := &tableStaging{tables: tables, hasTable: map[memberTable]bool{}}
-	t.executor.update(func() { t.stagings = append(t.stagings, staging) })
-	defer t.executor.update(func() {
+	t.executor.runEvent(func() { t.stagings = append(t.stagings, staging) })
+	defer t.executor.runEvent(func() {
 		t.stagings = slices.DeleteFunc(t.stagings, func(s *tableStaging) bool { return s == staging })
 	})
 	return lead.waitUntil(ctx, func() bool { return t.advanceStagingLocked(&lead.peers, staging) })
@@ -109,7 +109,7 @@ func (t *tableReplicator) startFetchLocked(leaderID uint64, table kv.Table) {
 			t.local.logger.Warn("fetching a table failed", "error", err)
 			concurrent.Sleep(ctx, tableFetchRetryDelay)
 		}
-		t.executor.update(func() {
+		t.executor.runEvent(func() {
 			t.fetching = slices.DeleteFunc(t.fetching, func(other kv.Table) bool { return other == table })
 			if err == nil {
 				t.sendMessageLocked(peerpb.RaftMessage_STAGE_TABLE_RESPONSE, leaderID, table)

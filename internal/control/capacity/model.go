@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Averages rise quickly to end an overload, and fall slowly so that its cause does not return.
+	// riseTime is short to end an overload. fallTime is long so that its cause does not return.
 	riseTime = 5 * time.Second
 	fallTime = 30 * time.Second
 	// costTolerance is the factor by which a machine's cost must change before decisions see it.

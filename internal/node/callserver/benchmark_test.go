@@ -22,7 +22,7 @@ func BenchmarkRequestPath(b *testing.B) {
 	for _, concurrency := range []int{1, 16, 512} {
 		b.Run(fmt.Sprintf("concurrency=%d", concurrency), func(b *testing.B) {
 			node := startTestNode(b, nil)
-			connected := node.connect(node.newClientConfig(security.RoleFrontend))
+			connected := node.connectClient(node.newClientConfig(security.RoleFrontend))
 			request := newGet("acme").Envelope()
 			var startedCount atomic.Int64
 			var loops sync.WaitGroup

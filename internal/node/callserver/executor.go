@@ -24,7 +24,7 @@ var errSlowClient = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 // executor connects the admission queue of one cell to whichever replica of it the node hosts.
 type executor struct {
 	id         routing.CellID
-	findCell   func(routing.CellID) Cell
+	findCell   func(routing.CellID) CellReplica
 	queue      *admission.Queue[*call]
 	statistics *callstats.CellStats
 	probes     heldProbes
@@ -32,7 +32,7 @@ type executor struct {
 
 func newExecutor(server *Server, id routing.CellID) *executor {
 	e := &executor{id: id, findCell: server.config.FindCell, statistics: server.config.Statistics.GetCell(id)}
-	e.probes.findCell = func() Cell { return e.findCell(id) }
+	e.probes.findCell = func() CellReplica { return e.findCell(id) }
 	e.queue = admission.NewQueue(server.controller, e)
 	return e
 }

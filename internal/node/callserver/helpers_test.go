@@ -86,10 +86,13 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 	require.NoError(t, maps.Set(node.routingMap))
 
 	routes := routing.InitialRoutes(2)
-	cells := map[routing.CellID]Cell{1: &fakeCell{routes[0].Span, observeFirstCell}, 2: &fakeCell{span: routes[1].Span}}
+	cells := map[routing.CellID]CellReplica{
+		1: &fakeCell{routes[0].Span, observeFirstCell},
+		2: &fakeCell{span: routes[1].Span},
+	}
 	server := New(Config{
 		Maps:       maps,
-		FindCell:   func(id routing.CellID) Cell { return cells[id] },
+		FindCell:   func(id routing.CellID) CellReplica { return cells[id] },
 		Dialer:     transport.Dialer{Network: network, TLS: credentials.ClientConfig},
 		Address:    node.address,
 		Statistics: callstats.NewNode(callstats.Config{GetMap: maps.Current}),
@@ -138,7 +141,7 @@ func (n *testNode) newClientConfig(role security.Role, accounts ...string) clien
 	}
 }
 
-func (n *testNode) connect(config client.Config) *client.Client {
+func (n *testNode) connectClient(config client.Config) *client.Client {
 	connected, err := client.New(n.t.Context(), config)
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { connected.Close() })

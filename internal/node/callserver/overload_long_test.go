@@ -24,7 +24,7 @@ func TestOverloadedCellStarvesNoClient(t *testing.T) {
 		config, request := node.newClientConfig(security.RoleFrontend), newGet(node.findAccount(1)).Envelope()
 		var successCounts [clientCount]atomic.Int64
 		for i := range clientCount {
-			connected := node.connect(config)
+			connected := node.connectClient(config)
 			var startNext client.Callback
 			startNext = func(_ *cellindexv1.Response, err error) {
 				if err == nil {

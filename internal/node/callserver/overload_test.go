@@ -40,7 +40,11 @@ func TestOverloadedCellStaysBusyAndRefusesFewCalls(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			node := startSlowNode(t, callDuration)
 			config := node.newClientConfig(security.RoleFrontend)
-			clients := []*client.Client{node.connect(config), node.connect(config), node.connect(config)}
+			clients := []*client.Client{
+				node.connectClient(config),
+				node.connectClient(config),
+				node.connectClient(config),
+			}
 			var requests []*cellindexv1.Request
 			for i := 0; len(requests) < accountCount; i++ {
 				if account := strconv.Itoa(i); clients[0].Locate(account, testBucket) == 1 {
@@ -110,7 +114,7 @@ func TestCellWithColdCachesFailsNoCall(t *testing.T) {
 		config, request := node.newClientConfig(security.RoleFrontend), newGet(node.findAccount(1)).Envelope()
 		var clients [clientCount]*client.Client
 		for i := range clients {
-			clients[i] = node.connect(config)
+			clients[i] = node.connectClient(config)
 		}
 
 		var successCount atomic.Int64

@@ -25,8 +25,13 @@ func (c *connection) answerProbe(probe *call) {
 	probe.reply.Replica = &callpb.ReplicaState{}
 	switch {
 	case routingMap != nil && regionID != "" && regionID != routingMap.RegionID():
-		probe.fail(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
-			"the node at %s belongs to region %q, expected %q", c.server.config.Address, routingMap.RegionID(), regionID))
+		probe.fail(cellindexv1.Errorf(
+			cellindexv1.Error_UNAVAILABLE,
+			"the node at %s belongs to region %q, expected %q",
+			c.server.config.Address,
+			routingMap.RegionID(),
+			regionID,
+		))
 		return
 	case hosted == nil || executor == nil || routingMap == nil:
 		probe.fail(newNotHostedError(cellID))
@@ -59,7 +64,7 @@ func describeReplica(term *replica.TermState) *callpb.ReplicaState {
 // heldProbes delays the probes of one cell until the replica has something new to report.
 // Clients that wait for a leader then learn of it at once, and add almost no load meanwhile.
 type heldProbes struct {
-	findCell func() Cell
+	findCell func() CellReplica
 
 	mutex sync.Mutex
 	// One goroutine runs answerProbes while probes is not empty.

@@ -27,7 +27,7 @@ func (n *testNode) setRateLimits(limits ...*cellindexv1.RateLimit) {
 func TestRateLimitsRefuseOnlyTheirScopeAndAreReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startTestNodeOn(t, transporttest.NewNetwork(), nil)
-		caller := node.connect(node.newClientConfig(security.RoleFrontend))
+		caller := node.connectClient(node.newClientConfig(security.RoleFrontend))
 		// countAnswers sends 1,000 calls/s to each bucket for 3 s.
 		countAnswers := func(paths ...string) []int {
 			answerCounts := make([]int, len(paths))

@@ -46,7 +46,7 @@ func newRelay(dialer transport.Dialer) *relay {
 }
 
 // findRelayAddress returns the leader's address if c asks for a relay and hosted knows another leader.
-func findRelayAddress(c *call, hosted Cell) string {
+func findRelayAddress(c *call, hosted CellReplica) string {
 	if !c.message.Relay || hosted == nil {
 		return ""
 	}
@@ -57,7 +57,7 @@ func findRelayAddress(c *call, hosted Cell) string {
 	return state.Leader.GetAddress()
 }
 
-func (r *relay) forwardCall(c *call, hosted Cell, leaderAddress string) {
+func (r *relay) forwardCall(c *call, hosted CellReplica, leaderAddress string) {
 	stream := r.leaders.Stream(leaderAddress)
 	if stream.IsUnreachable(connectTimeout) {
 		hosted.ReportLeaderUnreachable()

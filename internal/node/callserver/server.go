@@ -23,8 +23,8 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// Cell is the node's replica of a data cell. *cell.Cell implements it.
-type Cell interface {
+// CellReplica is the node's replica of a data cell. *cell.Cell implements it.
+type CellReplica interface {
 	// Submit starts calls. It may block on the replica's disk.
 	Submit(calls ...*cell.Call)
 	// PrepareFollowerReads must not block; see cell.Cell.
@@ -42,7 +42,7 @@ type Config struct {
 	Maps *mapstore.Store
 	// FindCell returns nil unless the node has a replica of the cell that may
 	// vote and answer. It must not block.
-	FindCell func(routing.CellID) Cell
+	FindCell func(routing.CellID) CellReplica
 	// Dialer and Address, the node's own, serve to forward unary calls.
 	Dialer  transport.Dialer
 	Address string
@@ -51,7 +51,7 @@ type Config struct {
 	// LeaseClock is the monotonic clock by which leases expire on this node. UseLeases requires it.
 	LeaseClock func() time.Time
 	// Statistics receives the durations of calls and the reports of clients.
-	Statistics *callstats.Node
+	Statistics *callstats.NodeStats
 }
 
 // Server serves the calls of all cells of one node.

@@ -24,7 +24,7 @@ import (
 
 func TestServer_AuthorizesRoleAndAccount(t *testing.T) {
 	node := startTestNode(t, nil)
-	limited := node.connect(node.newClientConfig(security.RoleFrontend, "acme"))
+	limited := node.connectClient(node.newClientConfig(security.RoleFrontend, "acme"))
 	_, err := limited.GetObject(t.Context(), newGet("acme"))
 	require.NoError(t, err)
 	_, err = limited.GetObject(t.Context(), newGet("other"))
@@ -32,7 +32,7 @@ func TestServer_AuthorizesRoleAndAccount(t *testing.T) {
 	_, err = limited.FetchGarbage(t.Context(), &cellindexv1.FetchGarbageRequest{})
 	require.ErrorIs(t, err, cellindexv1.Error_PERMISSION_DENIED)
 
-	_, err = node.connect(node.newClientConfig(security.RoleViewer)).GetObject(t.Context(), newGet("acme"))
+	_, err = node.connectClient(node.newClientConfig(security.RoleViewer)).GetObject(t.Context(), newGet("acme"))
 	require.ErrorIs(t, err, cellindexv1.Error_PERMISSION_DENIED)
 }
 
@@ -54,8 +54,12 @@ func TestServer_AuthorizesUnaryCallerBeforeForwarding(t *testing.T) {
 func TestServer_PassesOnlyValidAndCompleteRequestsToCell(t *testing.T) {
 	requests := make(chan *cellindexv1.Request, 8)
 	node := startTestNode(t, func(c *cell.Call) { requests <- c.Request })
-	connected := node.connect(node.newClientConfig(security.RoleFrontend))
-	deletion := &cellindexv1.DeleteObjectRequest{Account: node.findAccount(1), Bucket: testBucket, Key: strings.Repeat("k", 2000)}
+	connected := node.connectClient(node.newClientConfig(security.RoleFrontend))
+	deletion := &cellindexv1.DeleteObjectRequest{
+		Account: node.findAccount(1),
+		Bucket:  testBucket,
+		Key:     strings.Repeat("k", 2000),
+	}
 
 	_, err := connected.DeleteObject(t.Context(), deletion)
 	require.ErrorIs(t, err, cellindexv1.Error_KEY_TOO_LONG)
@@ -77,9 +81,11 @@ func TestServer_StalledCellDoesNotBlockSharedConnection(t *testing.T) {
 		stalled <- struct{}{}
 		<-resume
 	})
-	connected := node.connect(node.newClientConfig(security.RoleFrontend))
+	connected := node.connectClient(node.newClientConfig(security.RoleFrontend))
 	stalledResult := make(chan error, 1)
-	connected.Start(newGet(node.findAccount(1)).Envelope(), 0, func(_ *cellindexv1.Response, err error) { stalledResult <- err })
+	connected.Start(newGet(node.findAccount(1)).Envelope(), 0, func(_ *cellindexv1.Response, err error) {
+		stalledResult <- err
+	})
 	<-stalled
 
 	_, err := connected.GetObject(t.Context(), newGet(node.findAccount(2)))
@@ -95,7 +101,7 @@ func TestServer_RefusesClientWithMapOfOtherRegion(t *testing.T) {
 	config.MapCacheFile, config.CallTimeout = filepath.Join(t.TempDir(), "map"), 100*time.Millisecond
 	cache := mapstore.Open(mapstore.Config{File: mapstore.LocalFile(config.MapCacheFile)})
 	require.NoError(t, cache.Set(newTestMap(t, "region-2", node.address)))
-	connected := node.connect(config)
+	connected := node.connectClient(config)
 
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		_, err := connected.GetObject(t.Context(), newGet(node.findAccount(1)))
@@ -115,7 +121,7 @@ func TestServer_HoldsProbeUntilTheStateChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, follower := startTestNodeOn(t, transporttest.NewNetwork(), nil), &followerCell{}
 		follower.state.Store(&replica.TermState{Replaced: make(chan struct{})})
-		node.server.config.FindCell = func(routing.CellID) Cell { return follower }
+		node.server.config.FindCell = func(routing.CellID) CellReplica { return follower }
 		stream, replies := node.openStream()
 		probe := &callpb.Call{Kind: callpb.Call_PROBE, Cell: 1}
 		measureProbe := func() time.Duration {

@@ -17,7 +17,7 @@ type CellStats struct {
 	Clients                      ClientResults
 
 	id          routing.CellID
-	node        *Node
+	node        *NodeStats
 	lastLogSync atomic.Int64
 }
 

@@ -32,8 +32,8 @@ type Config struct {
 	Logger       *slog.Logger
 }
 
-// Node holds the statistics of one node.
-type Node struct {
+// NodeStats holds the statistics of one node.
+type NodeStats struct {
 	config    Config
 	cells     concurrent.Map[routing.CellID, *CellStats]
 	slowCalls slowCallLog
@@ -45,12 +45,12 @@ type Node struct {
 }
 
 // NewNode returns empty statistics.
-func NewNode(config Config) *Node {
-	return &Node{config: config, unreachableTimes: make(map[string]time.Time)}
+func NewNode(config Config) *NodeStats {
+	return &NodeStats{config: config, unreachableTimes: make(map[string]time.Time)}
 }
 
 // GetCell returns the statistics of a cell, which outlast its replica.
-func (n *Node) GetCell(id routing.CellID) *CellStats {
+func (n *NodeStats) GetCell(id routing.CellID) *CellStats {
 	if cell := n.cells.Load(id); cell != nil {
 		return cell
 	}
@@ -63,20 +63,20 @@ func (n *Node) GetCell(id routing.CellID) *CellStats {
 }
 
 // Cells yields every cell that GetCell has returned.
-func (n *Node) Cells() iter.Seq2[routing.CellID, *CellStats] { return n.cells.All() }
+func (n *NodeStats) Cells() iter.Seq2[routing.CellID, *CellStats] { return n.cells.All() }
 
 // ProcessDelay returns how late the process has recently reacted to events.
-func (n *Node) ProcessDelay() time.Duration { return n.config.ProcessDelay.Delay() }
+func (n *NodeStats) ProcessDelay() time.Duration { return n.config.ProcessDelay.Delay() }
 
 // RecordLogSync counts one sync of a cell's Raft log.
-func (n *Node) RecordLogSync(id routing.CellID, duration time.Duration) {
+func (n *NodeStats) RecordLogSync(id routing.CellID, duration time.Duration) {
 	cell := n.GetCell(id)
 	cell.LogSync.Add(duration)
 	cell.lastLogSync.Store(int64(duration))
 }
 
 // RecordUnreachableNodes notes the nodes that a client cannot reach. It ignores unknown names.
-func (n *Node) RecordUnreachableNodes(names []string) {
+func (n *NodeStats) RecordUnreachableNodes(names []string) {
 	routingMap := n.config.GetMap()
 	if len(names) == 0 || routingMap == nil {
 		return
@@ -91,7 +91,7 @@ func (n *Node) RecordUnreachableNodes(names []string) {
 }
 
 // Report returns what the status of the region needs.
-func (n *Node) Report() *peerpb.CallReport {
+func (n *NodeStats) Report() *peerpb.CallReport {
 	report := &peerpb.CallReport{
 		ClientResults:           map[uint32]*peerpb.ClientResults{},
 		UnreachableNodes:        n.listUnreachableNodes(),
@@ -111,7 +111,7 @@ func (n *Node) Report() *peerpb.CallReport {
 	return report
 }
 
-func (n *Node) listUnreachableNodes() []string {
+func (n *NodeStats) listUnreachableNodes() []string {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	maps.DeleteFunc(n.unreachableTimes, func(_ string, reportTime time.Time) bool {

@@ -46,7 +46,7 @@ func (l *slowCallLog) takeSlowest() (slowest slowCall, callCount int) {
 }
 
 // LogSlowCalls writes at most one line per slowCallLogInterval, until ctx ends.
-func (n *Node) LogSlowCalls(ctx context.Context) {
+func (n *NodeStats) LogSlowCalls(ctx context.Context) {
 	for concurrent.Sleep(ctx, slowCallLogInterval) {
 		call, callCount := n.slowCalls.takeSlowest()
 		if callCount == 0 {

@@ -37,7 +37,7 @@ var (
 )
 
 // sendCallMetrics omits empty histograms, so a follower exports only that of its log.
-func sendCallMetrics(output chan<- prometheus.Metric, statistics *callstats.Node) {
+func sendCallMetrics(output chan<- prometheus.Metric, statistics *callstats.NodeStats) {
 	processDelay := statistics.ProcessDelay()
 	output <- prometheus.MustNewConstMetric(processDelaySeconds, prometheus.GaugeValue, processDelay.Seconds())
 	for id, cell := range statistics.Cells() {

@@ -35,7 +35,7 @@ type NodeCollector struct {
 	GetReport         func() *peerpb.NodeReport
 	GetAdmissionStats func() map[routing.CellID]admission.Stats
 	GetStoreStats     func() map[routing.CellID]*storage.Stats
-	Calls             *callstats.Node
+	Calls             *callstats.NodeStats
 }
 
 // Describe sends nothing, because the set of cells changes at run time.
