@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,11 +19,13 @@ const maxConnectingCells = 16
 func (c *Client) ConnectAll(ctx context.Context) {
 	var searches errgroup.Group
 	searches.SetLimit(maxConnectingCells)
-	for _, cell := range c.getMap().DataCells() {
+	// In a common order, such front ends would all load the same few nodes at any moment.
+	cells := c.getMap().DataCells()
+	for _, index := range rand.Perm(len(cells)) {
 		searches.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, refreshInterval)
 			defer cancel()
-			for s := c.getSession(cell.ID); ctx.Err() == nil && !s.searchLeader(); {
+			for s := c.getSession(cells[index].ID); ctx.Err() == nil && !s.searchLeader(); {
 				concurrent.Sleep(ctx, tickInterval)
 			}
 			return nil

@@ -36,7 +36,7 @@
 //	logView            the library's Storage, without I/O
 //
 //	role               the beginning and end of a leadership
-//	leadership         one term's proposalQueue, leaderReads and peerSet
+//	leadership         one term's proposalQueue, leaderReads, peerSet and appendDeferral
 //	follower           confirmation of the leader's reads
 //	followerReads      the callers of AwaitReadIndex
 //	lease              promises not to vote

@@ -155,6 +155,11 @@ func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 	r.reconciler.startIfNeededLocked(lead)
 	r.handover.transferIfStalledLocked(lead)
 	r.handover.transferIfSlowLocked(lead)
+	deferredID := lead.deferral.chooseFollower(&lead.peers, r.speed.congestion.GetExcessDelay(), time.Now())
+	if deferredID != lead.deferral.followerID || lead.transferring {
+		r.sendDeferredAppendsLocked(lead)
+		lead.deferral.followerID = deferredID
+	}
 	if heartbeatDue {
 		// A new round makes the heartbeat measure the round trips and renew the lease.
 		lead.reads.startRound(time.Now())

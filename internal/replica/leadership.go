@@ -44,6 +44,7 @@ type leadership struct {
 	proposals proposalQueue
 	reads     leaderReads
 	peers     peerSet
+	deferral  appendDeferral
 	// firstRetainedIndex is the argument of RetainLog.
 	firstRetainedIndex uint64
 

@@ -117,6 +117,7 @@ func (r *Replica) receiveReadIndexRequestLocked(request *peerpb.RaftMessage) {
 	if lead == nil || !lead.serving || lead.term != request.Term || !r.local.formsMajorityWithLeader(request.From) {
 		return
 	}
+	r.sendDeferredAppendsLocked(lead)
 	isQueued := lead.reads.addReadIndexRequest(request, r.committed.lastQueuedIndex)
 	if isQueued {
 		lead.reads.answerReadIndexRequests(r.log.appliedIndex)
@@ -128,6 +129,23 @@ func (r *Replica) sendRaftLocked(source *raftpb.Message) {
 	if r.isCommitNoticeLocked(source) {
 		return
 	}
+	if lead := r.role.leading; lead != nil && lead.deferral.followerID == source.GetTo() {
+		isHeld := !lead.transferring && lead.deferral.tryHold(source)
+		if isHeld {
+			return
+		}
+		r.sendDeferredAppendsLocked(lead)
+	}
+	r.annotateAndSendLocked(source)
+}
+
+func (r *Replica) sendDeferredAppendsLocked(lead *leadership) {
+	for _, message := range lead.deferral.takeAppends() {
+		r.annotateAndSendLocked(message)
+	}
+}
+
+func (r *Replica) annotateAndSendLocked(source *raftpb.Message) {
 	message := &r.outbox.message
 	encodeMessage(message, source)
 	switch message.Type {

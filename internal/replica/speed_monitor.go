@@ -107,7 +107,7 @@ func (m *speedMonitor) annotateResponse(response *peerpb.RaftMessage) {
 // observeResponse takes the figures that annotateResponse has added.
 func (m *speedMonitor) observeResponse(response *peerpb.RaftMessage) {
 	if response.Type == peerpb.RaftMessage_HEARTBEAT_RESPONSE {
-		m.congestion.RecordPeerDelay(time.Duration(response.LocalDelayNanoseconds))
+		m.congestion.RecordPeerDelay(time.Duration(response.LocalDelayNanoseconds), time.Now())
 	}
 }
 

@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,10 @@ import (
 const (
 	// Up to ordinaryPeerDelay, peers have headroom.
 	ordinaryPeerDelay = 15 * time.Millisecond
+	// maxExcessDelay bounds how long a stall of many peers is remembered.
+	maxExcessDelay = 300 * time.Millisecond
+	// congestionHalfLife bridges the seconds in which saturated peers happen to be fast.
+	congestionHalfLife = 8 * time.Second
 	// The interval between handovers is handoverIntervalFactor times the
 	// peers' excess delay, up to maxHandoverInterval.
 	handoverIntervalFactor = 200
@@ -23,21 +28,24 @@ type CongestionMeter struct {
 	peerDelays   [64]time.Duration
 	nextIndex    int
 	excessDelay  time.Duration
+	reportTime   time.Time
 	handoverTime time.Time
 }
 
 // RecordPeerDelay adds the delay that any peer has reported for itself.
-func (m *CongestionMeter) RecordPeerDelay(delay time.Duration) {
+func (m *CongestionMeter) RecordPeerDelay(delay time.Duration, now time.Time) {
 	if m == nil {
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.peerDelays[m.nextIndex] = max(delay-ordinaryPeerDelay, 0)
+	m.peerDelays[m.nextIndex] = min(max(delay-ordinaryPeerDelay, 0), maxExcessDelay)
 	m.nextIndex = (m.nextIndex + 1) % len(m.peerDelays)
 	sorted := m.peerDelays
 	slices.Sort(sorted[:])
-	m.excessDelay = sorted[len(sorted)*3/4]
+	decay := math.Exp2(-now.Sub(m.reportTime).Seconds() / congestionHalfLife.Seconds())
+	m.excessDelay = max(sorted[len(sorted)*3/4], time.Duration(float64(m.excessDelay)*decay))
+	m.reportTime = now
 }
 
 // GetExcessDelay returns by how much the upper quartile of the recent reports exceeds an ordinary delay.
@@ -58,7 +66,8 @@ func (m *CongestionMeter) AllowHandover(now time.Time) bool {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.excessDelay > 0 && now.Sub(m.handoverTime) < min(handoverIntervalFactor*m.excessDelay, maxHandoverInterval) {
+	interval := min(handoverIntervalFactor*m.excessDelay.Truncate(time.Millisecond), maxHandoverInterval)
+	if interval > 0 && now.Sub(m.handoverTime) < interval {
 		return false
 	}
 	m.handoverTime = now
