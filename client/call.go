@@ -134,7 +134,8 @@ type call struct {
 	// trialOrigin is the cell whose ownerSearch made the call a trial, or routing.ControlCell.
 	trialOrigin CellID
 
-	attemptCount int
+	attemptCount     int
+	hasTriedFollower bool
 	// stateTime is when the call was last queued or sent; retryTime is when its
 	// backoff ends; arrivalTime is when it entered its session.
 	stateTime, retryTime, arrivalTime time.Duration

@@ -12,6 +12,9 @@ const (
 	busyReportLifetime = time.Second
 	// It also counts as busy while this client alone has busyCallCount calls in flight.
 	busyCallCount = 64
+	// A new leader counts as busy if busyBacklogCount calls wait for it. The other clients
+	// have as many, and send them before any reply could ask for follower reads.
+	busyBacklogCount = 8
 	// Reads stay on one replica until it has switchMargin more calls in flight than
 	// another, so that they share frames.
 	switchMargin = 16
@@ -51,7 +54,8 @@ func (b *readBalancer) chooseFollower(search *leaderSearch, inFlightCount int, n
 	for _, m := range search.members {
 		switch {
 		case m.stream == leader.stream:
-		case m.state == nil || m.state.Incarnation != leader.state.Incarnation:
+		case m.state == nil || m.state.IsLeader || m.state.Incarnation != leader.state.Incarnation:
+			// A member that last claimed to lead has not answered since it lost the leadership.
 			// The replicas that a recovery has replaced may still confirm each other's reads.
 			lacksFollower = true
 		default:
@@ -92,12 +96,13 @@ func (b *readBalancer) takeUnreportedCount(request *cellindexv1.Request) (count 
 	return count
 }
 
-// sendToFollowerLocked reports whether it has sent the attempt of c to a follower. It
-// accepts only a first attempt, so the leader resolves any failure.
+// sendToFollowerLocked reports whether it has sent the attempt of c to a follower. The
+// leader resolves any failure, except the loss of the previous leader.
 func (s *session) sendToFollowerLocked(c *call) bool {
 	b := &s.reads
 	isBusy := s.now < b.busyReportExpiryTime || len(s.inFlight) > busyCallCount || s.client.config.FollowerReads
-	if !isBusy || c.attemptCount > 1 || b.unreportedCount >= callpb.MaxFollowerReadCount || !c.request.IsObjectRead() {
+	hasFailed := c.hasTriedFollower || c.failure != nil && c.failure.Reason != cellindexv1.Error_NOT_LEADER
+	if !isBusy || hasFailed || b.unreportedCount >= callpb.MaxFollowerReadCount || !c.request.IsObjectRead() {
 		return false
 	}
 	follower := b.chooseFollower(&s.search, len(s.inFlight), s.now)
@@ -108,7 +113,7 @@ func (s *session) sendToFollowerLocked(c *call) bool {
 	if err := s.sendMessageLocked(follower.stream, c); err != nil {
 		return false
 	}
-	c.follower = follower
+	c.follower, c.hasTriedFollower = follower, true
 	follower.readCount++
 	b.followerCallCount++
 	b.unreportedCount++

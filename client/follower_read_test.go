@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -101,4 +102,19 @@ func TestReadBalancer_ChooseFollower(t *testing.T) {
 		actual := balancer.chooseFollower(search, test.callCounts[leader]+balancer.followerCallCount, 0)
 		require.Same(t, targets[test.expected], actual, test.name)
 	}
+}
+
+func TestClient_SpreadsTheBacklogOfAnElectionOverTheReplicas(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		nodes := region.cells[1].nodes
+		region.updateState(func() { nodes[0].silent = true })
+		var reads sync.WaitGroup
+		for range busyBacklogCount {
+			reads.Go(func() { requireGet(t, c, account, 1) })
+		}
+		region.electLeader(nodes[1], nodes[2])
+		reads.Wait()
+		require.EqualValues(t, busyBacklogCount, c.Stats().FollowerReads)
+	})
 }

@@ -83,6 +83,9 @@ func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb
 	if route != nil {
 		s.dropLeaderLocked(errLeaderReplaced)
 		s.search.leader, s.search.failure = route, nil
+		if s.calls.len() >= busyBacklogCount {
+			s.reads.busyReportExpiryTime = s.now + busyReportLifetime
+		}
 	}
 }
 
