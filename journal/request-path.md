@@ -75,3 +75,35 @@ The first touch of a page costs 15 to 20 µs on these machines, which makes ever
 | A client judges its leader by the stream, and waits four times its recent latency before it probes | One failed call at a third of the rate; the entry on `deep` continues from there |
 
 2,000 clients that start together at the full rate without `ConnectAll` still overload 12 nodes with handshakes for several seconds.
+
+## Cold caches and rack losses on `dense`
+
+`quarter` had lost two racks without a failed call. `dense` still failed calls, always in a few hot cells, and always after the cell had
+refused an account whose queue was over 2 s long. Failures count the warm-up too.
+
+| Build | Start with cold caches | Rack losses |
+|---|---|---|
+| As on `quarter` | 2,750 failed | 0 and 13 |
+| More workers for a cell that waits for the disk; fewer probes | 5,900 and 24,348, after a restart | 0 and 1,068 |
+| A busy follower keeps its reads; reads go by queue delay; the row cache's index is populated at start | 0 | 340, 0 and 0 |
+| The backlog of an election is spread over the replicas | 0 | 0, 0 and 0, one for each rack of the hottest cell |
+
+The changes within a row were not measured separately.
+
+- **Wrong guess:** that imported tables were missing from the page cache. Most nodes did one or two disk reads per second.
+- A profile of the first seconds showed 6% of the time in page faults of the row cache's index, 6% in `malloc` for the block cache, and
+  23% in follower reads. A client took a follower for silent once its own single read had waited 200 ms, and repeated that read on the leader.
+- Most workers of an overloaded node were parked on the mutexes of Pebble's block cache, whose shard count cannot be configured. That is not fixed.
+- A comparison of five variants ran one binary five times, because its build had failed. It gave 53,464, 29, 2,690, 2,531 and 0 failed calls,
+  so single runs of a restart prove little. The worst followed an idle minute, after which these machines have returned free memory to their host.
+- In the 340 failures, the hottest cell failed over to a node that lost 60% of a core to the hypervisor. Its queue was 2.2 s long, and the
+  other replica's 0.2 to 0.9 s. Elections after a silent leader still go by position, not by headroom.
+
+## What remains
+
+The p99 of a GET is 3.6 to 3.8 times the floor. At a fifth of the rate it is 1.75 times, and with a lease on `quarter` about 3 times, so most of the
+excess comes from contention for the machine and not from the protocol. A trace of one node showed about four pauses per second of 7 to 13 ms
+in running goroutines, some under a cell's mutex. They are either the hypervisor or the kernel's time slices; the trace cannot tell which. A call
+needs four to five wake-ups on two machines where the null service needs one, and each can meet such a pause.
+
+Two runs with leases on `dense`, one of them without garbage collection, were void: some generators had become so slow that the floor's own p99 was 77 ms.
