@@ -49,7 +49,10 @@ func (c *Client) Start(request *cellindexv1.Request, timeout time.Duration, call
 // if ctx has no deadline, for Config.CallTimeout.
 func (c *Client) Do(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if err := ctx.Err(); err != nil {
-		return nil, &contextError{cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", request.Method(), err), err}
+		return nil, &contextError{
+			cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", request.Method(), err),
+			err,
+		}
 	}
 	if spansCells(request) {
 		return c.listAccountBuckets(ctx, request.GetListBuckets())
@@ -85,7 +88,7 @@ func (c *Client) CommitDeadline(ctx context.Context, account, bucket string, tim
 	if err != nil && cellindexv1.AsError(err).Reason != cellindexv1.Error_NO_SUCH_BUCKET {
 		return 0, err
 	}
-	cell, owner := c.routes.lookup(c.routes.hasher.Key(account, bucket))
+	cell, owner := c.routes.lookupOwner(c.routes.hasher.Key(account, bucket))
 	if owner == nil {
 		return 0, cellindexv1.Errorf(cellindexv1.Error_INTERNAL, "%v reported no span time for bucket %q", cell, bucket)
 	}
@@ -184,7 +187,7 @@ func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, 
 	if started.isMutation && request.CommitDeadline() == 0 {
 		started.commitDeadline = passedDeadline
 	}
-	started.cell, started.owner = c.routes.lookup(started.key)
+	started.cell, started.owner = c.routes.lookupOwner(started.key)
 	started.chosenCell = started.cell
 	c.getSession(started.cell).submitCall(started, now)
 	return started
@@ -208,7 +211,7 @@ func (c *call) updateDeadline(routes *routeTable, now time.Duration) {
 		return
 	}
 	if c.owner == nil {
-		_, c.owner = routes.lookup(c.key)
+		_, c.owner = routes.lookupOwner(c.key)
 	}
 	if c.owner != nil {
 		c.commitDeadline = c.owner.estimateTime(min(c.expiryTime, now+MaxCommitTimeout))

@@ -109,7 +109,7 @@ func (c *Client) RefreshMap(ctx context.Context) error { return c.maps.refreshMa
 // Locate returns the cell to which the client sends a bucket's next call. It
 // performs no I/O, so it can be out of date, and the bucket need not exist.
 func (c *Client) Locate(account, bucket string) CellID {
-	cell, _ := c.routes.lookup(c.routes.hasher.Key(account, bucket))
+	cell, _ := c.routes.lookupOwner(c.routes.hasher.Key(account, bucket))
 	return cell
 }
 

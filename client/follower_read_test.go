@@ -58,7 +58,9 @@ func TestClient_ReadsFromFollowersAfterTheMapDropsOne(t *testing.T) {
 			nodes := region.cells[1].nodes
 			removed, remaining := nodes[1+removedIndex], nodes[2-removedIndex]
 			region.updateState(func() { removed.cell = region.cells[2] })
-			region.publishChange(routing.Change{SetCells: []routing.Cell{{ID: 1, Nodes: []string{nodes[0].address, remaining.address}}}})
+			region.publishChange(routing.Change{
+				SetCells: []routing.Cell{{ID: 1, Nodes: []string{nodes[0].address, remaining.address}}},
+			})
 
 			for range 100 {
 				// A silent follower makes the client try the other one.
@@ -73,7 +75,9 @@ func TestClient_ReadsFromFollowersAfterTheMapDropsOne(t *testing.T) {
 func TestClient_AvoidsFollowersOfAnEarlierIncarnation(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		nodes := region.cells[1].nodes
-		region.updateState(func() { nodes[0].state.Incarnation, nodes[1].staleCounter, nodes[2].staleCounter = 2, 7, 7 })
+		region.updateState(func() {
+			nodes[0].state.Incarnation, nodes[1].staleCounter, nodes[2].staleCounter = 2, 7, 7
+		})
 		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
 		requireGet(t, c, account, 1)
 	})
@@ -93,11 +97,18 @@ func TestReadBalancer_ChooseFollower(t *testing.T) {
 	} {
 		search, state := &leaderSearch{}, &callpb.ReplicaState{}
 		for _, count := range test.callCounts {
-			search.members = append(search.members, &member{stream: &transport.Stream{}, state: state, readCount: count})
+			search.members = append(search.members, &member{
+				stream:    &transport.Stream{},
+				state:     state,
+				readCount: count,
+			})
 		}
 		search.leader = &leaderRoute{stream: search.members[leader].stream, state: state}
 		targets := []*member{nil, search.members[1], search.members[2]}
-		balancer := readBalancer{target: targets[test.current], followerCallCount: test.callCounts[1] + test.callCounts[2]}
+		balancer := readBalancer{
+			target:            targets[test.current],
+			followerCallCount: test.callCounts[1] + test.callCounts[2],
+		}
 
 		actual := balancer.chooseFollower(search, test.callCounts[leader]+balancer.followerCallCount, 0)
 		require.Same(t, targets[test.expected], actual, test.name)

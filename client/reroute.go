@@ -59,7 +59,7 @@ func (s *session) rerouteLocked(c *call) bool {
 }
 
 func (o *ownerSearch) chooseCell(routes *routeTable, c *call) CellID {
-	if _, owner := routes.lookup(c.key); owner != nil && owner != c.owner && owner.cell != o.cell {
+	if _, owner := routes.lookupOwner(c.key); owner != nil && owner != c.owner && owner.cell != o.cell {
 		c.owner = owner
 		return owner.cell
 	}

@@ -60,8 +60,8 @@ func newRouteTable(maps *mapstore.Store) *routeTable {
 	return &routeTable{hasher: firstMap.Hasher(), maps: maps, firstMap: firstMap}
 }
 
-// lookup returns the most likely cell of key. The owner is nil if no cell has confirmed it.
-func (t *routeTable) lookup(key routing.Key) (CellID, *spanOwner) {
+// lookupOwner returns the most likely cell of key. The owner is nil if no cell has confirmed it.
+func (t *routeTable) lookupOwner(key routing.Key) (CellID, *spanOwner) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	if index := t.searchLocked(key); index < len(t.confirmed) && t.confirmed[index].span.Contains(key) {
@@ -100,7 +100,7 @@ func (t *routeTable) confirmOwner(span routing.Span, cell CellID, spanTime int64
 // directly or by redirects. Repeated calls cycle through all candidates. The cell is
 // failedCell only if there is no other.
 func (t *routeTable) findAlternative(key routing.Key, chosenCell, failedCell CellID) alternativeRoute {
-	likelyCell, _ := t.lookup(key)
+	likelyCell, _ := t.lookupOwner(key)
 	mapped := t.maps.Current().Lookup(key)
 	candidates := make([]CellID, 0, 4)
 	for _, cell := range [...]CellID{likelyCell, mapped.Cell, mapped.MoveDestination, t.firstMap.Lookup(key).Cell} {

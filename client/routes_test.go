@@ -83,7 +83,7 @@ func TestRouteTable_LatestConfirmationWins(t *testing.T) {
 				if first <= index && index <= last {
 					expected[index] = cell
 				}
-				actual, _ := table.lookup(newKey(index))
+				actual, _ := table.lookupOwner(newKey(index))
 				require.Equal(t, expected[index], actual)
 			}
 		}
