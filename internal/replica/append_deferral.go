@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// Below minDeferralCongestion, nodes can afford the messages, and writes gain by waiting
-	// only for whichever follower answers first.
-	minDeferralCongestion = 35 * time.Millisecond
 	// A larger batch saves almost nothing more.
 	maxDeferredCount = 16
 	maxDeferredSize  = 64 << 10
@@ -27,8 +24,8 @@ type appendDeferral struct {
 }
 
 // chooseFollower returns the next followerID. It favors the current one.
-func (d *appendDeferral) chooseFollower(peers *peerSet, congestion time.Duration, now time.Time) uint64 {
-	if congestion < minDeferralCongestion || len(peers.otherVoters) != 2 {
+func (d *appendDeferral) chooseFollower(peers *peerSet, now time.Time) uint64 {
+	if !peers.areCongested || len(peers.otherVoters) != 2 {
 		return raft.None
 	}
 	slowestID, highestDelay := raft.None, time.Duration(0)

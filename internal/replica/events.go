@@ -155,7 +155,8 @@ func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 	r.reconciler.startIfNeededLocked(lead)
 	r.handover.transferIfStalledLocked(lead)
 	r.handover.transferIfSlowLocked(lead)
-	deferredID := lead.deferral.chooseFollower(&lead.peers, r.speed.congestion.GetExcessDelay(), time.Now())
+	lead.peers.areCongested = r.speed.congestion.GetExcessDelay() >= minBatchingCongestion
+	deferredID := lead.deferral.chooseFollower(&lead.peers, time.Now())
 	if deferredID != lead.deferral.followerID || lead.transferring {
 		r.sendDeferredAppendsLocked(lead)
 		lead.deferral.followerID = deferredID

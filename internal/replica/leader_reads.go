@@ -57,6 +57,9 @@ func (r *leaderReads) takeConfirmed(appliedIndex uint64) []pendingRead {
 // sendTermChecks sends a new round to the fastest voters that complete a majority.
 // If one of them stays silent, the next round, append or heartbeat reaches the others.
 func (r *leaderReads) sendTermChecks(now time.Time) {
+	if r.peers.areCongested && r.sentRound > r.answeredRound {
+		return
+	}
 	voters := r.peers.otherVoters
 	slices.SortFunc(voters, func(a, b *peer) int { return cmp.Compare(a.estimateWait(now), b.estimateWait(now)) })
 	if !r.mayStartRound(voters[0].estimateRoundTrip(now), now) {

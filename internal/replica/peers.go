@@ -25,6 +25,8 @@ type peerSet struct {
 	otherVoters []*peer
 	// recentCommits holds the commit index at each of the last ticks.
 	recentCommits [maxLagTicks]uint64
+	// areCongested makes the leader save messages at the expense of latency. Each tick sets it.
+	areCongested bool
 	// getValue is the argument of the findMajorityValue call in progress.
 	getValue func(*peer) uint64
 }

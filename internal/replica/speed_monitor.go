@@ -17,6 +17,8 @@ const (
 	slowMargin = 15 * time.Millisecond
 	// congestionFactor times the excess delay of the node's peers does not count against a leader.
 	congestionFactor = 5
+	// Below minBatchingCongestion, nodes can afford the messages that minimize latency.
+	minBatchingCongestion = 35 * time.Millisecond
 	// slowTickLimit is the excess of slow ticks over others at which a leader hands over.
 	slowTickLimit = 10
 	// declineTicks is how long a replica declines the leadership after it has left it for

@@ -16,8 +16,8 @@ const (
 	congestionHalfLife = 8 * time.Second
 	// The interval between handovers is handoverIntervalFactor times the
 	// peers' excess delay, up to maxHandoverInterval.
-	handoverIntervalFactor = 200
-	maxHandoverInterval    = 20 * time.Second
+	handoverIntervalFactor = 50
+	maxHandoverInterval    = 4 * time.Second
 )
 
 // CongestionMeter tells a node whether its peers are slow too. Among saturated nodes some
