@@ -66,7 +66,7 @@
 // # Concurrency
 //
 // There is no Raft goroutine. One mutex, under which no I/O happens, guards all
-// parts, and the goroutine that has an event processes it: see executor.update.
+// parts, and the goroutine that has an event processes it: see executor.runEvent.
 // Three goroutines do the work that can block or must recur: the logWriter, the
 // machineWorker and the ticker. Transfers of files, scrubs, catch-up reads and
 // membership changes each get a goroutine while they last.

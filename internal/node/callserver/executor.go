@@ -33,6 +33,7 @@ type executor struct {
 func newExecutor(server *Server, id routing.CellID) *executor {
 	e := &executor{id: id, findCell: server.config.FindCell, statistics: server.config.Statistics.GetCell(id)}
 	e.probes.findCell = func() CellReplica { return e.findCell(id) }
+	e.probes.closed = server.ctx.Done()
 	e.queue = admission.NewQueue(server.controller, e)
 	return e
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// probeCheckInterval is how late a held probe may be answered after it expires or its replica stops.
+	// probeCheckInterval is how late a probe may be answered after it expires, or its replica starts or stops.
 	probeCheckInterval = 100 * time.Millisecond
 	// maxHeldProbeCount bounds the probes that a node holds for one cell. It answers further ones at once.
 	maxHeldProbeCount = 1 << 14
@@ -21,7 +21,6 @@ const (
 func (c *connection) answerProbe(probe *call) {
 	cellID, regionID := routing.CellID(probe.message.Cell), probe.message.RegionId
 	hosted, routingMap := c.server.config.FindCell(cellID), c.server.config.Maps.Current()
-	executor := c.server.getExecutor(cellID)
 	probe.reply.Replica = &callpb.ReplicaState{}
 	switch {
 	case routingMap != nil && regionID != "" && regionID != routingMap.RegionID():
@@ -33,7 +32,7 @@ func (c *connection) answerProbe(probe *call) {
 			regionID,
 		))
 		return
-	case hosted == nil || executor == nil || routingMap == nil:
+	case routingMap == nil, hosted == nil && !c.server.expectsReplica(routingMap, cellID):
 		probe.fail(newNotHostedError(cellID))
 		return
 	}
@@ -41,10 +40,22 @@ func (c *connection) answerProbe(probe *call) {
 		c.server.relay.forwardCall(probe, hosted, address)
 		return
 	}
-	state := executor.probes.holdIfUnchanged(probe)
+	state := c.server.ensureExecutor(cellID).probes.holdUnlessAnswerable(probe)
 	if state != nil {
 		probe.sendReply(&callpb.Reply{Replica: state})
 	}
+}
+
+// expectsReplica reports whether routingMap assigns a data cell to this node, whose replica may still be starting.
+func (s *Server) expectsReplica(routingMap *routing.Map, id routing.CellID) bool {
+	return id != routing.ControlCell && slices.ContainsFunc(routingMap.CellNodes(id), func(node routing.Node) bool {
+		return node.Address == s.config.Address
+	})
+}
+
+// revealsLeader reports whether state helps the sender of probe to find the leader.
+func revealsLeader(state *callpb.ReplicaState, probe *call) bool {
+	return state.IsLeader || state.LeaderAddress != "" && !state.EqualVT(probe.message.KnownState)
 }
 
 func describeReplica(term *replica.TermState) *callpb.ReplicaState {
@@ -61,10 +72,11 @@ func describeReplica(term *replica.TermState) *callpb.ReplicaState {
 	return state
 }
 
-// heldProbes delays the probes of one cell until the replica has something new to report.
+// heldProbes delays the probes of one cell until the replica has a leader to report.
 // Clients that wait for a leader then learn of it at once, and add almost no load meanwhile.
 type heldProbes struct {
 	findCell func() CellReplica
+	closed   <-chan struct{}
 
 	mutex sync.Mutex
 	// One goroutine runs answerProbes while probes is not empty.
@@ -79,12 +91,12 @@ func (h *heldProbes) getTermState() *replica.TermState {
 	return &replica.TermState{}
 }
 
-// holdIfUnchanged returns nil if it holds probe, and otherwise the state with which to answer it.
-func (h *heldProbes) holdIfUnchanged(probe *call) *callpb.ReplicaState {
+// holdUnlessAnswerable returns nil if it holds probe, and otherwise the state with which to answer it.
+func (h *heldProbes) holdUnlessAnswerable(probe *call) *callpb.ReplicaState {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	state := describeReplica(h.getTermState())
-	if state.IsLeader || !state.EqualVT(probe.message.KnownState) || len(h.probes) == maxHeldProbeCount {
+	if revealsLeader(state, probe) || len(h.probes) == maxHeldProbeCount {
 		return state
 	}
 	if len(h.probes) == 0 {
@@ -98,9 +110,13 @@ func (h *heldProbes) holdIfUnchanged(probe *call) *callpb.ReplicaState {
 func (h *heldProbes) answerProbes() {
 	for ticks := time.Tick(probeCheckInterval); ; {
 		term, due, remainingCount := h.takeDueProbes()
-		state := describeReplica(term)
+		state, isHosted := describeReplica(term), h.findCell() != nil
 		for _, probe := range due {
-			probe.sendReply(&callpb.Reply{Replica: state})
+			if isHosted {
+				probe.sendReply(&callpb.Reply{Replica: state})
+			} else {
+				probe.fail(newNotHostedError(routing.CellID(probe.message.Cell)))
+			}
 		}
 		if remainingCount == 0 {
 			return
@@ -108,6 +124,8 @@ func (h *heldProbes) answerProbes() {
 		select {
 		case <-term.Replaced:
 		case <-ticks:
+		case <-h.closed:
+			return
 		}
 	}
 }
@@ -118,7 +136,7 @@ func (h *heldProbes) takeDueProbes() (term *replica.TermState, due []*call, rema
 	term = h.getTermState()
 	state, now := describeReplica(term), time.Now()
 	h.probes = slices.DeleteFunc(h.probes, func(probe *call) bool {
-		isDue := now.Sub(probe.startTime) >= callpb.MaxProbeHoldDuration || !state.EqualVT(probe.message.KnownState)
+		isDue := now.Sub(probe.startTime) >= callpb.MaxProbeHoldDuration || revealsLeader(state, probe)
 		if isDue {
 			due = append(due, probe)
 		}

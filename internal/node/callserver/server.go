@@ -60,6 +60,9 @@ type Server struct {
 	controller *admission.Controller
 	relay      *relay
 	limits     admission.RateLimits
+	// ctx is canceled by Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	executors concurrent.Map[routing.CellID, *executor]
 	// creationMutex serializes additions to executors.
@@ -72,7 +75,9 @@ type Server struct {
 
 // New returns a server. Register Accept for callpb.Protocol, and Do as the IndexService.
 func New(config Config) *Server {
-	return &Server{config: config, controller: admission.NewController(), relay: newRelay(config.Dialer)}
+	s := &Server{config: config, controller: admission.NewController(), relay: newRelay(config.Dialer)}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
 }
 
 // Accept is the transport.Acceptor of client streams.
@@ -123,6 +128,7 @@ func (s *Server) Stats() map[routing.CellID]admission.Stats {
 
 // Close refuses queued calls and waits for workers. Stop the transport.Server first.
 func (s *Server) Close() {
+	s.cancel()
 	for _, e := range s.executors.All() {
 		e.queue.Close()
 	}
@@ -141,6 +147,10 @@ func (s *Server) getExecutor(id routing.CellID) *executor {
 	if e := s.executors.Load(id); e != nil || s.config.FindCell(id) == nil {
 		return e
 	}
+	return s.ensureExecutor(id)
+}
+
+func (s *Server) ensureExecutor(id routing.CellID) *executor {
 	s.creationMutex.Lock()
 	defer s.creationMutex.Unlock()
 	if s.executors.Load(id) == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/replica"
@@ -117,24 +118,46 @@ type followerCell struct {
 
 func (f *followerCell) TermState() *replica.TermState { return f.state.Load() }
 
-func TestServer_HoldsProbeUntilTheStateChanges(t *testing.T) {
+func (f *followerCell) beginTerm(term uint64, leaderAddress string) {
+	next := &replica.TermState{Term: term, Leader: &peerpb.Member{Address: leaderAddress}, Replaced: make(chan struct{})}
+	previous := f.state.Swap(next)
+	if previous != nil {
+		close(previous.Replaced)
+	}
+}
+
+func TestServer_HoldsProbeUntilItKnowsAnotherLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, follower := startTestNodeOn(t, transporttest.NewNetwork(), nil), &followerCell{}
-		follower.state.Store(&replica.TermState{Replaced: make(chan struct{})})
-		node.server.config.FindCell = func(routing.CellID) CellReplica { return follower }
+		node.server.config.FindCell = func(routing.CellID) CellReplica {
+			if follower.TermState() == nil {
+				return nil
+			}
+			return follower
+		}
 		stream, replies := node.openStream()
 		probe := &callpb.Call{Kind: callpb.Call_PROBE, Cell: 1}
-		measureProbe := func() time.Duration {
+		requireReplyAfter := func(expectedDelay time.Duration) *callpb.Reply {
 			startTime := time.Now()
 			require.NoError(t, stream.Send(probe))
-			probe.KnownState = (<-replies).Replica
-			return time.Since(startTime)
+			reply := <-replies
+			require.Equal(t, expectedDelay, time.Since(startTime))
+			probe.KnownState = reply.Replica
+			return reply
 		}
 
-		require.Zero(t, measureProbe())
-		require.Equal(t, callpb.MaxProbeHoldDuration, measureProbe())
-		time.AfterFunc(99*time.Millisecond, func() { close(follower.state.Swap(&replica.TermState{Term: 1}).Replaced) })
-		require.Equal(t, 99*time.Millisecond, measureProbe())
-		require.EqualValues(t, 1, probe.KnownState.Term)
+		require.ErrorContains(t, requireReplyAfter(callpb.MaxProbeHoldDuration).Error, "no active replica")
+		time.AfterFunc(time.Millisecond, func() { follower.beginTerm(1, "first") })
+		require.Equal(t, "first", requireReplyAfter(probeCheckInterval).Replica.LeaderAddress)
+		probe.KnownState = nil
+		requireReplyAfter(0)
+		requireReplyAfter(callpb.MaxProbeHoldDuration)
+
+		time.AfterFunc(time.Millisecond, func() { follower.beginTerm(2, "") })
+		time.AfterFunc(7*time.Millisecond, func() { follower.beginTerm(3, "second") })
+		require.Equal(t, "second", requireReplyAfter(7*time.Millisecond).Replica.LeaderAddress)
+
+		require.NoError(t, stream.Send(probe), "a held probe must not outlast the server")
+		synctest.Wait()
 	})
 }

@@ -107,8 +107,8 @@ type Call struct {
 	RegionId string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	// Asks a follower to forward the call or probe to its leader.
 	Relay bool `protobuf:"varint,15,opt,name=relay,proto3" json:"relay,omitempty"`
-	// With PROBE: the node's previous answer. A follower holds the probe for as long as
-	// its answer would be the same, at most for MaxProbeHoldDuration.
+	// With PROBE: the node's previous answer. A node holds the probe for as long as
+	// its answer would be the same or name no leader, at most for MaxProbeHoldDuration.
 	KnownState *ReplicaState `protobuf:"bytes,30,opt,name=known_state,json=knownState,proto3" json:"known_state,omitempty"`
 	// How the client's earlier calls to the cell ended; see Results.
 	Results []uint64 `protobuf:"varint,16,rep,packed,name=results,proto3" json:"results,omitempty"`

@@ -13,5 +13,5 @@ const MaxCallSize = 8 << 20
 // MaxFollowerReadCount is the limit of Call.follower_read_count.
 const MaxFollowerReadCount = 32
 
-// MaxProbeHoldDuration limits the delay of a probe with Call.known_state.
+// MaxProbeHoldDuration limits the delay of a probe whose answer would reveal no leader.
 const MaxProbeHoldDuration = 3 * time.Second
