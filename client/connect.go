@@ -39,7 +39,8 @@ func (s *session) searchLeader() bool {
 	s.lock()
 	defer s.dispatchAndUnlock()
 	if s.search.leader == nil {
-		s.search.probeMembers(s.now, 0)
+		// No call waits, so the rounds need not follow each other closely.
+		s.search.probeMembers(s.now, probeIntervalDivisor*maxProbeInterval)
 	}
 	return s.search.leader != nil
 }

@@ -35,6 +35,8 @@ type member struct {
 	stream *transport.Stream
 	// state is the latest answer on stream, or nil if there is none to rely on.
 	state *callpb.ReplicaState
+	// stateTime is when state last changed.
+	stateTime time.Duration
 	// probeExpiryTime is 0 unless a probe awaits its answer. No other is sent on stream
 	// before then, so that the clients of a slow node do not add to its load.
 	probeExpiryTime time.Duration
@@ -100,8 +102,7 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 		}
 	}
 	if l.isUnreachable(outageDuration) && now >= l.nextRelayProbeTime {
-		l.nextRelayProbeTime = now + refreshInterval
-		l.probeThroughFollowers()
+		l.probeThroughFollowers(now)
 	}
 }
 
@@ -132,9 +133,18 @@ func (l *leaderSearch) isUnreachable(outageDuration time.Duration) bool {
 	return outageDuration >= relayTimeout
 }
 
-func (l *leaderSearch) probeThroughFollowers() {
+// awaitsNamedLeader reports whether m has named a leader too recently for an overloaded node to have
+// answered. Further probes would only delay that answer. It is false while the client's calls are fast.
+func (l *leaderSearch) awaitsNamedLeader(m *member, now time.Duration) bool {
+	leaderAddress := m.state.GetLeaderAddress()
+	return leaderAddress != "" && leaderAddress != m.address &&
+		now-m.stateTime < l.client.latency.getSilenceTimeout()-silenceTimeout
+}
+
+func (l *leaderSearch) probeThroughFollowers(now time.Duration) {
 	for _, m := range l.members {
-		if m.state.GetCanRelay() && m.state.LeaderAddress != "" {
+		if m.state.GetCanRelay() && m.state.LeaderAddress != "" && !l.awaitsNamedLeader(m, now) {
+			l.nextRelayProbeTime = now + refreshInterval
 			l.sendProbe(m, &callpb.Call{Relay: true})
 		}
 	}
@@ -170,7 +180,7 @@ func (l *leaderSearch) probeMember(m *member, now time.Duration) {
 	stream := l.client.streams.Stream(m.address)
 	if stream != m.stream {
 		m.stream, m.state = stream, nil
-	} else if now < m.probeExpiryTime {
+	} else if now < m.probeExpiryTime || l.awaitsNamedLeader(m, now) {
 		return
 	}
 	m.probeExpiryTime = now + probeTimeout
@@ -205,6 +215,9 @@ func (l *leaderSearch) handleProbeReply(
 		*m, l.failure = member{address: m.address, readCount: m.readCount}, reply.Error
 		return nil
 	case !state.Relayed:
+		if !state.EqualVT(m.state) {
+			m.stateTime = now
+		}
 		m.state, m.hostsReplica, m.probeExpiryTime = state, true, 0
 	}
 

@@ -109,7 +109,8 @@ func (m *speedMonitor) annotateResponse(response *peerpb.RaftMessage) {
 // observeResponse takes the figures that annotateResponse has added.
 func (m *speedMonitor) observeResponse(response *peerpb.RaftMessage) {
 	if response.Type == peerpb.RaftMessage_HEARTBEAT_RESPONSE {
-		m.congestion.RecordPeerDelay(time.Duration(response.LocalDelayNanoseconds), time.Now())
+		delay := time.Duration(response.LocalDelayNanoseconds + response.RoundTripNanoseconds)
+		m.congestion.RecordPeerDelay(delay, time.Now())
 	}
 }
 
