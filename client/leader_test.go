@@ -68,6 +68,23 @@ func TestClient_FindsTheLeaderAfterAnOutdatedHint(t *testing.T) {
 	}
 }
 
+func TestClient_ProbesEachMemberOnceWhileAllCallsAreSlow(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, leader := region.connectClient(Config{}), region.cells[1].nodes[0]
+		for range latencyWindow {
+			c.latency.add(time.Second)
+		}
+		region.updateState(func() { leader.silent = true })
+		results := startPuts(c, region.findAccount(1), 1)
+		time.Sleep(time.Second)
+		region.updateState(func() {
+			require.Equal(t, replicaCount, region.probeCount)
+			leader.silent = false
+		})
+		require.NoError(t, <-results)
+	})
+}
+
 func TestClient_CorrectsDeadlineWhenSpanTimeJumps(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})

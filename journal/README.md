@@ -105,3 +105,4 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [baseline](baseline.md) | The first complete build | |
 | [real-machines](real-machines.md) | The first runs of the test region | Frame pacing, by [request-path](request-path.md); leader balancing by calls per second, by [load-balancing](load-balancing.md) |
 | [hot-cell](hot-cell.md) | The hottest cell on 1-core nodes | Frame pacing, by [request-path](request-path.md) |
+| [deep](deep.md) | A region with more data than memory, in which every node is saturated | |

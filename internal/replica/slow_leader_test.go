@@ -117,6 +117,27 @@ func TestCongestedLeaderBatchesTheAppendsOfOneFollower(t *testing.T) {
 	})
 }
 
+func TestCongestedLeaderKeepsOneReadRoundInFlight(t *testing.T) {
+	for peerDelay, expectedCheckCount := range map[time.Duration]int64{0: 3, 60 * time.Millisecond: 2} {
+		runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+			var checkCount atomic.Int64
+			g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
+				message.LocalDelayNanoseconds = int64(peerDelay)
+				if message.Type == peerpb.RaftMessage_TERM_CHECK {
+					checkCount.Add(1)
+				}
+				return deliveryRule{}
+			})
+			time.Sleep(5 * time.Second)
+			running := leader.Replica()
+			for _, result := range []<-chan error{startRead(running), startRead(running), startRead(running)} {
+				require.NoError(t, <-result)
+			}
+			require.Equal(t, expectedCheckCount, checkCount.Load(), "peer delay %v", peerDelay)
+		})
+	}
+}
+
 func TestUnreachableLeaderHandsOverOnce(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, unreachable *node) {
 		time.Sleep(time.Second)

@@ -119,8 +119,8 @@ type followerCell struct {
 func (f *followerCell) TermState() *replica.TermState { return f.state.Load() }
 
 func (f *followerCell) beginTerm(term uint64, leaderAddress string) {
-	next := &replica.TermState{Term: term, Leader: &peerpb.Member{Address: leaderAddress}, Replaced: make(chan struct{})}
-	previous := f.state.Swap(next)
+	leader := &peerpb.Member{Address: leaderAddress}
+	previous := f.state.Swap(&replica.TermState{Term: term, Leader: leader, Replaced: make(chan struct{})})
 	if previous != nil {
 		close(previous.Replaced)
 	}
