@@ -16,7 +16,8 @@ func newCellScrubCommand(env *environment) *cobra.Command {
 		Short: "Verify and compare the replicas of a cell now",
 		Long: `Have every replica of a cell hash its data at one log index and verify the
 checksums of its files. A replica that is corrupt or differs from a majority is
-rebuilt. The command exits 1 unless every replica answers with the same digest.`,
+rebuilt. The command exits 1 unless every replica answers with the same digest.
+A new replica that has yet to receive the data is shown as joining, and is exempt.`,
 		Example: "  cellindex cell scrub cell-017",
 		Args:    requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -33,12 +34,11 @@ rebuilt. The command exits 1 unless every replica answers with the same digest.`
 			}
 			rows := table{{"NODE", "REPLICA", "INDEX", "DIGEST"}}
 			for _, replica := range response.Replicas {
-				rows.addRow(
-					replica.Node,
-					fmt.Sprint(replica.Id),
-					fmt.Sprint(response.Index),
-					cmp.Or(replica.Digest, "no answer"),
-				)
+				digest := cmp.Or(replica.Digest, "no answer")
+				if replica.Joining {
+					digest = "joining"
+				}
+				rows.addRow(replica.Node, fmt.Sprint(replica.Id), fmt.Sprint(response.Index), digest)
 			}
 			if err := printResult(env, response, rows.print); err != nil || response.Consistent {
 				return err

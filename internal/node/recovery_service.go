@@ -75,11 +75,15 @@ func (s *recoveryService) ScrubCell(
 		return nil, err
 	}
 	response := &cellindexv1.ScrubCellResponse{Index: report.Index, Consistent: true}
+	var previousDigest []byte
 	for _, answer := range report.Digests {
-		response.Consistent = response.Consistent && len(answer.Digest) > 0 &&
-			bytes.Equal(answer.Digest, report.Digests[0].Digest)
+		if !answer.Joining {
+			matches := previousDigest == nil || bytes.Equal(answer.Digest, previousDigest)
+			response.Consistent = response.Consistent && len(answer.Digest) > 0 && matches
+			previousDigest = answer.Digest
+		}
 		response.Replicas = append(response.Replicas, &cellindexv1.ScrubCellResponse_Replica{
-			Id: answer.ReplicaId, Node: answer.Node, Digest: hex.EncodeToString(answer.Digest),
+			Id: answer.ReplicaId, Node: answer.Node, Digest: hex.EncodeToString(answer.Digest), Joining: answer.Joining,
 		})
 	}
 	return response, nil

@@ -96,3 +96,27 @@ func TestScrubRebuildsAReplicaWithAnUnreadableSector(t *testing.T) {
 		r.waitForRebuild(r.b, testCell)
 	})
 }
+
+func TestScrubExemptsOnlyAJoiningReplica(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		// The scrub waits for c, so the replacement starts while it runs.
+		reconnect := r.c.isolate()
+		replacementResult := make(chan error, 1)
+		time.AfterFunc(200*time.Millisecond, func() {
+			replacementResult <- r.a.replaceMember(1, 2, r.w)
+			reconnect()
+		})
+
+		response := r.scrubCell(testCell)
+		require.NoError(t, <-replacementResult)
+		require.True(t, response.Consistent, "%v", response)
+		require.Len(t, response.Replicas, 4)
+		for _, replica := range response.Replicas {
+			require.Equal(t, replica.Node == r.w.name, replica.Joining, "%v", response)
+		}
+
+		r.waitUntilHealthy()
+		r.c.powerOff()
+		require.False(t, r.scrubCell(testCell).Consistent)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
@@ -50,6 +51,7 @@ func (s *scrubber) compareDigests(ctx context.Context, lead *leadership) (*peerp
 	}
 	defer lead.digestSlot.Release(1)
 
+	nodesWithData := s.listNodesWithData(lead)
 	entry := &peerpb.SystemEntry{Action: &peerpb.SystemEntry_ComputeDigest{ComputeDigest: true}}
 	index, err := lead.commitSystemEntry(ctx, entry, nil)
 	if err != nil {
@@ -59,7 +61,24 @@ func (s *scrubber) compareDigests(ctx context.Context, lead *leadership) (*peerp
 	if err := lead.waitUntil(ctx, func() bool { return s.collectDigestsLocked(lead, report) }); err != nil {
 		return nil, err
 	}
+	for _, result := range report.Digests {
+		result.Joining = len(result.Digest) == 0 && !slices.Contains(nodesWithData, result.Node)
+	}
 	return report, nil
+}
+
+// listNodesWithData returns the nodes that must report a digest. It does not return replica IDs,
+// because a replica that fails the scrub can be rebuilt on its node before the scrub ends.
+func (s *scrubber) listNodesWithData(lead *leadership) (nodes []string) {
+	s.executor.runEvent(func() {
+		for _, member := range s.local.descriptor.Load().Members {
+			peer := lead.peers.byID[member.ReplicaId]
+			if member.IsVoter() || peer == nil || peer.matchIndex > 0 {
+				nodes = append(nodes, member.Node)
+			}
+		}
+	})
+	return nodes
 }
 
 // collectDigestsLocked fills in report and asks for the digests that it lacks.

@@ -134,7 +134,7 @@ type ScrubCellResponse struct {
 	state    protoimpl.MessageState       `protogen:"open.v1"`
 	Index    uint64                       `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Replicas []*ScrubCellResponse_Replica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// Every replica answered, and all digests are equal.
+	// Every replica that is not joining answered, and all digests are equal.
 	Consistent    bool `protobuf:"varint,3,opt,name=consistent,proto3" json:"consistent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -664,7 +664,9 @@ type ScrubCellResponse_Replica struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Node  string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Hexadecimal. Empty if the replica did not answer.
-	Digest        string `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest string `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The replica has no digest because its node lacked the cell's data when the scrub began.
+	Joining       bool `protobuf:"varint,4,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,13 @@ func (x *ScrubCellResponse_Replica) GetDigest() string {
 		return x.Digest
 	}
 	return ""
+}
+
+func (x *ScrubCellResponse_Replica) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
 }
 
 type CellRecoveryPlan_Replica struct {
@@ -873,17 +882,18 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1fapi/cellindex/v1/recovery.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"&\n" +
 	"\x10ScrubCellRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xd5\x01\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xef\x01\n" +
 	"\x11ScrubCellResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12C\n" +
 	"\breplicas\x18\x02 \x03(\v2'.cellindex.v1.ScrubCellResponse.ReplicaR\breplicas\x12\x1e\n" +
 	"\n" +
 	"consistent\x18\x03 \x01(\bR\n" +
-	"consistent\x1aE\n" +
+	"consistent\x1a_\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\tR\x06digest\"\xa5\x01\n" +
+	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
+	"\ajoining\x18\x04 \x01(\bR\ajoining\"\xa5\x01\n" +
 	"\x12RecoverCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +

@@ -46,6 +46,7 @@ func (m *ScrubCellResponse_Replica) CloneVT() *ScrubCellResponse_Replica {
 	r.Id = m.Id
 	r.Node = m.Node
 	r.Digest = m.Digest
+	r.Joining = m.Joining
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,6 +331,9 @@ func (this *ScrubCellResponse_Replica) EqualVT(that *ScrubCellResponse_Replica) 
 		return false
 	}
 	if this.Digest != that.Digest {
+		return false
+	}
+	if this.Joining != that.Joining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -792,6 +796,16 @@ func (m *ScrubCellResponse_Replica) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Joining {
+		i--
+		if m.Joining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
@@ -1484,6 +1498,9 @@ func (m *ScrubCellResponse_Replica) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Joining {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1946,6 +1963,26 @@ func (m *ScrubCellResponse_Replica) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Joining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1450,7 +1450,9 @@ type ReplicaDigest struct {
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Node      string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Empty if the replica was unreachable or did not compute one at this index.
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The replica has no digest because its node lacked the cell's data when the scrub began.
+	Joining       bool `protobuf:"varint,4,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1506,13 @@ func (x *ReplicaDigest) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *ReplicaDigest) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
 }
 
 var File_internal_base_peerpb_replica_proto protoreflect.FileDescriptor
@@ -1656,12 +1665,13 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0eslow_handovers\x18\x14 \x01(\x04R\rslowHandovers\"`\n" +
 	"\fDigestReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12:\n" +
-	"\adigests\x18\x02 \x03(\v2 .cellindex.peer.v1.ReplicaDigestR\adigests\"Z\n" +
+	"\adigests\x18\x02 \x03(\v2 .cellindex.peer.v1.ReplicaDigestR\adigests\"t\n" +
 	"\rReplicaDigest\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digestB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
+	"\ajoining\x18\x04 \x01(\bR\ajoiningB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_replica_proto_rawDescOnce sync.Once

@@ -58,11 +58,12 @@ func compareDigests(ctx context.Context, pool *transport.Pool, cell routing.Cell
 		for _, replica := range response.GetReplicas() {
 			digests[replica.Digest] = true
 		}
+		lacksDigest := digests[""]
 		delete(digests, "")
 		switch {
 		case len(digests) > 1:
 			return fmt.Errorf("digests differ: %v", response)
-		case response.GetConsistent():
+		case response.GetConsistent() && !lacksDigest:
 			return nil
 		case !concurrent.Sleep(ctx, scrubRetryDelay):
 			return fmt.Errorf("not every replica reported a digest: %v: %w", response, cmp.Or(err, ctx.Err()))
