@@ -50,10 +50,19 @@ type Cell struct {
 	mappedNodes []string
 	nodeReports Reports
 	term        uint64
+
+	expectedVoterCount int
 }
 
-func observeCell(cell routing.Cell, replicas map[string]*peerpb.ReplicaReport, nodeReports Reports) *Cell {
+// observeCell takes the region's replicaCount, which is 0 until the control cell has published it.
+func observeCell(
+	cell routing.Cell, replicaCount int, replicas map[string]*peerpb.ReplicaReport, nodeReports Reports,
+) *Cell {
 	c := &Cell{ID: cell.ID, Replicas: replicas, mappedNodes: cell.Nodes, nodeReports: nodeReports}
+	c.expectedVoterCount = max(replicaCount, minVoterCount)
+	if cell.ID == routing.ControlCell {
+		c.expectedVoterCount = minVoterCount // A region may have fewer control nodes than replicaCount.
+	}
 	for _, report := range replicas {
 		if descriptor := report.Status.GetCell(); descriptor.IsNewerThan(c.Descriptor) {
 			c.Descriptor = descriptor
@@ -112,7 +121,7 @@ func (c *Cell) evaluate() *cellindexv1.CellStatus {
 	switch {
 	case !cell.Serving:
 		cell.Health = cellindexv1.Health_HEALTH_UNAVAILABLE
-	case int(cell.HealthyVoterCount) < max(len(cell.Voters), minVoterCount):
+	case int(cell.HealthyVoterCount) < max(len(cell.Voters), c.expectedVoterCount):
 		cell.Health = cellindexv1.Health_HEALTH_DEGRADED
 	default:
 		cell.Health = cellindexv1.Health_HEALTH_HEALTHY

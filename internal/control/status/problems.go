@@ -72,7 +72,6 @@ func newProblem(severity cellindexv1.Health, code, subject, message string) *cel
 }
 
 func findCellProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
-	replicationFactor := inferReplicationFactor(cells)
 	for _, cell := range cells {
 		switch {
 		case !cell.Status.Serving && cell.ID == routing.ControlCell:
@@ -102,29 +101,16 @@ func findCellProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 				cell.Status.Id,
 				"its replicas hold different data, and no majority agrees",
 			))
-		case cell.ID != routing.ControlCell && len(cell.Status.Voters) < replicationFactor:
+		case cell.ID != routing.ControlCell && len(cell.Status.Voters) < cell.expectedVoterCount:
 			message := fmt.Sprintf(
 				"has %s, expected %d",
 				english.Plural(len(cell.Status.Voters), "voter", ""),
-				replicationFactor,
+				cell.expectedVoterCount,
 			)
 			problems = append(problems, newProblem(degraded, "cell_under_replicated", cell.Status.Id, message))
 		}
 	}
 	return problems
-}
-
-// inferReplicationFactor returns the median voter count of the data cells,
-// because only the control cell stores the configured value.
-func inferReplicationFactor(cells []*Cell) int {
-	var voterCounts []int
-	for _, cell := range cells {
-		if cell.ID != routing.ControlCell {
-			voterCounts = append(voterCounts, len(cell.Status.Voters))
-		}
-	}
-	slices.Sort(voterCounts)
-	return max(voterCounts[(len(voterCounts)-1)/2], minVoterCount)
 }
 
 func describeVoters(cell *Cell) string {

@@ -49,9 +49,10 @@ func ObserveCells(routingMap *routing.Map, reports Reports) []*Cell {
 			replicasByCell[cell][node] = replica
 		}
 	}
+	replicaCount := int(peerpb.ReadSettings(routingMap.ControlBackup()).ReplicaCount)
 	var cells []*Cell
 	for _, cell := range routingMap.Cells() {
-		cells = append(cells, observeCell(cell, replicasByCell[cell.ID], reports))
+		cells = append(cells, observeCell(cell, replicaCount, replicasByCell[cell.ID], reports))
 	}
 	return cells
 }
