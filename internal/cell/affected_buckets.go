@@ -19,7 +19,11 @@ const maxAffectedBucketCount = 30_000
 var ContentKeyspaces = []byte{headKeyspace, index.BucketRecordRange().Start[0]}
 
 // DescribeContent returns the buckets that a replica stores, and the time of its last entry.
+// It returns nil for a store without a head: the control cell's, or one that awaits its first snapshot.
 func DescribeContent(reader kv.Reader) (*cellindexv1.AffectedBuckets, error) {
+	if _, hasHead, err := reader.Get(headKey); !hasHead {
+		return nil, err
+	}
 	latest, err := readHead(reader)
 	if err != nil {
 		return nil, err
