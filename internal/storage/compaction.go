@@ -100,12 +100,19 @@ func (g *compactionGrant) Done() {
 	g.releaseSlot()
 }
 
+// compactedStore is the part of a pebble.DB that its scheduler calls.
+type compactedStore interface {
+	pebble.DBForCompaction
+	Metrics() *pebble.Metrics
+}
+
 // storeScheduler is the pebble.CompactionScheduler of one store. It has its own
 // goroutine, because the store answers only between writes of its manifest. It grants
 // nothing until start, because pebble.Open waits for the compactions that it begins.
 type storeScheduler struct {
-	pool  *compactionPool
-	store *pebble.DB
+	pool   *compactionPool
+	store  compactedStore
+	health *health
 	// backlogPercent is 0 while compactions keep up, and 100 or more with a backlog.
 	backlogPercent atomic.Int64
 	// grants is empty while the pool has a request of the store, so a send never blocks.
@@ -114,9 +121,10 @@ type storeScheduler struct {
 	running       sync.WaitGroup
 }
 
-func newStoreScheduler(pool *compactionPool) *storeScheduler {
+func newStoreScheduler(pool *compactionPool, health *health) *storeScheduler {
 	return &storeScheduler{
 		pool:    pool,
+		health:  health,
 		grants:  make(chan *compactionGrant, 1),
 		wake:    make(chan struct{}, 1),
 		closing: make(chan struct{}),
@@ -125,7 +133,7 @@ func newStoreScheduler(pool *compactionPool) *storeScheduler {
 
 func (*storeScheduler) Register(int, pebble.DBForCompaction) {}
 
-func (s *storeScheduler) start(store *pebble.DB) {
+func (s *storeScheduler) start(store compactedStore) {
 	s.store = store
 	s.running.Go(s.run)
 }
@@ -133,19 +141,34 @@ func (s *storeScheduler) start(store *pebble.DB) {
 func (s *storeScheduler) run() {
 	for {
 		s.backlogPercent.Store(computeBacklogPercent(s.store.Metrics()))
-		if isWaiting, waiting := s.store.GetWaitingCompaction(); isWaiting {
-			s.pool.submitRequest(compactionRequest{s, waiting})
-		}
+		s.requestSlot()
 		select {
 		case <-s.closing:
 			return
 		case <-s.wake:
 		case grant := <-s.grants:
-			if !s.store.Schedule(grant) {
+			isStarted := s.startCompaction(grant)
+			if !isStarted {
 				grant.Done()
 			}
 		}
 	}
+}
+
+// requestSlot, like startCompaction, runs Pebble's compaction picker.
+func (s *storeScheduler) requestSlot() {
+	if s.health.getFailure() != nil {
+		return // A failed store changes no file.
+	}
+	defer s.health.containPanic(new(error))
+	if isWaiting, waiting := s.store.GetWaitingCompaction(); isWaiting {
+		s.pool.submitRequest(compactionRequest{s, waiting})
+	}
+}
+
+func (s *storeScheduler) startCompaction(grant *compactionGrant) (isStarted bool) {
+	defer s.health.containPanic(new(error))
+	return s.store.Schedule(grant)
 }
 
 func (s *storeScheduler) Unregister() {

@@ -68,9 +68,11 @@ func (h *health) getFailure() error {
 
 // containPanic must be deferred by each method that Pebble calls to access a file. Pebble's
 // goroutines do not recover, so a panic would end the process and all its other stores.
+//
+// A caller of Pebble may defer it only if the callee unlocks during a panic, as DB.Metrics does not.
 func (h *health) containPanic(err *error) {
 	if value := recover(); value != nil {
-		*err = fmt.Errorf("panic in a file operation: %v\n%s", value, debug.Stack())
+		*err = fmt.Errorf("panic in the store: %v\n%s", value, debug.Stack())
 		h.fail(*err)
 	}
 }

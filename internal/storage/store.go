@@ -83,7 +83,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.engine.warmup.addStore(s.directory)
-	s.scheduler = newStoreScheduler(s.engine.compactions)
+	s.scheduler = newStoreScheduler(s.engine.compactions, s.health)
 	s.options = s.newOptions()
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
