@@ -2,6 +2,7 @@ package faults
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,6 +67,39 @@ func measureIsolation(b *testing.B, clientCount int, ratePerCell float64) {
 	b.ReportMetric(p99Ratio, "p99-ratio")
 	b.ReportMetric(nodeRatio, "node-cpu-ratio")
 	b.ReportMetric(clientRatio, "client-cpu-ratio")
+}
+
+// BenchmarkSilentCell repeatedly stops the processes of one cell, which shares no node. It logs the
+// other cells' p99 in the 2 s before and after each stop. It needs 24 cores.
+func BenchmarkSilentCell(b *testing.B) {
+	const (
+		cellCount, stopCount       = 6, 3
+		windowDuration, stopPeriod = 2 * time.Second, 7 * time.Second
+	)
+	layout := devcluster.Layout{NodeCount: 3 * cellCount, RackCount: 3, CellCount: cellCount}
+	region, load := startLoadedRegion(b, layout, 200_000)
+	load.ClientCount, load.Rate, load.Duration = 40, cellCount*300_000/128, stopCount*stopPeriod
+	region.PinDataNodes(1)
+	silentNodes := findVoters(region.Region, faultedCell)
+
+	run := region.StartLoad(load)
+	for stopOffset := windowDuration; stopOffset < load.Duration; stopOffset += stopPeriod {
+		run.SleepUntilOffset(stopOffset)
+		require.NoError(b, devcluster.SignalAll(syscall.SIGSTOP, silentNodes...))
+		run.SleepUntilOffset(stopOffset + windowDuration)
+		require.NoError(b, devcluster.SignalAll(syscall.SIGCONT, silentNodes...))
+	}
+
+	result := run.WaitForResult()
+	var p99Ratio float64
+	for stopOffset := windowDuration; stopOffset < load.Duration; stopOffset += stopPeriod {
+		before := result.SummarizeInterval(stopOffset-windowDuration, stopOffset).Other
+		after := result.SummarizeInterval(stopOffset, stopOffset+windowDuration).Other
+		b.Logf("p99 %v, %v ms", before.P99, after.P99)
+		require.Zero(b, after.ErrorCount)
+		p99Ratio += float64(after.P99/before.P99) / stopCount
+	}
+	b.ReportMetric(p99Ratio, "p99-ratio")
 }
 
 // cpuSample holds the CPU time of some nodes, and of the generator.
