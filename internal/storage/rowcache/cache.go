@@ -47,6 +47,7 @@ func New(size int64) *Cache {
 	// The first calls would otherwise each touch a new page of the index, which takes
 	// 20 µs in a virtual machine, just when their other caches are cold too.
 	c.population.Go(func() {
+		requestHugePages(indexes)
 		for chunk := range slices.Chunk(indexes, populationChunkSize) {
 			populateMemory(chunk)
 		}

@@ -14,3 +14,7 @@ func allocateMemory(size int) (memory []byte, free func()) {
 
 // populateMemory takes the page faults of mapped memory in advance. An old kernel ignores it.
 func populateMemory(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }
+
+// requestHugePages saves TLB misses. Use it only for memory that is populated in advance,
+// because the first touch of a huge page can take 10 ms. The kernel may ignore it.
+func requestHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

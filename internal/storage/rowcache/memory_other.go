@@ -5,3 +5,5 @@ package rowcache
 func allocateMemory(size int) (memory []byte, free func()) { return make([]byte, size), func() {} }
 
 func populateMemory([]byte) {}
+
+func requestHugePages([]byte) {}
