@@ -46,7 +46,7 @@ func (s BackupService) observeRegion(ctx context.Context) (r *region, err error)
 	if r.routingMap, r.reports, err = status.CollectWithNewestMap(ctx, r.Pool, r.Maps); err != nil {
 		return nil, err
 	}
-	r.cells = slices.DeleteFunc(status.ObserveCells(r.routingMap, r.reports), func(observed *status.Cell) bool {
+	r.cells = slices.DeleteFunc(status.ObserveCells(r.routingMap, r.reports), func(observed *status.CellView) bool {
 		return observed.ID == routing.ControlCell
 	})
 	r.state, err = restoreBackup(r.routingMap)
@@ -153,7 +153,7 @@ func (r *region) findFirstServingCell() (routing.CellID, error) {
 			return 0, newRefusal(fmt.Sprintf("%v has a member on a node that is not upgraded", observed.ID), nil)
 		}
 	}
-	index := slices.IndexFunc(r.cells, func(observed *status.Cell) bool { return observed.Status.Serving })
+	index := slices.IndexFunc(r.cells, func(observed *status.CellView) bool { return observed.Status.Serving })
 	if index < 0 {
 		return 0, newRefusal("no data cell is serving", nil)
 	}

@@ -84,7 +84,7 @@ func (b *bucketBalancer) describeIdleCells() (cells []balancer.CellLoad) {
 	return cells
 }
 
-func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.Cell) error {
+func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.CellView) error {
 	source := describeUsage(b.region, observed)
 	source.Buckets = slices.DeleteFunc(listBuckets(observed.Leader.Cell), b.hasMovedRecently)
 	if bucket, isHot := source.FindHotBucket(); isHot {
@@ -108,7 +108,7 @@ func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.Cell)
 	})
 }
 
-func describeUsage(r *region, cell *status.Cell) balancer.CellLoad {
+func describeUsage(r *region, cell *status.CellView) balancer.CellLoad {
 	report := cell.Leader.GetCell()
 	described := balancer.CellLoad{
 		ID:          cell.ID,

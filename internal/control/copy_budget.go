@@ -47,13 +47,13 @@ func (r *region) newCopyBudget() *copyBudget {
 	return budget
 }
 
-func (b *copyBudget) canSend(cell *status.Cell) bool {
+func (b *copyBudget) canSend(cell *status.CellView) bool {
 	return b.runningCount < b.limit && b.sendCounts[cell.Status.Leader] < maxCopiesPerNode
 }
 
 func (b *copyBudget) canReceive(node string) bool { return b.receiveCounts[node] < maxCopiesPerNode }
 
-func (b *copyBudget) chargeCopy(cell *status.Cell, destination string) {
+func (b *copyBudget) chargeCopy(cell *status.CellView, destination string) {
 	b.runningCount++
 	b.sendCounts[cell.Status.Leader]++
 	b.receiveCounts[destination]++

@@ -22,7 +22,7 @@ const cellsPerDedicatedCell = 8
 
 // startDedicatedCell adds a cell for a bucket of source, on the nodes with the most
 // headroom. As an operation, it can be listed, paused and canceled.
-func (r *resizer) startDedicatedCell(ctx context.Context, source *status.Cell, bucket balancer.Bucket) error {
+func (r *resizer) startDedicatedCell(ctx context.Context, source *status.CellView, bucket balancer.Bucket) error {
 	limit := max(1, len(r.listDataCells())/cellsPerDedicatedCell)
 	if countDedicatedCells(r.routingMap) >= limit {
 		return fmt.Errorf("the region has its limit of %d dedicated cells", limit)
@@ -94,6 +94,6 @@ func (r *resizer) fillDedicatedCell(ctx context.Context, operation *cellindexv1.
 	})
 }
 
-func isHealthy(cell *status.Cell) bool {
+func isHealthy(cell *status.CellView) bool {
 	return cell.Status.Health == cellindexv1.Health_HEALTH_HEALTHY
 }

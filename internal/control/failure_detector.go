@@ -31,7 +31,7 @@ type memberKey struct {
 	replicaID uint64
 }
 
-func (d *failureDetector) update(cells []*status.Cell, reports status.Reports, reserved reservations) {
+func (d *failureDetector) update(cells []*status.CellView, reports status.Reports, reserved reservations) {
 	previous, now := *d, time.Now()
 	*d = failureDetector{
 		unreachableSince:  map[string]time.Time{},
@@ -59,14 +59,14 @@ func (d *failureDetector) update(cells []*status.Cell, reports status.Reports, r
 
 // isReplicating reports whether the cell's leader is satisfied with member. That
 // overrules the control cell, which may be the only one that cannot reach it.
-func isReplicating(cell *status.Cell, member *cellindexv1.CellReplicaStatus) bool {
+func isReplicating(cell *status.CellView, member *cellindexv1.CellReplicaStatus) bool {
 	return cell.FindProgress(member.Id).GetHealthy()
 }
 
 // hasFailed reports whether member should be replaced. A replica of a cell that
 // does not serve never should, because it may be needed for a majority.
 func (d *failureDetector) hasFailed(
-	cell *status.Cell, member *cellindexv1.CellReplicaStatus, repairDelay time.Duration,
+	cell *status.CellView, member *cellindexv1.CellReplicaStatus, repairDelay time.Duration,
 ) bool {
 	if fullSince, isFull := d.fullSince[member.Node]; isFull {
 		return cell.Status.Serving && time.Since(fullSince) >= repairDelay

@@ -36,7 +36,7 @@ func (r reservations) explainUnavailable(replica *cellindexv1.CellReplicaStatus)
 }
 
 // listUnavailableVoters describes the unavailable voters of cell that are not on the sorted ignoredNodes.
-func (r reservations) listUnavailableVoters(cell *status.Cell, ignoredNodes ...string) (descriptions []string) {
+func (r reservations) listUnavailableVoters(cell *status.CellView, ignoredNodes ...string) (descriptions []string) {
 	for _, replica := range cell.Status.Replicas {
 		cause := r.explainUnavailable(replica)
 		if replica.Voter && cause != "" && !containsSorted(ignoredNodes, replica.Node) {
@@ -46,7 +46,7 @@ func (r reservations) listUnavailableVoters(cell *status.Cell, ignoredNodes ...s
 	return descriptions
 }
 
-func (r reservations) describeHealth(cell *status.Cell) placement.CellHealth {
+func (r reservations) describeHealth(cell *status.CellView) placement.CellHealth {
 	health := placement.CellHealth{ID: cell.ID}
 	for _, replica := range cell.Status.Replicas {
 		if replica.Voter {

@@ -140,7 +140,7 @@ func (b *leaderBalancer) sumIncomingWork() map[string]placement.Work {
 }
 
 // estimateBucketWork returns no work for a bucket that is not among the busiest of cell.
-func estimateBucketWork(cell *status.Cell, account, bucket string) placement.Work {
+func estimateBucketWork(cell *status.CellView, account, bucket string) placement.Work {
 	for _, load := range cell.Leader.GetCell().GetLoad().GetBusiestBuckets() {
 		if load.Bucket.GetAccount() == account && load.Bucket.GetName() == bucket {
 			return capacity.EstimateBucketWork(load)
@@ -149,7 +149,11 @@ func estimateBucketWork(cell *status.Cell, account, bucket string) placement.Wor
 	return placement.Work{}
 }
 
-func (b *leaderBalancer) listCandidates(cell *status.Cell, reserved reservations, minUptime time.Duration) []string {
+func (b *leaderBalancer) listCandidates(
+	cell *status.CellView,
+	reserved reservations,
+	minUptime time.Duration,
+) []string {
 	var nodes []string
 	for _, member := range cell.Status.Replicas {
 		uptime := time.Duration(b.reports[member.Node].GetProcess().GetUptimeSeconds()) * time.Second

@@ -34,7 +34,7 @@ func recoverMoves(routingMap *routing.Map) (moves []*cellindexv1.Move) {
 
 // adoptReportedMoves adds the moves that an earlier control cell has ordered. Each
 // replaces the running moves that overlap it, which its source can never start.
-func adoptReportedMoves(moves []*cellindexv1.Move, cells []*status.Cell) []*cellindexv1.Move {
+func adoptReportedMoves(moves []*cellindexv1.Move, cells []*status.CellView) []*cellindexv1.Move {
 	for _, cell := range cells {
 		for _, outgoing := range cell.Leader.GetCell().GetOutgoingMoves() {
 			order, err := ownership.ParseMove(outgoing.Move)

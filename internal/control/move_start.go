@@ -93,9 +93,9 @@ func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes 
 		return destination.ID, m.checkDestination(destination, source, diskBytes)
 	}
 	candidates := slices.DeleteFunc(
-		slices.Clone(m.cells[1:]), func(cell *status.Cell) bool { return cell.ID == source },
+		slices.Clone(m.cells[1:]), func(cell *status.CellView) bool { return cell.ID == source },
 	)
-	slices.SortStableFunc(candidates, func(a, b *status.Cell) int {
+	slices.SortStableFunc(candidates, func(a, b *status.CellView) int {
 		return cmp.Or(
 			countUnhealthyVoters(a)-countUnhealthyVoters(b), cmp.Compare(m.estimateUsage(a), m.estimateUsage(b)),
 		)
@@ -111,12 +111,12 @@ func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes 
 	return 0, cmp.Or(firstRefusal, newRefusal("the region has no other data cell", nil))
 }
 
-func countUnhealthyVoters(cell *status.Cell) int {
+func countUnhealthyVoters(cell *status.CellView) int {
 	return len(cell.Status.Voters) - int(cell.Status.HealthyVoterCount)
 }
 
 // estimateUsage adds a cell's load and its future size, as fractions of their limits.
-func (m *mover) estimateUsage(cell *status.Cell) float64 {
+func (m *mover) estimateUsage(cell *status.CellView) float64 {
 	described := describeUsage(m.region, cell)
 	for _, move := range m.state.Moves {
 		if isMoveRunning(move) && move.Destination == cell.Status.Id {
@@ -126,7 +126,7 @@ func (m *mover) estimateUsage(cell *status.Cell) float64 {
 	return described.SumFractions()
 }
 
-func (m *mover) checkDestination(cell *status.Cell, source routing.CellID, diskBytes uint64) error {
+func (m *mover) checkDestination(cell *status.CellView, source routing.CellID, diskBytes uint64) error {
 	if !cell.Status.Serving {
 		return newRefusal(fmt.Sprintf("the destination, %s, is not serving", cell.ID), nil)
 	}

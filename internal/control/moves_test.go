@@ -37,7 +37,7 @@ func newMoveLeader(t *testing.T) *leader {
 		l.reports[node] = &peerpb.NodeReport{
 			Disk: &peerpb.DiskReport{TotalBytes: 100 << 30, ReserveBytes: 1 << 30, AvailableBytes: uint64(id+1) << 30},
 		}
-		l.cells = append(l.cells, &status.Cell{ID: id, Status: &cellindexv1.CellStatus{
+		l.cells = append(l.cells, &status.CellView{ID: id, Status: &cellindexv1.CellStatus{
 			Id: id.String(), Serving: true, Voters: []string{node}, CallsPerSecond: 1000 * float64(id),
 		}})
 	}

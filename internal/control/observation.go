@@ -17,7 +17,7 @@ import (
 type observation struct {
 	reports status.Reports
 	// cells is sorted by ID, so the control cell is first.
-	cells          []*status.Cell
+	cells          []*status.CellView
 	disputingCells map[routing.CellID]bool
 }
 
@@ -32,7 +32,7 @@ func newObservation(routingMap *routing.Map, reports status.Reports) observation
 // markFullVoters makes a minority of voters with full disks unhealthy, because the cell
 // takes new data only while the others run. A full majority stays healthy, or nothing
 // could restart its nodes or copy its replicas.
-func markFullVoters(cell *status.Cell, reports status.Reports) {
+func markFullVoters(cell *status.CellView, reports status.Reports) {
 	var full []*cellindexv1.CellReplicaStatus
 	for _, member := range cell.Status.Replicas {
 		if member.Voter && member.Healthy && reports[member.Node].GetDisk().GetFull() {
@@ -48,12 +48,12 @@ func markFullVoters(cell *status.Cell, reports status.Reports) {
 	}
 }
 
-func (o *observation) listDataCells() []*status.Cell { return o.cells[1:] }
+func (o *observation) listDataCells() []*status.CellView { return o.cells[1:] }
 
 // findCell returns nil for a cell that was not in the map at the last observation.
-func (o *observation) findCell(id routing.CellID) *status.Cell {
+func (o *observation) findCell(id routing.CellID) *status.CellView {
 	index, found := slices.BinarySearchFunc(
-		o.cells, id, func(cell *status.Cell, id routing.CellID) int { return cmp.Compare(cell.ID, id) },
+		o.cells, id, func(cell *status.CellView, id routing.CellID) int { return cmp.Compare(cell.ID, id) },
 	)
 	if !found {
 		return nil
@@ -62,21 +62,21 @@ func (o *observation) findCell(id routing.CellID) *status.Cell {
 }
 
 // findDataCell returns the cell that a request names.
-func (o *observation) findDataCell(name string) (*status.Cell, error) {
+func (o *observation) findDataCell(name string) (*status.CellView, error) {
 	if id, err := routing.ParseCellID(name); err == nil && id != routing.ControlCell && o.findCell(id) != nil {
 		return o.findCell(id), nil
 	}
 	return nil, grpcstatus.Errorf(codes.NotFound, "the region has no data cell %q", name)
 }
 
-func (o *observation) hasRecoveringVoter(cell *status.Cell) bool {
+func (o *observation) hasRecoveringVoter(cell *status.CellView) bool {
 	return slices.ContainsFunc(cell.Status.Replicas, func(replica *cellindexv1.CellReplicaStatus) bool {
 		return replica.Voter && !replica.Healthy && o.reports[replica.Node] != nil
 	})
 }
 
 // findDisputingCells returns the cells of each dispute. Removing one would leave it unresolved.
-func findDisputingCells(cells []*status.Cell) map[routing.CellID]bool {
+func findDisputingCells(cells []*status.CellView) map[routing.CellID]bool {
 	disputing := map[routing.CellID]bool{}
 	for _, cell := range cells {
 		for _, dispute := range cell.Leader.GetCell().GetDisputes() {
@@ -87,7 +87,7 @@ func findDisputingCells(cells []*status.Cell) map[routing.CellID]bool {
 	return disputing
 }
 
-func hasMoves(cell *status.Cell) bool {
+func hasMoves(cell *status.CellView) bool {
 	report := cell.Leader.GetCell()
 	return len(report.GetIncomingMoves())+len(report.GetOutgoingMoves()) > 0
 }

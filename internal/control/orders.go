@@ -22,7 +22,7 @@ const (
 
 // order is a change that one cell is asked to commit.
 type order struct {
-	cell    *status.Cell
+	cell    *status.CellView
 	request *peerpb.ChangeCellRequest
 }
 
@@ -50,7 +50,7 @@ func (r *region) sendOrders(ctx context.Context, orders []order) error {
 }
 
 // findTarget uses the cell's observed members, which the map may not list yet.
-func (r *region) findTarget(cell *status.Cell) peer.Target {
+func (r *region) findTarget(cell *status.CellView) peer.Target {
 	target := peer.Target{Cell: cell.ID, AttemptTimeout: orderTimeout}
 	for _, name := range cell.Status.Voters {
 		if node, found := r.routingMap.Node(name); found && r.reports[name] != nil {
@@ -74,7 +74,7 @@ func (r *region) fenceCells(ctx context.Context) error {
 	return r.sendOrders(ctx, orders)
 }
 
-func newReplaceOrder(cell *status.Cell, oldReplicaID uint64, target routing.Node) order {
+func newReplaceOrder(cell *status.CellView, oldReplicaID uint64, target routing.Node) order {
 	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_ReplaceMember_{
 		ReplaceMember: &peerpb.ChangeCellRequest_ReplaceMember{
 			OldReplicaId: oldReplicaID,
@@ -83,23 +83,23 @@ func newReplaceOrder(cell *status.Cell, oldReplicaID uint64, target routing.Node
 	}}}
 }
 
-func newCancelReplacementOrder(cell *status.Cell) order {
+func newCancelReplacementOrder(cell *status.CellView) order {
 	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_CancelReplacement_{
 		CancelReplacement: &peerpb.ChangeCellRequest_CancelReplacement{},
 	}}}
 }
 
-func newGrantOrder(cell *status.Cell, permit *peerpb.Permit) order {
+func newGrantOrder(cell *status.CellView, permit *peerpb.Permit) order {
 	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_GrantPermit{GrantPermit: permit}}}
 }
 
-func newReleaseOrder(cell *status.Cell, operationID string) order {
+func newReleaseOrder(cell *status.CellView, operationID string) order {
 	return order{cell, &peerpb.ChangeCellRequest{Change: &peerpb.ChangeCellRequest_ReleasePermit_{
 		ReleasePermit: &peerpb.ChangeCellRequest_ReleasePermit{OperationId: operationID},
 	}}}
 }
 
-func newTransferOrder(cell *status.Cell, node string) order {
+func newTransferOrder(cell *status.CellView, node string) order {
 	voters := cell.Descriptor.ListVoters()
 	index := slices.IndexFunc(voters, func(voter *peerpb.Member) bool { return voter.Node == node })
 	replicaID := voters[index].ReplicaId

@@ -10,7 +10,7 @@ import (
 
 // pendingReplacement is the next replacement that a cell requires.
 type pendingReplacement struct {
-	cell *status.Cell
+	cell *status.CellView
 	// old is nil if the cell has too few members.
 	old *cellindexv1.CellReplicaStatus
 }
@@ -31,7 +31,7 @@ func (r *replacer) listPendingReplacements(reserved reservations) (pending []pen
 }
 
 func (r *replacer) findPendingReplacement(
-	cell *status.Cell, reserved reservations,
+	cell *status.CellView, reserved reservations,
 ) (next pendingReplacement, found bool) {
 	// Learners count, or every round of their copy would add another one.
 	if len(listFinalNodes(cell)) < int(r.state.ReplicaCount) {

@@ -31,7 +31,7 @@ func permitsStop(kind cellindexv1.Operation_Kind) bool {
 }
 
 // listPermits returns the permits that cell must hold.
-func (r reservations) listPermits(cell *status.Cell) (permits []*peerpb.Permit) {
+func (r reservations) listPermits(cell *status.CellView) (permits []*peerpb.Permit) {
 	for _, member := range cell.Status.Replicas {
 		operation := r[member.Node]
 		if operation == nil {

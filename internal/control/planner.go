@@ -61,7 +61,7 @@ func getFreeBytes(disk *peerpb.DiskReport) int64 {
 }
 
 // listFinalNodes returns the nodes of cell once its running replacement has finished.
-func listFinalNodes(cell *status.Cell) (nodes []string) {
+func listFinalNodes(cell *status.CellView) (nodes []string) {
 	replacement := cell.Descriptor.GetReplacement()
 	for _, member := range cell.Status.Replicas {
 		if replacement == nil || member.Id != replacement.OldReplicaId {
@@ -71,7 +71,7 @@ func listFinalNodes(cell *status.Cell) (nodes []string) {
 	return nodes
 }
 
-func describePlacement(cell *status.Cell, reserved reservations, work placement.Work) placement.CellPlacement {
+func describePlacement(cell *status.CellView, reserved reservations, work placement.Work) placement.CellPlacement {
 	isStable := cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 &&
 		!hasMoves(cell)
 	return placement.CellPlacement{

@@ -59,7 +59,7 @@ func (r *region) countReplicas(nodes []string) (replicaCount uint32) {
 }
 
 // canMoveSpans reports whether automation may start a move into or out of cell.
-func (r *region) canMoveSpans(cell *status.Cell) bool {
+func (r *region) canMoveSpans(cell *status.CellView) bool {
 	if cell == nil || !cell.Status.Serving || hasMoves(cell) || r.disputingCells[cell.ID] {
 		return false
 	}

@@ -30,7 +30,7 @@ func newRepairKey(next pendingReplacement) repairKey {
 }
 
 // recordPending starts the repairs that are new in pending, and ends those that it lacks.
-func (h *repairHistory) recordPending(pending []pendingReplacement, findCell func(routing.CellID) *status.Cell) {
+func (h *repairHistory) recordPending(pending []pendingReplacement, findCell func(routing.CellID) *status.CellView) {
 	previous := h.running
 	h.running = map[repairKey]*cellindexv1.Repair{}
 	for _, next := range pending {

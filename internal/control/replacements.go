@@ -91,7 +91,7 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 }
 
 // cancelIfObsolete cancels a replacement whose destination is lost, reserved or leaving.
-func (r *replacementRound) cancelIfObsolete(cell *status.Cell) {
+func (r *replacementRound) cancelIfObsolete(cell *status.CellView) {
 	replacement := cell.Descriptor.GetReplacement()
 	if replacement == nil || !cell.Status.Serving {
 		return

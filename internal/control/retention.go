@@ -35,7 +35,7 @@ func (r *region) spreadRetention(ctx context.Context) error {
 	if newest == nil {
 		return nil
 	}
-	outdated := slices.DeleteFunc(slices.Clone(r.cells), func(observed *status.Cell) bool {
+	outdated := slices.DeleteFunc(slices.Clone(r.cells), func(observed *status.CellView) bool {
 		report := observed.Leader.GetCell()
 		return !report.GetIsLeader() || report.Retention.GetRevision() == newest.Revision
 	})
@@ -47,7 +47,7 @@ func (r *region) spreadRetention(ctx context.Context) error {
 
 // pushRetention returns the names of the cells that have not confirmed settings when ctx ends.
 func (r *region) pushRetention(
-	ctx context.Context, cells []*status.Cell, settings *cellindexv1.RetentionSettings,
+	ctx context.Context, cells []*status.CellView, settings *cellindexv1.RetentionSettings,
 ) []string {
 	pending := make([]string, len(cells))
 	var calls errgroup.Group

@@ -27,7 +27,7 @@ func (r *region) recordMemberships(ctx context.Context) error {
 }
 
 // listMemberNodes returns the distinct nodes of cell's members that are in routingMap.
-func listMemberNodes(routingMap *routing.Map, cell *status.Cell) (nodes []string) {
+func listMemberNodes(routingMap *routing.Map, cell *status.CellView) (nodes []string) {
 	for _, member := range cell.Status.Replicas {
 		if _, found := routingMap.Node(member.Node); found && !slices.Contains(nodes, member.Node) {
 			nodes = append(nodes, member.Node)
@@ -50,7 +50,7 @@ func (r *region) recordOwners(ctx context.Context) error {
 
 // adoptNewerRoutes applies the activations that routingMap has missed. The higher
 // epoch wins. An announced move remains announced until advanceMoves ends it.
-func adoptNewerRoutes(routingMap *routing.Map, cells []*status.Cell) (*routing.Map, error) {
+func adoptNewerRoutes(routingMap *routing.Map, cells []*status.CellView) (*routing.Map, error) {
 	claims, err := listActivatedRoutes(cells)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func adoptNewerRoutes(routingMap *routing.Map, cells []*status.Cell) (*routing.M
 	return routingMap, nil
 }
 
-func listActivatedRoutes(cells []*status.Cell) (routes []routing.Route, err error) {
+func listActivatedRoutes(cells []*status.CellView) (routes []routing.Route, err error) {
 	for _, cell := range cells {
 		state, err := cell.ParseOwnership()
 		if err != nil {

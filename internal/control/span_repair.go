@@ -59,7 +59,7 @@ func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error
 		}
 	}
 	states := make([]*ownership.State, len(dataCells))
-	fetchState := func(ctx context.Context, i int, cell *status.Cell) (err error) {
+	fetchState := func(ctx context.Context, i int, cell *status.CellView) (err error) {
 		states[i], err = l.fetchOwnership(ctx, cell.ID)
 		return err
 	}

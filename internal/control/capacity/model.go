@@ -71,7 +71,7 @@ func (m *Model) GetNodeCost(name string) float64 {
 func (m *Model) HasSeveralMachines() bool { return len(m.nodes) > 0 }
 
 // Update adds an observation of the data cells.
-func (m *Model) Update(cells []*status.Cell, reports status.Reports, now time.Time) {
+func (m *Model) Update(cells []*status.CellView, reports status.Reports, now time.Time) {
 	// The first interval is long enough to replace every average.
 	elapsed := now.Sub(m.updatedAt)
 	m.updatedAt = now
@@ -88,7 +88,7 @@ func (m *Model) Update(cells []*status.Cell, reports status.Reports, now time.Ti
 	}
 }
 
-func (m *Model) updateCells(cells []*status.Cell, elapsed time.Duration) {
+func (m *Model) updateCells(cells []*status.CellView, elapsed time.Duration) {
 	var totals []float64
 	previous := m.cells
 	m.cells = make(map[routing.CellID]placement.Work, len(cells))
@@ -105,7 +105,7 @@ func (m *Model) updateCells(cells []*status.Cell, elapsed time.Duration) {
 	m.medianWork = findMedian(totals)
 }
 
-func (m *Model) measureMachines(cells []*status.Cell, reports status.Reports) (machines []measuredMachine) {
+func (m *Model) measureMachines(cells []*status.CellView, reports status.Reports) (machines []measuredMachine) {
 	workByNode := map[string]float64{}
 	for _, cell := range cells {
 		work := m.cells[cell.ID]

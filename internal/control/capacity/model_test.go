@@ -60,7 +60,7 @@ func TestListingsCostMoreThanTheSameNumberOfGets(t *testing.T) {
 func TestSaturationNeedsSustainedUtilizationOrCallDelay(t *testing.T) {
 	reports := newReports("host-%d:1", 3)
 	reports["node-0"].Machine.Utilization, reports["node-1"].Machine.Utilization = 0.8, 0.95
-	cell := &status.Cell{
+	cell := &status.CellView{
 		Status: &cellindexv1.CellStatus{},
 		Leader: &peerpb.ReplicaReport{Status: &peerpb.ReplicaStatus{}},
 	}
@@ -72,7 +72,7 @@ func TestSaturationNeedsSustainedUtilizationOrCallDelay(t *testing.T) {
 	}
 	var model Model
 	for second := range int64(10) {
-		model.Update([]*status.Cell{cell}, reports, time.Unix(second, 0))
+		model.Update([]*status.CellView{cell}, reports, time.Unix(second, 0))
 		require.False(t, model.IsSaturated("node-0"))
 		require.False(t, second == 0 && model.IsSaturated("node-1"))
 	}

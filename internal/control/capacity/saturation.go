@@ -32,7 +32,7 @@ func (d *saturationDetector) IsSaturated(node string) bool {
 	return d.shares[node] >= minSaturatedShare
 }
 
-func (d *saturationDetector) addObservation(cells []*status.Cell, reports status.Reports, elapsed time.Duration) {
+func (d *saturationDetector) addObservation(cells []*status.CellView, reports status.Reports, elapsed time.Duration) {
 	delays := measureCallDelays(cells)
 	slowDelay := max(minSlowDelay, slowDelayFactor*findMedian(slices.Collect(maps.Values(delays))))
 	utilizationLimit := chooseUtilizationLimit(reports)
@@ -62,7 +62,7 @@ func chooseUtilizationLimit(reports status.Reports) float64 {
 }
 
 // measureCallDelays returns, by node, the median of what the leaders measure for its replicas.
-func measureCallDelays(cells []*status.Cell) map[string]time.Duration {
+func measureCallDelays(cells []*status.CellView) map[string]time.Duration {
 	samples := map[string][]time.Duration{}
 	for _, cell := range cells {
 		for _, member := range cell.Status.Replicas {

@@ -53,7 +53,7 @@ func (r Region) correctOwnership(
 
 func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (ownership.Evidence, error) {
 	evidence := ownership.Evidence{Routes: slices.Collect(r.Map.Routes())}
-	var stopped []*status.Cell
+	var stopped []*status.CellView
 	for _, other := range r.Cells {
 		if other.ID == recovered || other.ID == routing.ControlCell {
 			continue
@@ -126,7 +126,7 @@ func (r Region) fetchFinalOwnership(ctx context.Context, id routing.CellID) (*ow
 // that it can read, it returns an empty state, and whether a replica can still return.
 func (r Region) readStoppedCell(
 	ctx context.Context,
-	stopped *status.Cell,
+	stopped *status.CellView,
 ) (_ ownership.ReplicaState, isUnreachable bool) {
 	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool {
 		return stopped.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(stopped.ID), node)

@@ -23,7 +23,7 @@ type Region struct {
 	Pool *transport.Pool
 	// Map is the newest that a reachable node holds.
 	Map   *routing.Map
-	Cells []*status.Cell
+	Cells []*status.CellView
 }
 
 // RecoverCell implements the method of cellindexv1.RecoveryServiceServer.

@@ -21,7 +21,7 @@ const (
 
 // findCallProblems reports what the clients of serving cells experience.
 func findCallProblems(
-	cells []*Cell, resultsByCell map[routing.CellID]*clientResults,
+	cells []*CellView, resultsByCell map[routing.CellID]*clientResults,
 ) (problems []*cellindexv1.Problem) {
 	overloadsByAccount := map[string][]string{}
 	for _, cell := range cells {
@@ -64,7 +64,7 @@ func describeFailures(cell *cellindexv1.CellStatus, results *clientResults) (mai
 	)
 }
 
-func describeSlowCalls(cell *Cell) string {
+func describeSlowCalls(cell *CellView) string {
 	for _, method := range []string{"GetObject", "PutObject"} {
 		calls := FindCalls(cell.Status.Calls, method)
 		if calls.GetCallsPerSecond() < minSignificantRate || calls.P50Seconds < maxMedianSeconds {

@@ -36,8 +36,8 @@ var stoppedStates = map[peerpb.ReplicaReport_State]string{
 	peerpb.ReplicaReport_SUSPECT:     stateSuspect,
 }
 
-// Cell is what the reachable nodes report about one cell.
-type Cell struct {
+// CellView is what the reachable nodes report about one cell.
+type CellView struct {
 	ID     routing.CellID
 	Status *cellindexv1.CellStatus
 	// Descriptor is the newest that a running replica has applied, or nil.
@@ -57,8 +57,8 @@ type Cell struct {
 // observeCell takes the region's replicaCount, which is 0 until the control cell has published it.
 func observeCell(
 	cell routing.Cell, replicaCount int, replicas map[string]*peerpb.ReplicaReport, nodeReports Reports,
-) *Cell {
-	c := &Cell{ID: cell.ID, Replicas: replicas, mappedNodes: cell.Nodes, nodeReports: nodeReports}
+) *CellView {
+	c := &CellView{ID: cell.ID, Replicas: replicas, mappedNodes: cell.Nodes, nodeReports: nodeReports}
 	c.expectedVoterCount = max(replicaCount, minVoterCount)
 	if cell.ID == routing.ControlCell {
 		c.expectedVoterCount = minVoterCount // A region may have fewer control nodes than replicaCount.
@@ -84,14 +84,14 @@ func observeCell(
 
 // ParseOwnership returns the state that the leader of a data cell reports, or nil
 // unless the cell serves.
-func (c *Cell) ParseOwnership() (*ownership.State, error) {
+func (c *CellView) ParseOwnership() (*ownership.State, error) {
 	if !c.Status.Serving || !c.Leader.GetCell().GetIsLeader() {
 		return nil, nil
 	}
 	return ownership.ParseReport(c.ID, c.Leader.Cell)
 }
 
-func (c *Cell) evaluate() *cellindexv1.CellStatus {
+func (c *CellView) evaluate() *cellindexv1.CellStatus {
 	cell := &cellindexv1.CellStatus{Id: c.ID.String(), Incarnation: c.Descriptor.GetIncarnation(), Term: c.term}
 	activeVoterCount := 0
 	for _, member := range c.listMembers() {
@@ -130,7 +130,7 @@ func (c *Cell) evaluate() *cellindexv1.CellStatus {
 }
 
 // listMembers falls back to the routing map if no replica of the cell runs.
-func (c *Cell) listMembers() []*peerpb.Member {
+func (c *CellView) listMembers() []*peerpb.Member {
 	if c.Descriptor != nil {
 		return c.Descriptor.Members
 	}
@@ -141,7 +141,7 @@ func (c *Cell) listMembers() []*peerpb.Member {
 	return members
 }
 
-func (c *Cell) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaStatus {
+func (c *CellView) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaStatus {
 	replica := &cellindexv1.CellReplicaStatus{Id: member.ReplicaId, Node: member.Node, Voter: member.IsVoter()}
 	report := c.Replicas[member.Node]
 	switch {
@@ -166,7 +166,7 @@ func (c *Cell) evaluateMember(member *peerpb.Member) *cellindexv1.CellReplicaSta
 	return replica
 }
 
-func (c *Cell) describeRunningMember(member *peerpb.Member, report *peerpb.ReplicaReport) (state, detail string) {
+func (c *CellView) describeRunningMember(member *peerpb.Member, report *peerpb.ReplicaReport) (state, detail string) {
 	switch progress := c.FindProgress(member.ReplicaId); {
 	case report.Status.Stalled:
 		return stateStalled, "its disk makes no progress"
@@ -189,7 +189,7 @@ func (c *Cell) describeRunningMember(member *peerpb.Member, report *peerpb.Repli
 }
 
 // FindProgress returns the leader's view of a member, or nil.
-func (c *Cell) FindProgress(replicaID uint64) *peerpb.MemberProgress {
+func (c *CellView) FindProgress(replicaID uint64) *peerpb.MemberProgress {
 	members := c.Leader.GetStatus().GetMembers()
 	index := slices.IndexFunc(members, func(progress *peerpb.MemberProgress) bool {
 		return progress.ReplicaId == replicaID

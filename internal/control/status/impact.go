@@ -33,14 +33,14 @@ func (s accountShares) estimateFraction(cells []routing.CellID) float64 {
 	return 1 - math.Pow(max(0, 1-keyFraction), float64(s.shardsPerAccount))
 }
 
-func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map, cells []*Cell) {
+func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map, cells []*CellView) {
 	hasFailingCalls := map[string]bool{}
 	for _, problem := range region.Problems {
 		if problem.Code == codeCallsFailing {
 			hasFailingCalls[problem.Subject] = true
 		}
 	}
-	var serving []*Cell
+	var serving []*CellView
 	var failing []routing.CellID
 	for _, cell := range cells {
 		if cell.ID == routing.ControlCell {
@@ -70,7 +70,7 @@ func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map
 // findWorstFailure returns the failure domain whose loss, on top of the voters
 // that are unhealthy now, affects the most accounts.
 func findWorstFailure(
-	cells []*Cell,
+	cells []*CellView,
 	shares accountShares,
 	getDomain func(node string) string,
 ) *cellindexv1.FailureImpact {

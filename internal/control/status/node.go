@@ -22,7 +22,7 @@ type nodeObservations struct {
 	unreachableByClients bool
 }
 
-func observeNodes(reports Reports, cells []*Cell) map[string]nodeObservations {
+func observeNodes(reports Reports, cells []*CellView) map[string]nodeObservations {
 	byName := map[string]nodeObservations{}
 	for _, cell := range cells {
 		for _, replica := range cell.Status.Replicas {
@@ -85,7 +85,7 @@ func evaluateNode(node routing.Node, report *peerpb.NodeReport, observed nodeObs
 	return status
 }
 
-func evaluateNodes(routingMap *routing.Map, reports Reports, cells []*Cell) (nodes []*cellindexv1.NodeStatus) {
+func evaluateNodes(routingMap *routing.Map, reports Reports, cells []*CellView) (nodes []*cellindexv1.NodeStatus) {
 	observations := observeNodes(reports, cells)
 	excludedNodes := peerpb.ReadSettings(routingMap.ControlBackup()).ExcludedNodes
 	// The map still lists a node whose replica a cell without a leader may need.

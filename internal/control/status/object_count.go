@@ -9,7 +9,7 @@ import (
 
 // countObjects returns nil unless every object is in the count of exactly one cell. That is
 // not so while a cell is down, or between a handoff and the next scans of both its cells.
-func countObjects(cells []*Cell) *int64 {
+func countObjects(cells []*CellView) *int64 {
 	var objectCount int64
 	unmatchedMoveCount := 0
 	for _, cell := range cells {

@@ -8,7 +8,7 @@ import (
 )
 
 // findMaxOverlap returns the largest number of nodes on which two data cells both have a voter.
-func findMaxOverlap(cells []*Cell) uint32 {
+func findMaxOverlap(cells []*CellView) uint32 {
 	var placed []placement.CellPlacement
 	for _, cell := range cells {
 		if cell.ID != routing.ControlCell {

@@ -30,7 +30,7 @@ const (
 // The rest is sorted by descending severity.
 func findProblems(
 	routingMap *routing.Map,
-	cells []*Cell,
+	cells []*CellView,
 	nodes []*cellindexv1.NodeStatus,
 	resultsByCell map[routing.CellID]*clientResults,
 ) []*cellindexv1.Problem {
@@ -71,7 +71,7 @@ func newProblem(severity cellindexv1.Health, code, subject, message string) *cel
 	return &cellindexv1.Problem{Severity: severity, Code: code, Subject: subject, Message: message}
 }
 
-func findCellProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
+func findCellProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 	for _, cell := range cells {
 		switch {
 		case !cell.Status.Serving && cell.ID == routing.ControlCell:
@@ -113,7 +113,7 @@ func findCellProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 	return problems
 }
 
-func describeVoters(cell *Cell) string {
+func describeVoters(cell *CellView) string {
 	var descriptions []string
 	for _, replica := range cell.Status.Replicas {
 		if replica.Voter {
@@ -134,7 +134,7 @@ func describeDisputes(disputes []*peerpb.Dispute) string {
 }
 
 // findReplicaProblems ignores learners that are merely catching up.
-func findReplicaProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
+func findReplicaProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 	for _, cell := range cells {
 		for _, replica := range cell.Status.Replicas {
 			hasFailed := replica.State == stateSuspect || replica.State == stateQuarantined
@@ -157,7 +157,7 @@ func findReplicaProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
 // maxBackupLag is well above the few seconds of a working backup.
 const maxBackupLag = time.Minute
 
-func findBackupProblems(cells []*Cell) (problems []*cellindexv1.Problem) {
+func findBackupProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 	for _, cell := range cells {
 		if lag := cell.Leader.GetCell().GetBackup().GetLag().AsDuration(); lag > maxBackupLag {
 			message := fmt.Sprintf("its backup is %v behind; run 'cellindex backup status'", lag.Round(time.Second))

@@ -38,7 +38,7 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 }
 
 // ObserveCells combines the reports about each cell of routingMap, in order of cell ID.
-func ObserveCells(routingMap *routing.Map, reports Reports) []*Cell {
+func ObserveCells(routingMap *routing.Map, reports Reports) []*CellView {
 	replicasByCell := map[routing.CellID]map[string]*peerpb.ReplicaReport{}
 	for node, report := range reports {
 		for _, replica := range report.Replicas {
@@ -50,7 +50,7 @@ func ObserveCells(routingMap *routing.Map, reports Reports) []*Cell {
 		}
 	}
 	replicaCount := int(peerpb.ReadSettings(routingMap.ControlBackup()).ReplicaCount)
-	var cells []*Cell
+	var cells []*CellView
 	for _, cell := range routingMap.Cells() {
 		cells = append(cells, observeCell(cell, replicaCount, replicasByCell[cell.ID], reports))
 	}

@@ -3,7 +3,7 @@ package status
 import "github.com/vokara/cellindex/internal/control/placement"
 
 // FindVoterWithoutData returns the node of a voter that is known to have no valid files, or "".
-func (c *Cell) FindVoterWithoutData() string {
+func (c *CellView) FindVoterWithoutData() string {
 	for _, replica := range c.Status.Replicas {
 		if replica.Voter && (replica.State == stateMissing || replica.State == stateSuspect) {
 			return replica.Node
@@ -13,6 +13,6 @@ func (c *Cell) FindVoterWithoutData() string {
 }
 
 // CountSpareVoters returns how many more voters the cell can lose.
-func (c *Cell) CountSpareVoters() int {
+func (c *CellView) CountSpareVoters() int {
 	return int(c.Status.HealthyVoterCount) - placement.CountMajority(len(c.Status.Voters))
 }
