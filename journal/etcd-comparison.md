@@ -22,6 +22,69 @@ Three alternating runs at 556257d, on a shared machine:
 
 The ratio is 2.5x, so the target of 4x is missed. The 500,000 objects fit in both systems' memory.
 
+## After the new request path
+
+The request path was rewritten, the range cache removed, and each released location got a key. Did the saturated rate fall?
+Each set is three alternating runs on a fresh, otherwise idle 32-core AMD EPYC VM. No call failed.
+
+| Set | System | Thousand calls/s | µs of CPU per call | p99 in ms |
+|---|---|---|---|---|
+| Runs of 6 s | 556257d | 140.5, 133.7, 166.0 | 31.8, 35.1, 28.0 | 23, 26, 17 |
+| | d8db12d | 139.5, 157.3, 157.8 | 34.5, 31.9, 31.1 | 23, 18, 17 |
+| | etcd, batched | 45.0, 70.3, 66.5 | 97, 55, 62 | 47, 31, 32 |
+| | etcd, one RPC per call | 29.7, 30.7, 31.2 | 160, 152, 153 | 197, 171, 129 |
+| Runs of 10 s | 556257d | 141.7, 157.9, 162.7 | 32.7, 29.8, 28.3 | 22, 20, 18 |
+| | 74fda8d | 174.3, 165.7, 155.2 | 28.1, 29.1, 31.5 | 16, 18, 19 |
+| | etcd, batched | 56.8, 71.9, 66.4 | 73, 56, 59 | 43, 30, 33 |
+| | etcd, one RPC per call | 34.6, 36.5, 39.8 | 136, 125, 119 | 152, 102, 92 |
+
+The ranges of the old and new versions overlap, so neither a loss nor a gain is shown. Against batched etcd, the medians give 2.37x
+at d8db12d (pairs: 3.10, 2.24, 2.37) and 2.50x at 74fda8d (3.07, 2.31, 2.34). 556257d gives 2.11x and 2.38x against the same
+runs of etcd, which is faster here than on the shared machine. The CPU ratio at 74fda8d is 2.0x. The target of 4x is missed.
+
+In a profile from a busy machine, no part dominates. These are shares of each node's CPU:
+
+| Part | Leader | Followers |
+|---|---|---|
+| Memtable insertion | 15% | 15% |
+| Flushes and compactions | 12% | 13% |
+| LIST | 7% | 21% |
+| Lookups that miss the row cache | 11% | 9% |
+| Searching the row cache | 6% | 6% |
+| Writing to sockets | 6% | 4% |
+| Allocation | 4% | 3% |
+| Receiving and decoding calls | 6% | 5% |
+
+A write stores 2.7 keys. The keys of released locations are 18% of all. Only 2% of the keys of an applied batch overwrite another in it.
+
+### Four attempts
+
+Alternating runs vary by 10%, so three clusters ran at once on ten cores each, one of them unchanged, and rotated their cores.
+The unchanged one did 117,000 to 136,000 calls/s.
+
+| Change | Calls/s against the unchanged cluster, five runs, in % | Kept |
+|---|---|---|
+| Huge pages for the row cache's index | +3.1, +0.6, +3.3, +1.0, +4.4 | Yes. The index is now populated at start, so a slow first touch no longer meets a serving node |
+| Huge pages for all of malloc, by `GLIBC_TUNABLES` | −0.3, +1.7, +4.0, +2.4, +3.0 | No: it must be set before the process starts, and its effect on the memory budget is unmeasured |
+| Three pipelined entries instead of eight | −0.1, +0.8, +3.9, −0.4, +3.4 | No: the gain is unclear, and loopback does not show its cost on a slow network |
+| The client counts the leader's calls in flight four times, so that followers get more reads | −3.1, −5.1, −9.4, −6.1, −0.2 | No. The guess that the leader alone limits the cell was wrong |
+
+### Overload and neighbours
+
+Three runs each, shortly before 74fda8d, on the idle VM: `go test ./test/requestpath ./test/faults -run '^$' -bench NAME -benchtime 1x`.
+
+| Benchmark | Figure | Runs |
+|---|---|---|
+| `Overload` | Peak, thousand calls/s | 129.9, 149.4, 155.8 |
+| | Successful calls at three times that rate, in % of the peak | 115 (void: the p99 send lag was 31 ms), 104, 107 |
+| `FloodedNeighbor` | Other cells' p99 in ms, before → during | 2.3 → 21.0, 2.3 → 19.0, 2.4 → 21.4 |
+| | The same cell's other buckets | 2.5 → 31.3, 2.4 → 33.9, 2.4 → 23.6 |
+| | The flood's successful calls, thousand/s | 91, 71, 174 |
+| `SilentCell` | Other cells' p99 in ms, 2 s before → first 2 s; three stops per run | 6.2 → 4.3, 8.0 → 4.1, 5.4 → 5.3; 14.3 → 4.2, 5.7 → 3.4, 4.1 → 3.3; 8.0 → 4.4, 4.9 → 2.8, 3.7 → 3.1 |
+
+No neighbour's call failed. A flood still raises the p99 of the cells that share all of its nodes ninefold. In `SilentCell` the
+caches are still warming, which favours the later window of each pair, so a small rise would not show.
+
 ## Superseded: one RPC per call
 
 Every ratio from here on is against unbatched etcd, and overstates the difference.
