@@ -90,6 +90,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | Entry | Subject | Superseded |
 |---|---|---|
 | [history-checking](history-checking.md) | Checking the histories of real processes | |
+| [promise-check](promise-check.md) | An independent check of the promises, and a review of changed fault tests | |
 | [simulation](simulation.md) | Simulating a whole region | |
 | [mutation-tests](mutation-tests.md) | Testing the tests with planted bugs | |
 | [ci-time](ci-time.md) | Compiler flags for CI on two cores | **Entirely:** CI sets no compiler flags |
