@@ -72,7 +72,7 @@ func NewEngine(config EngineConfig) *Engine {
 	return &Engine{
 		config:      config,
 		rows:        rowcache.New(rowCacheSize),
-		blocks:      pebble.NewCache(config.CacheSize - rowCacheSize),
+		blocks:      newBlockCache(config.CacheSize - rowCacheSize),
 		files:       pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
 		compactions: &compactionPool{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/2)},
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},

@@ -1,0 +1,29 @@
+package storage
+
+import (
+	"runtime"
+	_ "unsafe" // Required by go:linkname.
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// Each block that enters a shard excludes the readers of the shard's index and filter
+	// blocks. With few shards, the calls of a cold replica spend most of their time in those waits.
+	shardsPerAddedProcessor = 64
+	minShardCount           = 4
+	// minShardSize leaves room for many filter blocks beside the memtables' share.
+	minShardSize = 16 << 20
+)
+
+// newBlockCache returns a cache of size bytes, with more shards than pebble.NewCache
+// chooses. See journal/request-path.md.
+func newBlockCache(size int64) *pebble.Cache {
+	shardCount := min(shardsPerAddedProcessor*(runtime.GOMAXPROCS(0)-1), int(size/minShardSize))
+	return newCacheWithShards(size, max(shardCount, minShardCount))
+}
+
+// Pebble exports this constructor only from an internal package.
+//
+//go:linkname newCacheWithShards github.com/cockroachdb/pebble/v2/internal/cache.NewWithShards
+func newCacheWithShards(size int64, shardCount int) *pebble.Cache
