@@ -15,12 +15,12 @@ const (
 	// A new leader counts as busy if busyBacklogCount calls wait for it. The other clients
 	// have as many, and send them before any reply could ask for follower reads.
 	busyBacklogCount = 8
-	// Reads stay on one replica until it has switchMargin more calls in flight than
-	// another, so that they share frames.
-	switchMargin = 16
-	// A replica's latest queue delay counts as one call in flight per queueDelayPerCall.
-	// It shows the calls of all other clients.
-	queueDelayPerCall = 3 * time.Millisecond
+	// Reads stay on one replica until it has a margin of more calls in flight than another, so that they
+	// share frames. The margin shrinks with the calls in flight, because the margins of all clients add up.
+	maxSwitchMargin     = 16
+	switchMarginDivisor = 8
+	// A queue delay of baseDelay doubles the weight of a replica's calls in flight.
+	baseDelay = 150 * time.Millisecond
 )
 
 // readBalancer spreads the reads of a session over the replicas while the leader
@@ -39,15 +39,19 @@ type readBalancer struct {
 // chooseFollower returns the follower for the next read, or nil for the leader.
 func (b *readBalancer) chooseFollower(search *leaderSearch, inFlightCount int, now time.Duration) *member {
 	leader := search.leader
-	// The leader counts switchMargin more, so that a client with few calls in flight leaves it too.
-	getLoad := func(follower *member) int {
-		if follower == nil {
-			return inFlightCount - b.followerCallCount + switchMargin + int(b.leaderQueueDelay/queueDelayPerCall)
+	margin := min(inFlightCount/switchMarginDivisor, maxSwitchMargin)
+	// The queue delay shows the calls of other clients, but is as old as it is long. It only scales the
+	// count of calls in flight, or else all clients would choose one replica until its delay caught up.
+	getLoad := func(follower *member, addedCount int) time.Duration {
+		// The leader counts more, so that a client without calls in flight leaves it too.
+		count, delay := inFlightCount-b.followerCallCount+margin+1, b.leaderQueueDelay
+		if follower != nil {
+			count, delay = follower.readCount, 0
+			if now-follower.lastResultTime < busyReportLifetime {
+				delay = follower.queueDelay
+			}
 		}
-		if now-follower.lastResultTime < busyReportLifetime {
-			return follower.readCount + int(follower.queueDelay/queueDelayPerCall)
-		}
-		return follower.readCount
+		return time.Duration(1+count+addedCount) * (baseDelay + delay)
 	}
 	var leastLoaded *member
 	isTargetUsable, lacksFollower := b.target == nil, false
@@ -60,12 +64,12 @@ func (b *readBalancer) chooseFollower(search *leaderSearch, inFlightCount int, n
 			lacksFollower = true
 		default:
 			isTargetUsable = isTargetUsable || m == b.target
-			if getLoad(m) < getLoad(leastLoaded) {
+			if getLoad(m, 0) < getLoad(leastLoaded, 0) {
 				leastLoaded = m
 			}
 		}
 	}
-	if !isTargetUsable || getLoad(b.target) >= getLoad(leastLoaded)+switchMargin {
+	if !isTargetUsable || getLoad(b.target, 0) > getLoad(leastLoaded, margin) {
 		b.target = leastLoaded
 	}
 	if lacksFollower {
@@ -110,7 +114,7 @@ func (s *session) sendToFollowerLocked(c *call) bool {
 		return false
 	}
 	s.message = callpb.Call{AllowFollower: true}
-	if err := s.sendMessageLocked(follower.stream, c); err != nil {
+	if err := s.sendMessageLocked(follower.stream, c, c.getFollowerExpiryTime()); err != nil {
 		return false
 	}
 	c.follower, c.hasTriedFollower = follower, true
@@ -146,11 +150,16 @@ func (s *session) failFollowerReadLocked(c *call) {
 }
 
 // getFollowerReadDeadline returns the earliest time to give up on c.follower: once its node is
-// silent, or the read has used half of its timeout. A follower that is merely busy keeps its
+// silent, or the attempt has expired. A follower that is merely busy keeps its
 // reads, because repeating them would double the work of an overloaded cell.
 func (c *call) getFollowerReadDeadline(now time.Duration) time.Duration {
 	if c.follower.stream == nil {
 		return now
 	}
-	return min(now+silenceTimeout-c.follower.stream.SilentDuration(), (c.stateTime+c.expiryTime)/2)
+	return min(now+silenceTimeout-c.follower.stream.SilentDuration(), c.getFollowerExpiryTime())
+}
+
+// getFollowerExpiryTime leaves a quarter of the remaining timeout for an attempt on the leader.
+func (c *call) getFollowerExpiryTime() time.Duration {
+	return c.expiryTime - (c.expiryTime-c.stateTime)/4
 }

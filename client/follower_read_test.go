@@ -36,6 +36,17 @@ func TestClient_ReadsFromFollowersOnlyWhileLeaderIsBusy(t *testing.T) {
 	})
 }
 
+func TestClient_TellsFollowerWhenItAbandonsARead(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
+		requireGet(t, c, account, 1)
+		nodes := region.cells[1].nodes
+		var timeout time.Duration
+		region.updateState(func() { timeout = max(nodes[1].followerReadTimeout, nodes[2].followerReadTimeout) })
+		require.InDelta(t, DefaultCallTimeout*3/4, timeout, float64(10*time.Millisecond))
+	})
+}
+
 func TestClient_AvoidsSilentFollowers(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
@@ -91,8 +102,9 @@ func TestReadBalancer_ChooseFollower(t *testing.T) {
 		current, expected int
 	}{
 		{"leaves an idle leader", [3]int{0, 0, 0}, leader, 1},
-		{"stays within the margin", [3]int{0, switchMargin - 1, 0}, 1, 1},
-		{"switches at the margin", [3]int{0, switchMargin, 0}, 1, 2},
+		{"stays within the margin", [3]int{100, 100 + maxSwitchMargin, 100}, 1, 1},
+		{"switches beyond the margin", [3]int{100, 101 + maxSwitchMargin, 100}, 1, 2},
+		{"has no margin with few calls", [3]int{0, 1, 0}, 1, 2},
 		{"returns to the leader", [3]int{10, 100, 100}, 2, leader},
 	} {
 		search, state := &leaderSearch{}, &callpb.ReplicaState{}
@@ -126,6 +138,27 @@ func TestClient_SpreadsTheBacklogOfAnElectionOverTheReplicas(t *testing.T) {
 		}
 		region.electLeader(nodes[1], nodes[2])
 		reads.Wait()
-		require.EqualValues(t, busyBacklogCount, c.Stats().FollowerReads)
+		require.InDelta(t, busyBacklogCount/2, c.Stats().FollowerReads, busyBacklogCount/4)
 	})
+}
+
+func TestReadBalancer_SplitsReadsInInverseProportionToDelays(t *testing.T) {
+	const readCount = 90
+	state := &callpb.ReplicaState{}
+	leader := &member{stream: &transport.Stream{}, state: state}
+	follower := &member{stream: &transport.Stream{}, state: state, queueDelay: time.Second - baseDelay}
+	search := &leaderSearch{
+		members: []*member{leader, follower},
+		leader:  &leaderRoute{stream: leader.stream, state: state},
+	}
+	balancer := readBalancer{leaderQueueDelay: 2*time.Second - baseDelay}
+
+	for inFlightCount := range readCount {
+		if balancer.chooseFollower(search, inFlightCount, 0) != nil {
+			follower.readCount++
+			balancer.followerCallCount++
+		}
+	}
+
+	require.InDelta(t, readCount*2/3, follower.readCount, maxSwitchMargin)
 }

@@ -90,6 +90,8 @@ type fakeNode struct {
 	busy bool
 	// staleCounter, if not 0, makes the node a deposed leader that is unaware of it.
 	staleCounter int
+	// followerReadTimeout is the timeout of the latest follower read.
+	followerReadTimeout time.Duration
 }
 
 // runWithRegion runs test on a simulated clock.
@@ -254,6 +256,7 @@ func (n *fakeNode) handleCall(received *callpb.Call, reply *callpb.Reply) {
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not hosted")
 	case isProbe:
 	case received.AllowFollower:
+		n.followerReadTimeout = time.Duration(received.TimeoutMilliseconds) * time.Millisecond
 		reply.Response, reply.Error = n.executeCall(received, reply)
 	case !n.state.IsLeader, n.staleCounter != 0:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not the leader")

@@ -147,7 +147,7 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 		FollowerReadCount: s.reads.takeUnreportedCount(c.request),
 	}
 	s.report.moveTo(&s.message, s.now)
-	err := s.sendMessageLocked(s.search.leader.stream, c)
+	err := s.sendMessageLocked(s.search.leader.stream, c, c.expiryTime)
 	if err == nil {
 		return
 	}
@@ -165,13 +165,13 @@ func (s *session) sendLocked(c *call, flow *accountFlow) {
 
 // sendMessageLocked adds the attempt of c to s.message and sends that. It refuses
 // a call for which the node would close the stream.
-func (s *session) sendMessageLocked(stream *transport.Stream, c *call) error {
+func (s *session) sendMessageLocked(stream *transport.Stream, c *call, expiryTime time.Duration) error {
 	message := &s.message
 	message.Id, message.Cell, message.Request = c.id, uint32(s.cell), c.request
 	if !s.client.config.DisableReadLease {
 		message.SendTime = int64(max(s.now, c.startTime)) // A call can be submitted after s.now was read.
 	}
-	message.TimeoutMilliseconds = uint32((c.expiryTime - s.now).Milliseconds()) + 1
+	message.TimeoutMilliseconds = uint32((expiryTime - s.now).Milliseconds()) + 1
 	defer func() { message.Request = nil }()
 	if size := message.SizeVT(); size > callpb.MaxCallSize {
 		return fmt.Errorf("%w: %d bytes, expected at most %d", transport.ErrMessageTooLarge, size, callpb.MaxCallSize)

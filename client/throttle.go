@@ -16,7 +16,7 @@ const (
 	// by windowGrowthFactor times its square root, which is relatively more for a
 	// small window, so the clients of an account converge to equal shares. It
 	// doubles instead while the cell reports that its queue has drained. The latency
-	// would not show that, because it includes replication and the pacing of frames.
+	// would not show that, because it includes replication.
 	maxAccountWindow   = 2048
 	minAccountWindow   = 2
 	windowGrowthFactor = 0.5
