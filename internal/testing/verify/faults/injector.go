@@ -89,7 +89,7 @@ func (i *Injector) Run(ctx context.Context, kinds []Kind, duration time.Duration
 }
 
 func (i *Injector) waitForRecovery(ctx context.Context) (*cellindexv1.RegionStatus, error) {
-	// A recovered cell starts with one voter, and is healthy while it adds the others.
+	// A recovered cell starts with one voter, and then adds the others.
 	lacksVoters := func(cell *cellindexv1.CellStatus) bool { return len(cell.Voters) < voterCount }
 	return i.Region.WaitForStatus(ctx, func(status *cellindexv1.RegionStatus) bool {
 		return devcluster.IsFullyReplicated(status) && !slices.ContainsFunc(status.Cells, lacksVoters)
