@@ -7,6 +7,33 @@ saturated at a third of that rate, with a GET p50 / p99 of 56 / 1,078 ms.
 All figures are single runs on virtual machines whose speeds differ by up to a factor of two. Their network is a user-space tunnel on
 the node's only core, and their kernel reclaims idle pages of the page cache.
 
+## Results
+
+Default settings, with a garbage collector and a grace period of one minute. The load begins as a step, 3 s before the measurement.
+
+| | Floor, before; after | `standard`, 12 minutes | Uniform keys, 5 minutes |
+|---|---|---|---|
+| Caches at the start | | Empty, 35 s after a restart | Those of the previous run |
+| Failed calls | 0; 0 | 39,291 (0.23%), and 5,695 in the warm-up | 0 |
+| GET p50 / p99 in ms | 3.1 / 55; 4.1 / 55 | 83 / 783 | 92 / 405 |
+| PUT p50 / p99 in ms | 6.8 / 113; 8.7 / 110 | 100 / 995 | 110 / 494 |
+| Process time per call in µs | 311; 356 | 691 | 693 |
+| Disk reads per call | | 0.70 | 0.74 |
+| Highest memory of a node, with a budget of 1.95 GiB | | 1.4 GiB | 1.4 GiB |
+| Disk bytes per object | | 86 | 86 |
+| Garbage records acknowledged | | 2.6 million | 0.9 million |
+
+No answer was wrong. The p99 of all calls fell from about 600 ms in the second minute to 330 ms after the eighth. The highest memory
+still grew by 10 MiB per minute at the end. **Neither run meets the target of 2.5 times the floor, and `standard` fails calls:**
+
+- 37,306 failed in the first 30 s. Cold caches took about a dozen nodes past their capacity until leaders had left them.
+- 1,984 failed in the eleventh minute. A handover passed the hottest cell to one of the slowest machines, which then gave away three
+  other cells before that one. A handover knows neither its cell's work nor the successor's capacity, and the call delay omits the
+  wait in the admission queue. Leaving congested regions to the balancer, with that wait as its signal, is the next option to try.
+
+Killing the node with the most calls among those sampled, 950 per second, failed no call at the full rate. The region's p99 was 666
+and 722 ms in the next two windows of 5 s, after 568 and 694 ms. That run still had two rounds of reads in flight.
+
 ## Where the core goes
 
 The bottleneck is packets, not the disk.
@@ -35,8 +62,8 @@ One node with 589 calls/s, in the run at 24,000:
 
 It sent 384 appends and responses, 269 term checks and responses and 144 heartbeats and responses per second, and served 9 gossip
 exchanges, 8 pings and 31 polls of the routing map. A connection carries 1.3 calls/s, so no call shares a packet. A call takes three
-packets, and four once its reply takes longer than TCP's 40 ms of delayed acknowledgement. By that count, the floor has 2,500 packets/s
-per node, and is itself close to saturation: its p99 is 18 times its median. **No variant below brings these machines out of
+packets, and four once its reply takes longer than TCP's 40 ms of delayed acknowledgement. The floor has 3,300 packets/s per node and
+uses 69% of the core, 18% in its process. Its p99 is 13 to 18 times its median. **No variant below brings these machines out of
 saturation at 24,000 calls/s.** The work therefore went into staying stable in it.
 
 ## Reactions that fed the overload
@@ -99,5 +126,5 @@ All processes were killed and the page caches dropped, after a `sync`. That meas
 | At 24,000 calls/s; probes are held until the replica knows a leader | 27 s | 45 s |
 
 A refused probe was repeated every 250 ms by every waiting session, and replays that take 2 s took up to 28 s. Holding them left 2,700
-probes per node and second, 400 of them relayed. A client whose calls are slow now gives a named leader time to answer first. The
-generators fell behind in the loaded runs, which are therefore void as measurements of latency.
+probes per node and second, 400 of them relayed. A client whose calls are slow now gives a named leader time to answer first, which was
+not measured in a power loss. The generators fell behind in the loaded runs, which are therefore void as measurements of latency.
