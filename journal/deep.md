@@ -23,7 +23,8 @@ Default settings, with a garbage collector and a grace period of one minute. The
 | Disk bytes per object | | 86 | 86 |
 | Garbage records acknowledged | | 2.6 million | 0.9 million |
 
-No answer was wrong. The p99 of all calls fell from about 600 ms in the second minute to 330 ms after the eighth. The highest memory
+No answer was wrong, and the recorded histories violate only availability, also those of the power losses.
+The p99 of all calls fell from about 600 ms in the second minute to 330 ms after the eighth. The highest memory
 still grew by 10 MiB per minute at the end. **Neither run meets the target of 2.5 times the floor, and `standard` fails calls:**
 
 - 37,306 failed in the first 30 s. Cold caches took about a dozen nodes past their capacity until leaders had left them.
@@ -128,3 +129,15 @@ All processes were killed and the page caches dropped, after a `sync`. That meas
 A refused probe was repeated every 250 ms by every waiting session, and replays that take 2 s took up to 28 s. Holding them left 2,700
 probes per node and second, 400 of them relayed. A client whose calls are slow now gives a named leader time to answer first, which was
 not measured in a power loss. The generators fell behind in the loaded runs, which are therefore void as measurements of latency.
+
+## Repair
+
+One run of 590 s at 24,000 calls/s. Times count from the kill, and include the repair delay of one minute. A replica has 645 MB.
+
+| Loss | Repaired after | Failed calls at the kill; during the repair | p99 of all calls in ms, before; while copying |
+|---|---|---|---|
+| One node, 20 replicas | 5.1 minutes | 0; 36 | 410 to 740; up to 1,640 |
+| Then two nodes of one rack, 40 replicas | 4.9 minutes, the last 50 s without load | 2; 5 | 400 to 470; 670 to 1,020 |
+
+A whole rack was not measured: the script killed only two of its four nodes. The target for a node is 2 minutes. The median copy got
+6 MB/s from the saturated cores, and the last one took another 50 s by itself. The step at the start of this run failed 682 calls.
