@@ -138,6 +138,7 @@ One run of 590 s at 24,000 calls/s. Times count from the kill, and include the r
 |---|---|---|---|
 | One node, 20 replicas | 5.1 minutes | 0; 36 | 410 to 740; up to 1,640 |
 | Then two nodes of one rack, 40 replicas | 4.9 minutes, the last 50 s without load | 2; 5 | 400 to 470; 670 to 1,020 |
+| Then its other two nodes, 42 replicas, without load | At most 2.3 minutes, by one check | | |
 
-A whole rack was not measured: the script killed only two of its four nodes. The target for a node is 2 minutes. The median copy got
+A whole rack was not measured: the script killed its nodes two at a time. The target for a node is 2 minutes. The median copy got
 6 MB/s from the saturated cores, and the last one took another 50 s by itself. The step at the start of this run failed 682 calls.
