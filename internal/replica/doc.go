@@ -40,8 +40,8 @@
 //	follower           confirmation of the leader's reads
 //	followerReads      the callers of AwaitReadIndex
 //	lease              promises not to vote
-//	election           campaigns and votes
 //	speedMonitor       the delay that this replica adds to a call
+//	election           campaigns and votes
 //	handover           leadership transfers
 //
 //	logWriter          appends and syncs

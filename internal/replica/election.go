@@ -28,13 +28,14 @@ const (
 //
 // The Raft library would wait a random time of one to two election timeouts.
 // Here only leaders tick it. A follower drops its leader after one timeout, or
-// as soon as the connection closes, and voters campaign in descriptor order.
+// as soon as the connection closes, and voters campaign in descriptor order, slow ones last.
 // A wrong guess is harmless: a pre-vote fails while a majority has a leader.
 type election struct {
 	local *localState
 	raft  *raftNode
 	log   *logView
 	lease *lease
+	speed *speedMonitor
 	// isWritingLog and isStalled describe the replica's disk.
 	isWritingLog, isStalled func() bool
 
@@ -65,7 +66,7 @@ func (e *election) recordTick() {
 func (e *election) observeLeaderChange(previousLeader uint64) {
 	if !e.raft.hasLeader() {
 		e.lostLeader = previousLeader
-		e.scheduleCampaign(minCampaignDelay)
+		e.scheduleCampaign(minCampaignDelay + e.speed.getCampaignPenalty())
 		return
 	}
 	e.local.counters.LeaderChanges++

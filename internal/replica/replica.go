@@ -30,8 +30,8 @@ type Replica struct {
 	// Roles and their changes.
 	role     role
 	follower follower
-	election election
 	speed    speedMonitor
+	election election
 	handover handover
 
 	// The log and copies of the store.

@@ -24,6 +24,10 @@ const (
 	// declineTicks is how long a replica declines the leadership after it has left it for
 	// being slow or unreachable. It bounds the rate of handovers that do not help.
 	declineTicks = 300
+	// A campaign waits for campaignPenaltyFactor times the call delay beyond slowMargin.
+	// maxCampaignPenalty gives the other voters time to repeat a refused pre-vote.
+	campaignPenaltyFactor = 4
+	maxCampaignPenalty    = 250 * time.Millisecond
 )
 
 func isMuchHigher(delay, other time.Duration) bool { return delay > slowFactor*other+slowMargin }
@@ -98,6 +102,15 @@ func (m *speedMonitor) declineLeadership() {
 }
 
 func (m *speedMonitor) isDecliningLeadership() bool { return m.local.tickCount < m.declineEndTick }
+
+// getCampaignPenalty returns how long this replica lets faster voters replace a lost leader.
+func (m *speedMonitor) getCampaignPenalty() time.Duration {
+	if m.isDecliningLeadership() {
+		return maxCampaignPenalty
+	}
+	excessDelay := max(m.getLocalDelay()+m.getShortestRoundTrip(time.Now())-slowMargin, 0)
+	return min(campaignPenaltyFactor*excessDelay, maxCampaignPenalty)
+}
 
 // annotateResponse adds a follower's figures to its heartbeat response.
 func (m *speedMonitor) annotateResponse(response *peerpb.RaftMessage) {

@@ -41,6 +41,7 @@ func (r *Replica) connectRoles() {
 		raft:         &r.raft,
 		log:          &r.log,
 		lease:        &r.lease,
+		speed:        &r.speed,
 		isWritingLog: r.writer.isBusyLocked,
 		isStalled:    r.isStalledLocked,
 		timer:        time.NewTimer(electionTimeout),
