@@ -42,7 +42,15 @@ func (f *fault) cancelDrain(ctx context.Context) error {
 	return err
 }
 
+// startCellAddition repeats a refused addition once the round's earlier operations have finished.
 func (f *fault) startCellAddition(ctx context.Context) error {
+	err := f.startOperation(ctx, "cell", "add")
+	if !errors.Is(err, errRefused) {
+		return err
+	}
+	if err := f.Region.WaitForOperations(ctx); err != nil {
+		return err
+	}
 	return f.startOperation(ctx, "cell", "add")
 }
 
