@@ -40,8 +40,9 @@ These are all passes on unmodified code. The machine was shared, so the times ar
 | b022916 | 244 s | 919,173 | 37,717 | 243,735 | 24 | 1,175 ms | 1.8 s | 0 |
 | 8992514 | 328 s | 1,386,923 | 57,919 | 370,378 | 83 | 772 ms | 0.8 s | 0, and 6 false reports |
 | 3a75434 | 334 s | 1,436,096 | 60,007 | 381,999 | 98 | 775 ms | 1.7 s | 0 |
+| 7d9d2d6 | 338 s | 1,419,834 | 58,934 | 378,706 | 101 | 768 ms | 0.9 s | 0, and 1 checker timeout |
 
-While a cell was paused or destroyed, the other cells' p99 was 5 and 4 ms, 4 and 10 ms, and 3 and 5 ms in the three passes. Without any fault it
+While a cell was paused or destroyed, the other cells' p99 was 5 and 4 ms, 4 and 10 ms, 3 and 5 ms, and 2 and 3 ms in the four passes. Without any fault it
 ranged from 2 to 16 ms, so these runs cannot show a small effect.
 
 ## Errors of the check
@@ -49,6 +50,9 @@ ranged from 2 to 16 ms, so these runs cannot show a small effect.
 - In the first pass, each bucket restore ended before its leader was killed. Later passes derive the delay from a measured restore. They also
   added the overlapping faults, `cell add` and `cell remove`.
 - The second pass reported 6 wrong exit codes. The script had moved buckets to the cells that they were in, as the recorded commands confirm.
+- The fourth pass reported 1 linearizability violation, because Porcupine's search timed out after 20 s for one of 732 keys. That key's history has 309
+  listings that waited for a paused leader. A read adds no constraint if its interval contains another read with the same result. Without such reads,
+  2,171 of the key's 2,565 operations remain, and Porcupine finds a linearization in 3 ms.
 
 ## What the check can detect
 
@@ -57,7 +61,7 @@ ranged from 2 to 16 ms, so these runs cannot show a small effect.
 | In a history: a stale read, a lost version, a partial page, a second execution, delivered live data | All 5 are reported |
 | The mutants `RetryIsAppliedTwice` and `LeaderSkipsConfirmation` together | 53,490 exactly-once, 12 durability and 7 linearizability violations, among others |
 | `LeaderSkipsConfirmation` alone | **Not detected** |
-| The same, with readers that reach only the paused leader, as in the last pass | **Not detected.** The search timed out for one key, and a direct comparison found no stale value |
+| The same, with readers that reach only the paused leader, as in the last two passes | **Not detected.** The search timed out for one key, and a direct comparison found no stale value |
 
 The check has no network partitions, so reads from a deposed leader are covered only by `verify --faults depose` and the tests. SIGKILL keeps the page
 cache, so it cannot expose a missing sync. Writes to the destroyed cell stopped 3 s earlier, so the loss of a backup's last second was not measured.
