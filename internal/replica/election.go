@@ -105,7 +105,7 @@ func (e *election) startCampaign() {
 		return
 	}
 	if remaining := e.lease.getRemainingPromise(); remaining > 0 {
-		e.scheduleCampaign(remaining)
+		e.scheduleCampaign(remaining + e.speed.getCampaignPenalty())
 		return
 	}
 	e.scheduleCampaign(campaignRetryDelay << min(e.campaignCount, maxCampaignBackoff))
