@@ -69,6 +69,9 @@ The unchanged one did 117,000 to 136,000 calls/s.
 | Three pipelined entries instead of eight | −0.1, +0.8, +3.9, −0.4, +3.4 | No: the gain is unclear, and loopback does not show its cost on a slow network |
 | The client counts the leader's calls in flight four times, so that followers get more reads | −3.1, −5.1, −9.4, −6.1, −0.2 | No. The guess that the leader alone limits the cell was wrong |
 
+With 200,000 objects and runs of 6 s, 3a75434 served 168, 160 and 169 thousand calls/s, against 59, 68 and 75 for batched etcd. The new read
+balancer and block cache shards of 7d9d2d6 made no difference: 161, 165 and 169, against 65, 71 and 69. The ratios of the medians are 2.48 and 2.40.
+
 ### Overload and neighbours
 
 Three runs each, shortly before 74fda8d, on the idle VM: `go test ./test/requestpath ./test/faults -run '^$' -bench NAME -benchtime 1x`.

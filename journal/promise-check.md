@@ -41,8 +41,12 @@ These are all passes on unmodified code. The machine was shared, so the times ar
 | 8992514 | 328 s | 1,386,923 | 57,919 | 370,378 | 83 | 772 ms | 0.8 s | 0, and 6 false reports |
 | 3a75434 | 334 s | 1,436,096 | 60,007 | 381,999 | 98 | 775 ms | 1.7 s | 0 |
 | 7d9d2d6 | 338 s | 1,419,834 | 58,934 | 378,706 | 101 | 768 ms | 0.9 s | 0, and 1 checker timeout |
+| ad2dd8a | 316 s | 1,532,158 | 63,138 | 409,308 | 100 | 736 ms | 1.8 s | 0, and 1 checker timeout |
 
-While a cell was paused or destroyed, the other cells' p99 was 5 and 4 ms, 4 and 10 ms, 3 and 5 ms, and 2 and 3 ms in the four passes. Without any fault it
+The key on which the last pass timed out has 127 overlapping reads on a paused leader. An exact search found its 2,766 operations linearizable,
+and rejected two planted stale reads.
+
+While a cell was paused or destroyed, the other cells' p99 was 5 and 4 ms, 4 and 10 ms, 3 and 5 ms, and 2 and 3 ms in the first four passes. Without any fault it
 ranged from 2 to 16 ms, so these runs cannot show a small effect.
 
 ## Errors of the check

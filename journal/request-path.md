@@ -93,17 +93,68 @@ The changes within a row were not measured separately.
 - **Wrong guess:** that imported tables were missing from the page cache. Most nodes did one or two disk reads per second.
 - A profile of the first seconds showed 6% of the time in page faults of the row cache's index, 6% in `malloc` for the block cache, and
   23% in follower reads. A client took a follower for silent once its own single read had waited 200 ms, and repeated that read on the leader.
-- Most workers of an overloaded node were parked on the mutexes of Pebble's block cache, whose shard count cannot be configured. That is not fixed.
+- Most workers of an overloaded node were parked on the mutexes of Pebble's block cache, which the next section addresses.
 - A comparison of five variants ran one binary five times, because its build had failed. It gave 53,464, 29, 2,690, 2,531 and 0 failed calls,
   so single runs of a restart prove little. The worst followed an idle minute, after which these machines have returned free memory to their host.
 - In the 340 failures, the hottest cell failed over to a node that lost 60% of a core to the hypervisor. Its queue was 2.2 s long, and the
-  other replica's 0.2 to 0.9 s. Elections after a silent leader still go by position, not by headroom.
+  other replica's 0.2 to 0.9 s. Elections then went by position alone.
+
+## Three passing runs were not enough
+
+On 48 other machines, 8992514 failed 22,464, 7,855 and 0 calls in three rack losses, and 7,479 in a further run of three. The nodes' logs
+showed one replica of a hot cell with a queue that grew by a second per second up to the timeout and then collapsed, while the other's was short.
+There were three causes.
+
+- **The backlog was not spread.** A client stayed on a replica until it had 16 more calls there, and the leader counted another 16. A client's
+  backlog for the hottest cell is about 30 reads, so all 384 clients sent all of it to the follower. The reported queue delay then outweighed
+  the calls in flight tenfold. It is seconds old, so all clients switched together. The margin is now an eighth of the calls in flight, and the
+  delay only scales their count. The test of the first version had asserted that every read went to the follower.
+- **A follower executed abandoned reads.** The client repeated a read on the leader after half of its timeout, but had sent the follower all of it.
+- **Workers waited for Pebble's block cache.** It has 16 shards on 4 cores, and each inserted block excludes the readers of one.
+
+To compare variants, the region was restarted and offered 520,000 calls/s for 7 s, more than it serves with cold caches. Runs alternated.
+
+| Variant | Thousand failed calls | Its base | Decision |
+|---|---|---|---|
+| 512 shards | 136, 161, 30, 109, 104, 97, 73 | 664, 193, 113, 182, 187, 198, 223 | **Chosen,** with shards of at least 16 MiB, which gives 192 here. It needs `go:linkname` |
+| Slices of 20 ms once calls have waited 300 ms | 231; with the shards, 74 | 664, 193 | No. With the shards, three rack losses still failed 5,505 calls |
+| Those slices, and four workers per cell | 272 | 231 | No |
+| Those slices, the shards, and huge pages for `malloc` | 689 | 74 | No |
+
+The base's 664 followed an idle minute. Like the huge pages, it probably had to fault in memory that the host had taken back.
+
+**Wrong guess:** that early refusals caused the failures, because nearly all failed calls had waited in a throttled client. A simulated cell with an
+election's backlog and 40% of the needed speed for 4 s failed no call under the old limit. Only at 71% for 10 s did it fail 106 of 14,000.
+
+| Limit of a new backlog: wait; share of the timeout; growth | Successes of 5,000 at 3x overload | Refusals with 100 accounts | Decision |
+|---|---|---|---|
+| 2.5 s; 1/2; 4 | 5,000 | 755 to 830 | Replaced |
+| 6 s; 7/8; not extrapolated | 3,746 | | No, although three rack losses failed no call |
+| 6 s; 3/4; 3 | 4,711 to 4,999 | 909 to 1,002 | No: the test allows 999 |
+| 4 s; 3/4; 4 | 4,826 to 5,000 | 758 to 844 | **Chosen.** The simulated cell fails no call |
+
+With these changes, 7d9d2d6, three rack losses failed 0, 0 and 8,666 calls. In the last, the election went to a node that had lost 2.1 of its 4 cores to
+the hypervisor two minutes earlier. It handed over after 1.4 s, and its queue was sent again. A voter now delays its campaign by four times its call
+delay beyond 15 ms, up to 250 ms. The same three losses then failed no call, at ad2dd8a. The machines were also faster by then, with a p99 of 60 ms
+before the faults instead of 70, so the runs do not isolate that change. Keeping the followers of a hot cell warm is the next thing to try.
+
+The delay costs a uniformly slow cell up to 250 ms per election, and its test covers only a voter that has recently handed over.
+
+One bucket at 100,000 calls/s failed 10,339 calls in its first 12 s on that build, and none in the next 12 s. That is not diagnosed.
+
+The deleted mechanisms are in 556257d. The switches for the other variants of this entry were a few lines each, and were not committed.
+
+## One hot cell on 1-core machines
+
+At b022916, one cell on three 1-core machines that lost 20 to 25% of their time to the hypervisor got 13,000 calls/s from 40 clients. Three runs of
+20 s failed no call. One of the three generators saw GETs at 129 / 1,265 with cold caches, then 75 / 197 and 80 / 240, and PUTs at 245 / 1,370,
+108 / 366 and 143 / 447. That is no better than the p99 of 132 to 222 in [hot-cell.md](hot-cell.md), on other machines.
 
 ## What remains
 
-The p99 of a GET is 3.6 to 3.8 times the floor. At a fifth of the rate it is 1.75 times, and with a lease on `quarter` about 3 times, so most of the
+The p99 of a GET is 3.1 to 4.1 times the floor. At a fifth of the rate it is 1.75 times, and with a lease 3.4 times, so most of the
 excess comes from contention for the machine and not from the protocol. A trace of one node showed about four pauses per second of 7 to 13 ms
 in running goroutines, some under a cell's mutex. They are either the hypervisor or the kernel's time slices; the trace cannot tell which. A call
 needs four to five wake-ups on two machines where the null service needs one, and each can meet such a pause.
 
-Two runs with leases on `dense`, one of them without garbage collection, were void: some generators had become so slow that the floor's own p99 was 77 ms.
+Two earlier runs with leases on `dense`, one of them without garbage collection, were void: some generators had become so slow that the floor's own p99 was 77 ms.
