@@ -6,8 +6,8 @@ const (
 	// In a lasting overload, a call may wait for maxQueueDelay behind those of its own account.
 	maxQueueDelay = 250 * time.Millisecond
 	// When a backlog begins, the limit is initialQueueDelay. It falls linearly over catchUpDuration.
-	initialQueueDelay = 4 * time.Second
-	catchUpDuration   = 20 * time.Second
+	initialQueueDelay = 2500 * time.Millisecond
+	catchUpDuration   = 15 * time.Second
 	// A backlog has ended once no wait has exceeded maxQueueDelay for backlogLifetime.
 	backlogLifetime = 5 * time.Second
 	// maxGrowthFactor bounds the measured growth, which is arbitrarily fast during a stall and does not
@@ -48,7 +48,7 @@ func (l *delayLimit) admitCall(queued backlog, now, expiryTime time.Time) bool {
 	}
 	l.backlogEndTime = now.Add(backlogLifetime)
 	remainingFraction := 1 - now.Sub(l.backlogStartTime).Seconds()/catchUpDuration.Seconds()
-	limit := min(time.Duration(remainingFraction*float64(initialQueueDelay)), expiryTime.Sub(now)*3/4)
+	limit := min(time.Duration(remainingFraction*float64(initialQueueDelay)), expiryTime.Sub(now)/2)
 	return queued.estimateDelay(maxGrowthFactor) < limit
 }
 

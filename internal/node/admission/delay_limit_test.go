@@ -18,12 +18,12 @@ func TestDelayLimit_AdmitCall(t *testing.T) {
 		expected                      bool
 	}{
 		{"new backlog", 0, 0, backlog{2 * time.Second, 1}, timeout, true},
-		{"three quarters of the timeout", 0, 0, backlog{3 * time.Second, 1}, 4 * time.Second, false},
-		{"over the initial limit", 0, 0, backlog{initialQueueDelay, 1}, time.Hour, false},
-		{"draining backlog", 0, 0, backlog{4 * time.Second, 0.5}, timeout, true},
-		{"flood", 0, 0, backlog{1500 * time.Millisecond, 3}, timeout, false},
-		{"short stall", 0, 0, backlog{3 * maxQueueDelay, 1000}, timeout, true},
-		{"older backlog", catchUpDuration * 3 / 4, 0, backlog{2 * time.Second, 1}, timeout, false},
+		{"over half of the timeout", 0, 0, backlog{2 * time.Second, 1}, 3 * time.Second, false},
+		{"over the initial limit", 0, 0, backlog{3 * time.Second, 1}, time.Hour, false},
+		{"draining backlog", 0, 0, backlog{3 * time.Second, 0.5}, timeout, true},
+		{"flood", 0, 0, backlog{time.Second, 3}, timeout, false},
+		{"short stall", 0, 0, backlog{2 * maxQueueDelay, 1000}, timeout, true},
+		{"older backlog", catchUpDuration / 2, 0, backlog{2 * time.Second, 1}, timeout, false},
 		{"long wait in a lasting overload", 2 * catchUpDuration, 0, backlog{2 * maxQueueDelay, 1}, timeout, false},
 		{"short wait in a lasting overload", 2 * catchUpDuration, 0, backlog{maxQueueDelay, 3}, timeout, true},
 		{"new backlog after an overload", catchUpDuration, backlogLifetime, backlog{2 * time.Second, 1}, timeout, true},

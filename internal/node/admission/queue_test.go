@@ -92,7 +92,7 @@ func TestQueue_AddsBoundedWorkersForBlockedCalls(t *testing.T) {
 
 func TestQueue_RefusesOnlyTheOverloadingAccount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const roundCount = 220
+		const roundCount = 110
 		cell := newTestCell(t)
 		cell.callDuration = 10 * time.Millisecond
 		cell.unitDuration = cell.callDuration

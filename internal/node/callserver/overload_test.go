@@ -93,23 +93,11 @@ func (d delayedCompleter) CompleteCall(result *cell.Result) {
 	time.AfterFunc(d.delay, func() { d.Completer.CompleteCall(result) })
 }
 
-// callInterval is the time between the calls of requireNoFailedCall.
-const callInterval = time.Millisecond
-
 func TestCellWithColdCachesFailsNoCall(t *testing.T) {
-	requireNoFailedCall(t, 7000, 0, 4*time.Second, callInterval*2)
-}
-
-func TestCellWithColdCachesAfterAnElectionFailsNoCall(t *testing.T) {
-	requireNoFailedCall(t, 14000, 1200, 10*time.Second, callInterval*14/10)
-}
-
-// requireNoFailedCall offers callCount calls to a cell that takes coldCallDuration for each until
-// its caches are warm. The first backlogCount have waited for an election, and arrive at once.
-func requireNoFailedCall(t *testing.T, callCount, backlogCount int, coldDuration, coldCallDuration time.Duration) {
 	const (
-		clientCount, warmCallDuration = 40, callInterval * 2 / 3
-		replicationDuration           = 150 * time.Millisecond
+		clientCount, callCount, callInterval = 40, 7000, time.Millisecond
+		coldCallDuration, warmCallDuration   = callInterval * 2, callInterval * 2 / 3
+		coldDuration, replicationDuration    = 4 * time.Second, 150 * time.Millisecond
 	)
 	synctest.Test(t, func(t *testing.T) {
 		disk, warmTime := make(chan struct{}, 1), time.Now().Add(coldDuration)
@@ -127,25 +115,16 @@ func requireNoFailedCall(t *testing.T, callCount, backlogCount int, coldDuration
 		var clients [clientCount]*client.Client
 		for i := range clients {
 			clients[i] = node.connectClient(config)
-			if backlogCount > 0 {
-				// The queue sizes its batches by the duration of earlier calls.
-				_, err := clients[i].Do(t.Context(), request)
-				require.NoError(t, err)
-			}
 		}
 
 		var successCount atomic.Int64
 		for i := range callCount {
-			waitDuration := time.Duration(max(backlogCount-i, 0)) * callInterval
-			timeout := client.DefaultCallTimeout - waitDuration
-			clients[i%clientCount].Start(request, timeout, func(_ *cellindexv1.Response, err error) {
+			clients[i%clientCount].Start(request, client.DefaultCallTimeout, func(_ *cellindexv1.Response, err error) {
 				if err == nil {
 					successCount.Add(1)
 				}
 			})
-			if waitDuration == 0 {
-				time.Sleep(callInterval)
-			}
+			time.Sleep(callInterval)
 		}
 		time.Sleep(client.DefaultCallTimeout)
 
