@@ -4,8 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/vokara/cellindex/internal/base/concurrent"
 )
 
@@ -17,21 +15,17 @@ const maxConnectingCells = 16
 // does that. It skips a cell that does not answer within a second, and returns early
 // once ctx ends.
 func (c *Client) ConnectAll(ctx context.Context) {
-	var searches errgroup.Group
-	searches.SetLimit(maxConnectingCells)
-	// In a common order, such front ends would all load the same few nodes at any moment.
 	cells := c.getMap().DataCells()
-	for _, index := range rand.Perm(len(cells)) {
-		searches.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, refreshInterval)
-			defer cancel()
-			for s := c.getSession(cells[index].ID); ctx.Err() == nil && !s.searchLeader(); {
-				concurrent.Sleep(ctx, tickInterval)
-			}
-			return nil
-		})
+	connectCell := func(ctx context.Context, _, cellIndex int) error {
+		ctx, cancel := context.WithTimeout(ctx, refreshInterval)
+		defer cancel()
+		for s := c.getSession(cells[cellIndex].ID); ctx.Err() == nil && !s.searchLeader(); {
+			concurrent.Sleep(ctx, tickInterval)
+		}
+		return nil
 	}
-	_ = searches.Wait() // No search returns an error.
+	// In a common order, such front ends would all load the same few nodes at any moment.
+	_ = concurrent.ForEach(ctx, maxConnectingCells, rand.Perm(len(cells)), connectCell) // connectCell never fails.
 }
 
 // searchLeader reports whether the session has a leader, and otherwise probes for one.
