@@ -88,7 +88,7 @@ capacity of 5,000 calls, and its test allows 1,000 refusals. Before, 100 account
 |---|---|---|
 | 2 s until the first refusal, then 250 ms | 4,500–4,540 | 1,140–1,160 |
 | 2.5 s, falling to 250 ms over 15 s; from 1 s | 4,460–4,520; 5,000 | 1,230–1,240; 960 |
-| From 2.5 s, with the wait scaled up by the queue's growth, at most 4 times (since replaced; see [request-path.md](request-path.md)) | 5,000 | 755–830 |
+| From 2.5 s, with the wait scaled up by the queue's growth, at most 4 times (chosen) | 5,000 | 755–830 |
 
 The last version first starved late clients, at 10 to 18% of an equal share, because early ones filled the queue's memory. A full queue now
 lowers the limit at once: 37 to 44%. A cell at half speed for 4 s, with 40 clients, failed 11 to 58 of 7,000 calls before, and none now.

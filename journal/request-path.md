@@ -128,15 +128,18 @@ election's backlog and 40% of the needed speed for 4 s failed no call under the 
 
 | Limit of a new backlog: wait; share of the timeout; growth | Successes of 5,000 at 3x overload | Refusals with 100 accounts | Decision |
 |---|---|---|---|
-| 2.5 s; 1/2; 4 | 5,000 | 755 to 830 | Replaced |
+| 2.5 s; 1/2; 4 | 5,000 | 755 to 830 | **Kept** |
 | 6 s; 7/8; not extrapolated | 3,746 | | No, although three rack losses failed no call |
 | 6 s; 3/4; 3 | 4,711 to 4,999 | 909 to 1,002 | No: the test allows 999 |
-| 4 s; 3/4; 4 | 4,826 to 5,000 | 758 to 844 | **Chosen.** The simulated cell fails no call |
+| 4 s; 3/4; 4 | 4,826 to 5,000 | 758 to 844 | Landed as 24b4e5a, and reverted. The simulated cell fails no call, but a flood test had to run twice as long |
 
 With these changes, 7d9d2d6, three rack losses failed 0, 0 and 8,666 calls. In the last, the election went to a node that had lost 2.1 of its 4 cores to
 the hypervisor two minutes earlier. It handed over after 1.4 s, and its queue was sent again. A voter now delays its campaign by four times its call
 delay beyond 15 ms, up to 250 ms. The same three losses then failed no call, at ad2dd8a. The machines were also faster by then, with a p99 of 60 ms
 before the faults instead of 70, so the runs do not isolate that change. Keeping the followers of a hot cell warm is the next thing to try.
+
+Those runs had the limit of 4 s. With 2.5 s again, at 8ba7c29 and on other machines, three rack losses and 2,000 clients failed no call either. The p99
+was 44 to 69 ms before the faults, and 54 to 192 from 3 s after them, against 56 to 80 and 61 to 287 at ad2dd8a. With 2,000 clients the GET p99 was 85, against 68.
 
 The delay costs a uniformly slow cell up to 250 ms per election, and its test covers only a voter that has recently handed over.
 
