@@ -62,7 +62,7 @@ func BenchmarkWorkload(b *testing.B) {
 			leader.readDuration = 0
 			cpu := measureCPU(func() {
 				for b.Loop() {
-					leader.submitCall(b, generator.Next())
+					leader.submitCall(b, generator.Next(0))
 				}
 				leader.executeBatch(b)
 			})

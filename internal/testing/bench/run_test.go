@@ -92,12 +92,13 @@ func TestRunFollowsRateAndMix(t *testing.T) {
 			summary := runSimulated(t, target, config).Summarize(0)
 			require.Empty(t, summary.ErrorSamples)
 
-			burst, mix := config.Dataset.Spec.Burst, config.Dataset.Spec.Mix
+			spec := config.Dataset.Spec
+			burst, mix, mixedFraction := spec.Burst, spec.Mix, 1-spec.HotBucketFraction*spec.AscendingPutFraction
 			expectedRate := config.Rate * (1 + (burst.Multiplier-1)*burst.Duration.Seconds()/config.Duration.Seconds())
 			require.InEpsilon(t, expectedRate, summary.AchievedRate, 0.1)
 			getCount := summary.Operations[workload.Get].Region.CallCount
 			getFraction := float64(getCount) / float64(summary.Total.Region.CallCount)
-			require.InDelta(t, mix.Get/(mix.Get+mix.Put+mix.Delete+mix.List), getFraction, 0.05)
+			require.InDelta(t, mixedFraction*mix.Get/(mix.Get+mix.Put+mix.Delete+mix.List), getFraction, 0.05)
 			require.NoError(t, Audit(t.Context(), target, config.Dataset, Share{}, ignoreProgress))
 			require.NoError(t, AuditByListing(t.Context(), target, config.Dataset, Share{}, ignoreProgress))
 		})

@@ -86,7 +86,7 @@ func (s *sender) runOpenLoop(ctx context.Context, start, end time.Time) {
 	// A canceled run records them too, because Run still returns its result.
 	for _, calls := range dropped {
 		for arrival := calls.first; arrival.Before(calls.end); arrival = s.drawArrival(start, arrival) {
-			s.recorder.recordCall(s.generator.NextUnsent(), arrival, 0, errUnsent)
+			s.recorder.recordCall(s.generator.NextUnsent(arrival.Sub(start)), arrival, 0, errUnsent)
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (s *sender) drawArrival(start, previous time.Time) time.Time {
 }
 
 func (s *sender) sendCall(scheduledAt time.Time, sendLag time.Duration, done func()) {
-	call := s.generator.Next()
+	call := s.generator.Next(scheduledAt.Sub(s.recorder.result.StartTime))
 	s.target.Submit(call.Request, scheduledAt.Add(s.config.Timeout), func(response *cellindexv1.Response, err error) {
 		s.recorder.recordCall(call, scheduledAt, sendLag, call.Check(response, err))
 		done()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -60,10 +61,17 @@ func NewGenerator(dataset *Dataset, seed uint64) *Generator {
 	}
 }
 
-// Next returns the next call.
-func (g *Generator) Next() Call {
-	spec, call := &g.dataset.Spec, g.NextUnsent()
+// Next returns a call that is scheduled at offset from the start of measurement.
+func (g *Generator) Next(offset time.Duration) Call {
+	spec := &g.dataset.Spec
+	call, pattern := g.drawCall(offset)
 	switch draw := g.random.Float64(); {
+	case pattern == ascendingKeys:
+		return g.newAscendingPut(call.BucketIndex)
+	case pattern == hotKey && call.Operation == Get:
+		return g.newGet(newPreloadedID(call.BucketIndex, hotKeyIndex))
+	case pattern == hotKey:
+		return g.newOverwrite(newPreloadedID(call.BucketIndex, hotKeyIndex))
 	case call.Operation == Get && draw < spec.AbsentGetFraction:
 		return g.newAbsentGet(call.BucketIndex)
 	case call.Operation == Get:
@@ -79,32 +87,34 @@ func (g *Generator) Next() Call {
 	}
 }
 
-// NextUnsent returns the next call without its Request and Check.
-func (g *Generator) NextUnsent() Call {
-	spec := &g.dataset.Spec
-	call := Call{Operation: List, BucketIndex: g.drawBucketIndex()}
-	switch draw, mix := g.random.Float64()*spec.Mix.sumWeights(), spec.Mix; {
-	case draw < mix.Get:
-		call.Operation = Get
-	case draw < mix.Get+mix.Put:
-		call.Operation = Put
-	case draw < mix.Get+mix.Put+mix.Delete:
-		call.Operation = Delete
-	}
+// NextUnsent is Next without the call's Request and Check.
+func (g *Generator) NextUnsent(offset time.Duration) Call {
+	call, _ := g.drawCall(offset)
 	return call
 }
 
-func (g *Generator) drawBucketIndex() int {
-	spec, bucketCount := &g.dataset.Spec, uint64(len(g.dataset.Buckets))
-	hasHotBucket := spec.HotBucketFraction > 0 && bucketCount > 1
-	if hasHotBucket && g.random.Float64() < spec.HotBucketFraction {
-		return 0
+func (g *Generator) drawCall(offset time.Duration) (Call, keyPattern) {
+	bucketIndex, pattern := g.drawBucket(offset)
+	mix := g.dataset.Spec.Mix
+	switch pattern {
+	case ascendingKeys:
+		mix = Mix{Put: 1}
+	case hotKey:
+		mix = Mix{Get: mix.Get, Put: mix.Put}
 	}
-	for {
-		index := sampleZipf(g.random, bucketCount, spec.BucketPopularitySkew)
-		if index > 0 || !hasHotBucket {
-			return int(index)
-		}
+	return Call{Operation: g.drawOperation(mix), BucketIndex: bucketIndex}, pattern
+}
+
+func (g *Generator) drawOperation(mix Mix) Operation {
+	switch draw := g.random.Float64() * mix.sumWeights(); {
+	case draw < mix.Get:
+		return Get
+	case draw < mix.Get+mix.Put:
+		return Put
+	case draw < mix.Get+mix.Put+mix.Delete:
+		return Delete
+	default:
+		return List
 	}
 }
 

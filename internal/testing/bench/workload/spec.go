@@ -37,7 +37,6 @@ type Spec struct {
 	BucketSizeSkew          float64 `yaml:"bucket_size_skew"`
 	BucketPopularitySkew    float64 `yaml:"bucket_popularity_skew"`
 	KeyPopularitySkew       float64 `yaml:"key_popularity_skew"`
-	HotBucketFraction       float64 `yaml:"hot_bucket_fraction"`
 	KeyTemplate             string  `yaml:"key_template"`
 	ObjectsPerDirectory     int     `yaml:"objects_per_directory"`
 	DirectoriesPerGroup     int     `yaml:"directories_per_group"`
@@ -45,6 +44,11 @@ type Spec struct {
 	LocationBytes           int     `yaml:"location_bytes"`
 	UserMetadataBytes       int     `yaml:"user_metadata_bytes"`
 	Burst                   Burst   `yaml:"burst"`
+
+	HotBucketFraction    float64       `yaml:"hot_bucket_fraction"`
+	HotBucketPeriod      time.Duration `yaml:"hot_bucket_period"`
+	AscendingPutFraction float64       `yaml:"ascending_put_fraction"`
+	HotKeyFraction       float64       `yaml:"hot_key_fraction"`
 }
 
 // Mix holds the relative weight of each operation.
@@ -96,6 +100,7 @@ func (s Spec) validate() error {
 		checkRange("bucket_popularity_skew", s.BucketPopularitySkew, 0, maxSkew),
 		checkRange("key_popularity_skew", s.KeyPopularitySkew, 0, maxSkew),
 		checkRange("hot_bucket_fraction", s.HotBucketFraction, 0, 1),
+		s.validateHotBucket(),
 		checkRange("objects_per_directory", s.ObjectsPerDirectory, 1, 10_000),
 		checkRange("directories_per_group", s.DirectoriesPerGroup, 1, 10_000),
 		checkRange("location_bytes", s.LocationBytes, 8, 1024),

@@ -21,6 +21,13 @@ bucket_popularity_skew: 0.9
 key_popularity_skew: 0.99
 # The share of all calls that goes to the most popular bucket; 0 keeps its Zipf share.
 hot_bucket_fraction: 0
+# The next three keys need a hot_bucket_fraction.
+# After each period, the next smaller bucket becomes the hot one; with 0s it never changes.
+hot_bucket_period: 0s
+# The share of the hot bucket's calls that PUT a key which sorts after all existing ones.
+ascending_put_fraction: 0
+# The share of the hot bucket's calls that GET or overwrite one key, in the ratio of the mix.
+hot_key_fraction: 0
 
 # {directory} changes every objects_per_directory objects and {group} every
 # directories_per_group directories. {index} is the object's sequence number,

@@ -65,6 +65,7 @@ func TestInvalidWorkloadFileNamesItsCause(t *testing.T) {
 		"key_template: a/{hex:4}":    "expected it to contain {index}",
 		"key_template: a/{date}":     "key_template has {date}",
 		"key_template: a/{index":     "key_template has {index,",
+		"hot_key_fraction: 0.5":      "hot_bucket_fraction is 0, expected a positive value",
 		"burst: {duration: 1h}":      "burst.duration is 1h0m0s",
 		"mix: {get: 2, delete: -1} ": "lowest weight of mix is -1",
 	} {
@@ -85,7 +86,7 @@ func TestQuarterWorkloadHasItsHotBucket(t *testing.T) {
 	require.NoError(t, err)
 	generator, callCounts := NewGenerator(dataset, 1), make([]int, len(dataset.Buckets))
 	for range 75_000 {
-		callCounts[generator.NextUnsent().BucketIndex]++
+		callCounts[generator.NextUnsent(0).BucketIndex]++
 	}
 	require.InEpsilon(t, 13_000, callCounts[0], 0.03)
 	require.Less(t, slices.Max(callCounts[1:]), 2000)
