@@ -37,9 +37,13 @@ type datasetOptions struct {
 func (o *datasetOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.workload, "workload", workload.StandardName, "\"standard\" or a workload `FILE`")
 	flags.IntVar(&o.objectCount, "objects", 1_000_000, "Objects in the data set")
-	flags.IntVar(&o.share.Index, "generator-index", 0, "Index of this generator, from 0")
-	flags.IntVar(&o.share.Count, "generator-count", 1, "Number of generators that share the work")
+	addShareFlags(flags, &o.share)
 	flags.BoolVar(&o.followerReads, "follower-reads", false, "Send reads to followers also while the leader is idle")
+}
+
+func addShareFlags(flags *pflag.FlagSet, share *bench.Share) {
+	flags.IntVar(&share.Index, "generator-index", 0, "Index of this generator, from 0")
+	flags.IntVar(&share.Count, "generator-count", 1, "Number of generators that share the work")
 }
 
 func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {

@@ -29,10 +29,14 @@ history to FILE for "verify check". The command injects no faults. Ctrl-C ends t
 load early and still writes FILE. Any number of machines can record at once.
 
 The load creates two buckets in each cell and leaves them in the region. With
---bucket it uses its own prefix in an existing bucket.`,
+--bucket it uses its own prefix in an existing bucket. With --generator-count,
+the machines divide the cells among themselves.`,
 		Example: "  cellindex verify record history.jsonl --duration 2m --rate 500",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := config.Share.Validate(); err != nil {
+				return withExitCode(exitUsage, err)
+			}
 			if bucket != "" {
 				address, err := parseDataAddress(bucket, bucketAddress)
 				if err != nil {
@@ -50,6 +54,7 @@ The load creates two buckets in each cell and leaves them in the region. With
 		"`DURATION` after which a call fails")
 	flags.Uint64Var(&config.Seed, "seed", 0, "`SEED` of the calls and names; unique per run (default random)")
 	flags.StringVar(&bucket, "bucket", "", "Use only the existing `ACCOUNT/BUCKET`")
+	addShareFlags(flags, &config.Share)
 	return command
 }
 

@@ -36,13 +36,13 @@ type GarbageCollector struct {
 func NewGarbageCollector(routes *routing.Map, dataset *workload.Dataset, share Share) *GarbageCollector {
 	c := &GarbageCollector{bucketKeys: map[routing.Key]bool{}}
 	for route := range routes.Routes() {
-		if share.contains(int(route.Cell)) {
+		if share.Contains(int(route.Cell)) {
 			c.spans = append(c.spans, route.Span)
 		}
 	}
 	hasher := routes.Hasher()
 	for _, bucket := range dataset.Buckets {
-		if key := hasher.Key(bucket.Account, bucket.Name); share.contains(int(routes.Lookup(key).Cell)) {
+		if key := hasher.Key(bucket.Account, bucket.Name); share.Contains(int(routes.Lookup(key).Cell)) {
 			c.bucketKeys[key] = true
 		}
 	}

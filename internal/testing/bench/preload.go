@@ -59,7 +59,7 @@ func listChunks(dataset *workload.Dataset, share Share, size uint64) (chunks []c
 	chunkIndex := 0
 	for bucketIndex, bucket := range dataset.Buckets {
 		for first := uint64(0); first < bucket.ObjectCount; first += size {
-			if share.contains(chunkIndex) {
+			if share.Contains(chunkIndex) {
 				chunks = append(chunks, chunk{bucketIndex, first, min(first+size, bucket.ObjectCount)})
 			}
 			chunkIndex++

@@ -105,7 +105,7 @@ func newProber(ctx context.Context, target Target, recorder *recorder, config *R
 func listCellAccounts(dataset *workload.Dataset, bucketCells []routing.CellID, share Share) map[routing.CellID][]int {
 	cellAccounts := map[routing.CellID][]int{}
 	for bucketIndex, cell := range bucketCells {
-		if share.contains(int(cell)) {
+		if share.Contains(int(cell)) {
 			cellAccounts[cell] = append(cellAccounts[cell], dataset.Buckets[bucketIndex].AccountIndex)
 		}
 	}

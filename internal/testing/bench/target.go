@@ -55,7 +55,8 @@ func (s Share) CountItems(totalCount int) int {
 	return (totalCount + count - 1 - s.Index) / count
 }
 
-func (s Share) contains(itemIndex int) bool { return itemIndex%max(s.Count, 1) == s.Index }
+// Contains reports whether the item at itemIndex belongs to the share.
+func (s Share) Contains(itemIndex int) bool { return itemIndex%max(s.Count, 1) == s.Index }
 
 // callLimiter bounds the number of calls in flight.
 type callLimiter chan struct{}

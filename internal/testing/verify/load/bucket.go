@@ -19,13 +19,17 @@ import (
 const (
 	// maxNameAttemptsPerCell bounds the search for names, since a cell may own almost no routing keys.
 	maxNameAttemptsPerCell = 200
-	collectionInterval     = time.Second
+	// A bucket's garbage is collected every minCollectionInterval, or less often so that
+	// it gets minCallsPerCollection recorded calls for each collection.
+	minCollectionInterval = time.Second
+	minCallsPerCollection = 10
 )
 
 // bucket is one bucket under load.
 type bucket struct {
 	recorder      *Recorder
 	account, name string
+	routingKey    routing.Key
 	// isShared is set if the run did not create the bucket.
 	isShared bool
 
@@ -39,17 +43,26 @@ type bucket struct {
 }
 
 func (r *Recorder) chooseBuckets() (buckets []*bucket) {
-	if r.config.Bucket != "" {
-		return []*bucket{{recorder: r, account: r.config.Account, name: r.config.Bucket, isShared: true}}
+	routingMap := routing.MustParseMap(r.config.Clients[0].Map())
+	newBucket := func(account, name string) *bucket {
+		return &bucket{recorder: r, account: account, name: name, routingKey: routingMap.Hasher().Key(account, name)}
 	}
-	region := r.config.Clients[0]
-	cellCount, bucketCounts := len(routing.MustParseMap(region.Map()).DataCells()), map[client.CellID]int{}
-	for i := 0; len(buckets) < 2*cellCount && i < maxNameAttemptsPerCell*cellCount; i++ {
-		candidate := &bucket{recorder: r, account: fmt.Sprintf("%s-%d", r.name, i), name: "history"}
-		cell := region.Locate(candidate.account, candidate.name)
-		bucketCounts[cell]++
-		if bucketCounts[cell] <= 2 {
-			candidate.result.IsVersioned = bucketCounts[cell] == 2
+	if r.config.Bucket != "" {
+		shared := newBucket(r.config.Account, r.config.Bucket)
+		shared.isShared = true
+		return []*bucket{shared}
+	}
+	cells, missingCounts := routingMap.DataCells(), map[client.CellID]int{}
+	for i, cell := range cells {
+		if r.config.Share.Contains(i) {
+			missingCounts[cell.ID] = 2
+		}
+	}
+	for i := 0; len(buckets) < 2*len(missingCounts) && i < maxNameAttemptsPerCell*len(cells); i++ {
+		candidate := newBucket(fmt.Sprintf("%s-%d", r.name, i), "history")
+		if cell := routingMap.Lookup(candidate.routingKey).Cell; missingCounts[cell] > 0 {
+			missingCounts[cell]--
+			candidate.result.IsVersioned = missingCounts[cell] == 0
 			buckets = append(buckets, candidate)
 		}
 	}
@@ -104,16 +117,16 @@ func (b *bucket) create(ctx context.Context) error {
 	return err
 }
 
-func (b *bucket) collectGarbageUntilDone(ctx context.Context) {
-	for concurrent.Sleep(ctx, collectionInterval) {
+func (b *bucket) collectGarbageUntilDone(ctx context.Context, schedule callSchedule) {
+	interval := max(minCollectionInterval, schedule.interval*minCallsPerCollection/workersPerBucket)
+	for delay := interval + schedule.phase; concurrent.Sleep(ctx, delay); delay = interval {
 		_ = b.collectGarbage(ctx) // The audit repeats it until it succeeds.
 	}
 }
 
 // collectGarbage records and acknowledges the run's records that are due.
 func (b *bucket) collectGarbage(ctx context.Context) error {
-	routingKey := routing.MustParseMap(b.recorder.config.Clients[0].Map()).Hasher().Key(b.account, b.name)
-	for request := (&cellindexv1.FetchGarbageRequest{Span: routing.SingleKeySpan(routingKey).Proto()}); ; {
+	for request := (&cellindexv1.FetchGarbageRequest{Span: routing.SingleKeySpan(b.routingKey).Proto()}); ; {
 		response, err := b.executeRequest(ctx, request)
 		if err != nil {
 			return err

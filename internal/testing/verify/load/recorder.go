@@ -22,6 +22,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/testing/bench"
 	"github.com/vokara/cellindex/internal/testing/verify/history"
 )
 
@@ -44,6 +45,8 @@ type Config struct {
 	// Account and Bucket select an existing bucket, in which the run uses its own
 	// prefix. By default it creates a versioned and an unversioned bucket in each cell.
 	Account, Bucket string
+	// Share limits those default buckets to a part of the cells.
+	Share bench.Share
 	// CallsPerSecond is the mean rate while calls are fast. It defaults to 1,000.
 	CallsPerSecond float64
 	// CallTimeout defaults to client.DefaultCallTimeout.
@@ -77,25 +80,29 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	}
 	r := &Recorder{config: config, name: fmt.Sprintf("verify-%x", config.Seed), startTime: time.Now()}
 	r.buckets = r.chooseBuckets()
+	if len(r.buckets) == 0 {
+		return nil, fmt.Errorf("generator %d of %d has no cell, expected at most one generator per cell",
+			config.Share.Index, config.Share.Count)
+	}
 	if err := r.visitBuckets(ctx, (*bucket).prepare); err != nil {
 		return nil, err
 	}
 
 	ctx, r.stopWorkers = context.WithCancel(context.Background())
-	interval := time.Duration(float64(len(r.buckets)*workersPerBucket) / config.CallsPerSecond * float64(time.Second))
 	for bucketIndex, target := range r.buckets {
+		schedule := newCallSchedule(config.CallsPerSecond, bucketIndex, len(r.buckets))
 		for id := range workersPerBucket + len(config.Observers) {
 			w := &worker{bucket: target, id: id, random: rand.New(rand.NewPCG(config.Seed, uint64(bucketIndex<<16|id)))}
 			if id < workersPerBucket {
 				w.client, w.timeout = config.Clients[id%len(config.Clients)], config.CallTimeout
-				r.workers.Go(func() { w.repeatCall(ctx, interval, w.issueAnyCall) })
+				r.workers.Go(func() { w.repeatCall(ctx, schedule, w.issueAnyCall) })
 			} else {
 				w.client, w.timeout = config.Observers[id-workersPerBucket], observerTimeout
-				r.workers.Go(func() { w.repeatCall(ctx, observerTimeout, w.getObject) })
+				r.workers.Go(func() { w.repeatCall(ctx, callSchedule{interval: observerTimeout}, w.getObject) })
 			}
 		}
 		if !target.isShared {
-			r.workers.Go(func() { target.collectGarbageUntilDone(ctx) })
+			r.workers.Go(func() { target.collectGarbageUntilDone(ctx, schedule) })
 		}
 	}
 	return r, nil

@@ -37,8 +37,8 @@ type worker struct {
 	keyIndex         int
 }
 
-func (w *worker) repeatCall(ctx context.Context, meanInterval time.Duration, issueCall func()) {
-	for concurrent.Sleep(ctx, time.Duration(w.random.ExpFloat64()*float64(meanInterval))) {
+func (w *worker) repeatCall(ctx context.Context, schedule callSchedule, issueCall func()) {
+	for concurrent.Sleep(ctx, schedule.drawDelay(w.recorder.readClock(), w.random)) {
 		w.groupPrefix = fmt.Sprintf("%s%d/", w.getPrefix(), w.callCount.Load()/callsPerGroup)
 		w.keyIndex = w.random.IntN(keysPerGroup)
 		w.key = fmt.Sprint(w.groupPrefix, w.keyIndex)
