@@ -18,26 +18,27 @@ const (
 	maxPendingRestoreSteps    = 8
 )
 
-// HoldGarbage withholds all garbage of the cell until release is called or the term ends.
-func (l *Leader) HoldGarbage() (release func()) {
-	l.retention.holdCount.Add(1)
-	return func() { l.retention.holdCount.Add(-1) }
+// BucketRestorer returns buckets to earlier states during one term.
+type BucketRestorer struct {
+	cell          *Cell
+	proposeEntry  proposeFunc
+	newWriteScope func(routing.Key, *ownership.Record) index.Scope
 }
 
 // PlanBucketRestore counts the changes of RestoreBucket.
-func (l *Leader) PlanBucketRestore(
+func (r BucketRestorer) PlanBucketRestore(
 	ctx context.Context, restore *index.BucketRestore,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	return l.scanRestoreChanges(restore, func(index.VersionChange) error { return ctx.Err() })
+	return r.scanRestoreChanges(restore, func(index.VersionChange) error { return ctx.Err() })
 }
 
 // RestoreBucket applies restore in many log entries. If it fails with the reason WRONG_CELL
 // or UNAVAILABLE, a repetition on the bucket's current leader completes it.
-func (l *Leader) RestoreBucket(
+func (r BucketRestorer) RestoreBucket(
 	ctx context.Context, restore *index.BucketRestore,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	writer := restoreWriter{leader: l, restore: restore}
-	plan, err := l.scanRestoreChanges(restore, func(change index.VersionChange) error {
+	writer := restoreWriter{restorer: r, restore: restore}
+	plan, err := r.scanRestoreChanges(restore, func(change index.VersionChange) error {
 		return writer.addChange(ctx, change)
 	})
 	if err != nil {
@@ -48,17 +49,17 @@ func (l *Leader) RestoreBucket(
 	return plan, writer.waitForSteps(ctx, 0)
 }
 
-func (l *Leader) scanRestoreChanges(
+func (r BucketRestorer) scanRestoreChanges(
 	restore *index.BucketRestore, visit func(index.VersionChange) error,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	view := l.cell.config.Store.NewBackgroundView()
+	view := r.cell.config.Store.NewBackgroundView()
 	defer view.Close()
 	state, err := readOwnership(view)
 	if err != nil {
 		return nil, err
 	}
 	if state.FindOwned(restore.Key()) == nil {
-		return nil, l.cell.newRedirect(state, restore.Key()).Error
+		return nil, r.cell.newRedirect(state, restore.Key()).Error
 	}
 	plan := &cellindexv1.BucketRestorePlan{}
 	return plan, restore.ScanChanges(view, func(change index.VersionChange) error {
@@ -74,7 +75,7 @@ func (l *Leader) scanRestoreChanges(
 
 // restoreWriter groups changes into steps, of which it keeps a few in flight.
 type restoreWriter struct {
-	leader      *Leader
+	restorer    BucketRestorer
 	restore     *index.BucketRestore
 	changes     []index.VersionChange
 	changesSize int
@@ -90,9 +91,9 @@ func (w *restoreWriter) addChange(ctx context.Context, change index.VersionChang
 }
 
 func (w *restoreWriter) proposeStep() {
-	l, key, changes := w.leader, w.restore.Key(), w.changes
+	r, key, changes := w.restorer, w.restore.Key(), w.changes
 	w.changes, w.changesSize = nil, 0
-	w.pending = append(w.pending, l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
+	w.pending = append(w.pending, r.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		record := e.state.FindOwned(key)
 		if record == nil || e.state.IsFenced(routing.SingleKeySpan(key)) {
 			return ownership.ErrRefused
@@ -100,7 +101,7 @@ func (w *restoreWriter) proposeStep() {
 		e.buckets.Invalidate(index.Revision(e.sequence))
 		return e.evaluator.ApplyRestore(
 			e.journal.wrapTransaction(transaction),
-			l.newWriteScope(key, record),
+			r.newWriteScope(key, record),
 			w.restore,
 			changes,
 		)

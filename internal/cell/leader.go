@@ -25,8 +25,9 @@ const tickInterval = 4 * time.Second
 // Leader is a replica's leadership for one term. Its methods are safe for
 // concurrent use, and fail once the term has ended.
 type Leader struct {
-	cell      *Cell
-	retention retention
+	leaderParts
+
+	cell *Cell
 	// term ends with the leadership.
 	term    context.Context
 	endTerm context.CancelFunc
@@ -94,7 +95,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	l.term, l.endTerm = context.WithCancel(context.Background())
 	l.entry.journal.trackMoves(state)
 	l.applied.Store(state)
-	l.retention.initialize(&settings, logged.time)
+	l.leaderParts = newLeaderParts(l, &settings, logged.time)
 	l.loggedTime.Store(int64(logged.time))
 	return l, nil
 }
@@ -119,6 +120,9 @@ func (l *Leader) Confirm(ctx context.Context) (*ownership.State, error) {
 	return l.applied.Load(), nil
 }
 
+// Replica returns the replica that leads, whose log a backup reads.
+func (l *Leader) Replica() *replica.Replica { return l.getReplica() }
+
 // Go runs task on a new goroutine of tasks. A panic fails the replica and not the node.
 func (l *Leader) Go(tasks *sync.WaitGroup, task func()) {
 	tasks.Go(func() {
@@ -138,7 +142,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		Key:                key,
 		Span:               record.Span,
 		Time:               cellTime + record.TimeOffset,
-		GarbageGracePeriod: l.retention.getGarbageDelay(cellTime) + record.SkippedTime,
+		GarbageGracePeriod: l.Retention.getGarbageDelay(cellTime) + record.SkippedTime,
 		Offers:             &l.entry.offers,
 	}
 }
@@ -190,6 +194,9 @@ func (l *Leader) runTasks(ctx context.Context) {
 	}
 	tasks.Wait()
 }
+
+// LogTime commits an entry without commands.
+func (l *Leader) LogTime(ctx context.Context) error { return l.proposeEntry(nil).Wait(ctx) }
 
 func (l *Leader) runTicks() {
 	for concurrent.Sleep(l.term, tickInterval) {

@@ -115,7 +115,7 @@ func (l *Leader) publishState(state *ownership.State, loggedTime time.Duration) 
 	defer l.mutex.Unlock()
 	previousState := l.applied.Swap(state)
 	if previousState != state {
-		l.retention.ownershipChangeTime.Store(int64(loggedTime))
+		l.Retention.ownershipChangeTime.Store(int64(loggedTime))
 		l.notifyLocked()
 	}
 	// The time comes second: a read must not combine a time after a handoff with

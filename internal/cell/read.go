@@ -91,7 +91,7 @@ func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call, mode read
 		call.result = Result{Span: record.Span, SpanTime: scope.Time}
 		if call.Request.GetResolveLocation() != nil {
 			// Its answer must be final, and the next leader restarts from the logged time.
-			scope.Time = loggedTime + record.TimeOffset - l.retention.getOrphanDelay()
+			scope.Time = loggedTime + record.TimeOffset - l.Retention.getOrphanDelay(loggedTime)
 		}
 		err := call.result.setOutcome(l.answerAndSampleRead(view, scope, call, mode))
 		if err != nil {

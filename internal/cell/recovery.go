@@ -54,23 +54,23 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 
 // ArchiveStore precedes each step of a dispute that deletes a copy of a span. After
 // overlapping recoveries, no cell can prove that another one has a newer copy.
-func (l *Leader) ArchiveStore(ctx context.Context) error {
-	if config := l.cell.config; config.ArchiveStore != nil {
-		return config.ArchiveStore(ctx, config.Store)
+func (t Transitions) ArchiveStore(ctx context.Context) error {
+	if t.config.ArchiveStore != nil {
+		return t.config.ArchiveStore(ctx, t.config.Store)
 	}
 	return nil
 }
 
 // Revoke proposes ownership.State.Revoke.
-func (l *Leader) Revoke(move ownership.Move, rivals []ownership.Dispute) *Proposal {
-	return l.proposeWithReceipt(move, func(e *entry, receipt ownership.Receipt) (*ownership.State, error) {
+func (t Transitions) Revoke(move ownership.Move, rivals []ownership.Dispute) *Proposal {
+	return t.proposeWithReceipt(move, func(e *entry, receipt ownership.Receipt) (*ownership.State, error) {
 		return e.state.Revoke(move, receipt, rivals...)
 	})
 }
 
 // Resolve proposes ownership.State.Resolve.
-func (l *Leader) Resolve(dispute ownership.Dispute, peer *ownership.State) *Proposal {
-	return l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
+func (t Transitions) Resolve(dispute ownership.Dispute, peer *ownership.State) *Proposal {
+	return t.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		next, relinquished, err := e.state.Resolve(dispute, peer)
 		if err != nil {
 			return err
@@ -81,8 +81,8 @@ func (l *Leader) Resolve(dispute ownership.Dispute, peer *ownership.State) *Prop
 }
 
 // Assign proposes ownership.State.Assign.
-func (l *Leader) Assign(assignment ownership.Assignment) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Assign(assignment) })
+func (t Transitions) Assign(assignment ownership.Assignment) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Assign(assignment) })
 }
 
 // valueMap is a kv.Writer and a valueReader for a few keys.

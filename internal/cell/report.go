@@ -27,7 +27,7 @@ func (c *Cell) Report() *peerpb.CellReport {
 	}
 	report.RefusesWrites = c.config.IsDiskFull()
 	report.IsLeader, report.Load, report.Contents = true, leader.load.latest.Load(), leader.contents.Load()
-	leader.retention.addToReport(report, c.config.WallClock())
+	leader.Retention.addToReport(report, c.config.WallClock())
 	leader.applied.Load().AddToReport(report)
 	return report
 }

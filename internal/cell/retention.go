@@ -14,7 +14,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (
@@ -26,8 +26,12 @@ const (
 // ErrRetentionChanged refuses settings that derive from an earlier revision than the cell has.
 var ErrRetentionChanged = errors.New("another command has changed the retention settings")
 
-// retention decides how long a leader withholds garbage. It is safe for concurrent use.
-type retention struct {
+// Retention decides how long a leader withholds garbage. It is safe for concurrent use.
+type Retention struct {
+	cell             routing.CellID
+	supportsProtocol func(version uint32) bool
+	proposeEntry     proposeFunc
+
 	// settings holds committed settings only. updateMutex serializes their changes.
 	settings    atomic.Pointer[peerpb.CellSettings]
 	updateMutex sync.Mutex
@@ -48,53 +52,47 @@ type BackupProgress struct {
 
 var noBackupProgress = &BackupProgress{Status: &cellindexv1.CellBackupStatus{}}
 
-func (r *retention) initialize(settings *peerpb.CellSettings, loggedTime time.Duration) {
+func (r *Retention) initialize(settings *peerpb.CellSettings, loggedTime time.Duration) {
 	r.settings.Store(settings)
 	r.backup.Store(noBackupProgress)
 	r.ownershipChangeTime.Store(int64(loggedTime))
 }
 
-func (r *retention) isBackupEnabled() bool { return r.settings.Load().Retention.GetBackupUrl() != "" }
+func (r *Retention) isBackupEnabled() bool { return r.Settings().GetBackupUrl() != "" }
 
 // getBackupProgress ignores the progress at an earlier URL.
-func (r *retention) getBackupProgress() *BackupProgress {
+func (r *Retention) getBackupProgress() *BackupProgress {
 	progress := r.backup.Load()
-	if progress.URL != "" && progress.URL == r.settings.Load().Retention.GetBackupUrl() {
+	if progress.URL != "" && progress.URL == r.Settings().GetBackupUrl() {
 		return progress
 	}
 	return noBackupProgress
 }
 
 // getOrphanDelay returns how long after its write deadline a location without a reference stays
-// pending. A recovery can have lost that write, and a restore could bring it back.
-func (r *retention) getOrphanDelay() time.Duration {
-	if !r.isBackupEnabled() {
-		return 0
-	}
-	return r.settings.Load().Retention.RestoreWindow.AsDuration()
-}
-
-// getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
+// pending at cellTime. A recovery can have lost that write, and a restore could bring it back.
 //
-// Invariant: a delivered record is older than every state that a restore may produce,
-// so none references its location. The restore window therefore ends at the end of the
-// backup, not at cellTime. Cell time never runs faster than the wall clock.
-func (r *retention) getGarbageDelay(cellTime time.Duration) time.Duration {
-	settings, backupTime := r.settings.Load(), r.getBackupProgress().CellTime
-	gracePeriod := time.Duration(settings.GarbageGracePeriod)
-	switch {
-	case settings.Retention.GetGarbagePaused() || r.holdCount.Load() > 0:
+// Invariant: the delay reaches before every state that a restore may produce. The restore window
+// therefore ends at the end of the backup, not at cellTime. Cell time never runs faster than the wall clock.
+func (r *Retention) getOrphanDelay(cellTime time.Duration) time.Duration {
+	switch settings, backupTime := r.Settings(), r.getBackupProgress().CellTime; {
+	case settings.GetGarbagePaused() || r.holdCount.Load() > 0:
 		return indefiniteGarbageDelay
-	case settings.Retention.GetBackupUrl() == "":
-		return gracePeriod
+	case settings.GetBackupUrl() == "":
+		return 0
 	case backupTime == 0:
 		return indefiniteGarbageDelay
 	default:
-		return max(cellTime-backupTime, 0) + settings.Retention.RestoreWindow.AsDuration() + gracePeriod
+		return max(cellTime-backupTime, 0) + settings.RestoreWindow.AsDuration()
 	}
 }
 
-func (r *retention) addToReport(report *peerpb.CellReport, now time.Time) {
+// getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
+func (r *Retention) getGarbageDelay(cellTime time.Duration) time.Duration {
+	return r.getOrphanDelay(cellTime) + time.Duration(r.settings.Load().GarbageGracePeriod)
+}
+
+func (r *Retention) addToReport(report *peerpb.CellReport, now time.Time) {
 	settings := r.settings.Load()
 	report.GarbageGracePeriod, report.Retention = settings.GarbageGracePeriod, settings.Retention
 	if settings.Retention.GetBackupUrl() == "" {
@@ -125,50 +123,51 @@ func ParseGarbageGracePeriod(writes kv.Batch) (time.Duration, error) {
 	return time.Duration(settings.GarbageGracePeriod), err
 }
 
-// Replica returns the replica that leads, whose log a backup reads.
-func (l *Leader) Replica() *replica.Replica { return l.getReplica() }
-
-// Retention returns the committed settings, or nil if they were never changed. The
+// Settings returns the committed settings, or nil if they were never changed. The
 // caller must not modify them.
-func (l *Leader) Retention() *cellindexv1.RetentionSettings {
-	return l.retention.settings.Load().Retention
+func (r *Retention) Settings() *cellindexv1.RetentionSettings {
+	return r.settings.Load().Retention
 }
 
-// SetRetention commits settings, unless the cell has the same revision or a later one.
-func (l *Leader) SetRetention(settings *cellindexv1.RetentionSettings, baseRevision uint64) error {
-	l.retention.updateMutex.Lock()
-	defer l.retention.updateMutex.Unlock()
-	switch revision := l.Retention().GetRevision(); {
+// UpdateSettings commits settings, unless the cell has the same revision or a later one. term
+// must end only with the leadership, or the leader could miss that they have committed.
+func (r *Retention) UpdateSettings(
+	term context.Context, settings *cellindexv1.RetentionSettings, baseRevision uint64,
+) error {
+	r.updateMutex.Lock()
+	defer r.updateMutex.Unlock()
+	switch revision := r.Settings().GetRevision(); {
 	case revision > baseRevision && revision != settings.GetRevision():
 		return ErrRetentionChanged
 	case revision >= settings.GetRevision():
 		return nil
-	case !l.SupportsProtocol(peerpb.ProtocolV2):
-		return fmt.Errorf("%v has a member that is not upgraded and would ignore the settings", l.cell.config.ID)
+	case !r.supportsProtocol(peerpb.ProtocolV2):
+		return fmt.Errorf("%v has a member that is not upgraded and would ignore the settings", r.cell)
 	}
 	write := func(transaction kv.Transaction, _ *entry) error { return WriteRetention(transaction, settings) }
-	if err := l.proposeEntry(write).Wait(l.term); err != nil {
+	if err := r.proposeEntry(write).Wait(term); err != nil {
 		return err
 	}
-	l.retention.settings.Store(newCellSettings(settings))
+	r.settings.Store(newCellSettings(settings))
 	return nil
 }
 
-// LogTime commits an entry without commands.
-func (l *Leader) LogTime(ctx context.Context) error {
-	return l.proposeEntry(nil).Wait(ctx)
+// HoldGarbage withholds all garbage of the cell until release is called or the term ends.
+func (r *Retention) HoldGarbage() (release func()) {
+	r.holdCount.Add(1)
+	return func() { r.holdCount.Add(-1) }
 }
 
 // SetBackupProgress releases the garbage that no restore needs any more.
-func (l *Leader) SetBackupProgress(progress BackupProgress) { l.retention.backup.Store(&progress) }
+func (r *Retention) SetBackupProgress(progress BackupProgress) { r.backup.Store(&progress) }
 
 // WaitForOwnershipBackup returns once the backup, if it is enabled, includes every applied
 // change of ownership. Until then, the source of a move has the only restorable copy.
-func (l *Leader) WaitForOwnershipBackup(ctx context.Context) error {
-	changeTime := time.Duration(l.retention.ownershipChangeTime.Load())
-	for l.retention.isBackupEnabled() && l.retention.getBackupProgress().CellTime < changeTime {
+func (r *Retention) WaitForOwnershipBackup(ctx context.Context) error {
+	changeTime := time.Duration(r.ownershipChangeTime.Load())
+	for r.isBackupEnabled() && r.getBackupProgress().CellTime < changeTime {
 		if !concurrent.Sleep(ctx, backupPollInterval) {
-			return fmt.Errorf("wait for the backup of %v: %w", l.cell.config.ID, ctx.Err())
+			return fmt.Errorf("wait for the backup of %v: %w", r.cell, ctx.Err())
 		}
 	}
 	return nil

@@ -34,8 +34,8 @@ type transfer struct {
 func runInTransfer(t *testing.T, test func(*testing.T, *transfer)) {
 	runInCell(t, func(t *testing.T, source *fixture) {
 		m := &transfer{t: t, source: source, destination: startFixture(t, 2)}
-		m.commit(m.source.leader.Load().StartMove(testMove))
-		m.commit(m.destination.leader.Load().Accept(testMove))
+		m.commit(m.source.leader.Load().Transitions.StartMove(testMove))
+		m.commit(m.destination.leader.Load().Transitions.Accept(testMove))
 		test(t, m)
 	})
 }
@@ -59,16 +59,16 @@ func (m *transfer) copyAll() {
 	}
 }
 
-func (m *transfer) fenceSource() { m.commit(m.source.leader.Load().Fence(testMove)) }
+func (m *transfer) fenceSource() { m.commit(m.source.leader.Load().Transitions.Fence(testMove)) }
 
 func (m *transfer) handOff() (proof []byte) {
 	m.copyAll()
-	m.commit(m.source.leader.Load().HandOff(testMove, m.progress))
+	m.commit(m.source.leader.Load().Transitions.HandOff(testMove, m.progress))
 	return m.source.Do(m.source.newGet(bucketKey, "a")).Error.Redirect.Proof
 }
 
 func (m *transfer) activateDestination(proof []byte) {
-	m.commit(m.destination.leader.Load().Activate(testMove, proof))
+	m.commit(m.destination.leader.Load().Transitions.Activate(testMove, proof))
 }
 
 func (f *fixture) readSpan(span routing.Span) []kvtest.Pair {
@@ -123,7 +123,7 @@ func TestCopyEqualsSourceWhateverTheWritesAroundTheCursor(t *testing.T) {
 			require.True(t, expectedResponse.EqualVT(m.destination.requireSuccess(*call)))
 		}
 		require.Equal(t, expected, m.destination.readSpan(routing.FullSpan))
-		m.commit(m.source.leader.Load().Finish(testMove))
+		m.commit(m.source.leader.Load().Transitions.Finish(testMove))
 		require.Equal(t, expectedNeighbor, m.source.readSpan(routing.FullSpan))
 	})
 }
@@ -136,7 +136,7 @@ func TestFenceDelaysOnlyWritesOfTheSpan(t *testing.T) {
 		m.source.requireFailure(m.source.newGet(bucketKey, "a"), cellindexv1.Error_NO_SUCH_KEY)
 		require.Empty(t, waiting)
 
-		m.commit(m.source.leader.Load().Unfence(testMove))
+		m.commit(m.source.leader.Load().Transitions.Unfence(testMove))
 		require.Nil(t, (<-waiting).Error)
 	})
 }
@@ -205,7 +205,7 @@ func TestDiscardDeletesTheCopyAndRefusesLateBatches(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		m.copyAll()
 		require.NotEmpty(t, m.destination.readSpan(routing.FullSpan))
-		m.commit(m.destination.leader.Load().Discard(testMove))
+		m.commit(m.destination.leader.Load().Transitions.Discard(testMove))
 		m.progress = ownership.Progress{}
 		require.ErrorIs(t, m.sendRound(), ownership.ErrRefused)
 		require.Empty(t, m.destination.readSpan(routing.FullSpan))
@@ -309,8 +309,8 @@ func TestReplayKeepsATableThatFollowsADiscardedCopy(t *testing.T) {
 		follower := m.destination.ListOthers(m.destination.WaitForLeader())[0]
 		follower.Crash()
 		m.copyAll()
-		m.commit(m.destination.leader.Load().Discard(testMove))
-		m.commit(m.destination.leader.Load().Accept(testMove))
+		m.commit(m.destination.leader.Load().Transitions.Discard(testMove))
+		m.commit(m.destination.leader.Load().Transitions.Accept(testMove))
 		m.progress = ownership.Progress{}
 		m.copyAll()
 		follower.Restart()

@@ -9,60 +9,66 @@ import (
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
+// Transitions proposes the changes of a cell's ownership during one term.
+type Transitions struct {
+	config       *Config
+	proposeEntry proposeFunc
+}
+
 // StartMove proposes ownership.State.StartMove.
-func (l *Leader) StartMove(move ownership.Move) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.StartMove(move) })
+func (t Transitions) StartMove(move ownership.Move) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.StartMove(move) })
 }
 
 // Fence proposes ownership.State.Fence.
-func (l *Leader) Fence(move ownership.Move) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Fence(move, e.sequence) })
+func (t Transitions) Fence(move ownership.Move) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Fence(move, e.sequence) })
 }
 
 // Unfence proposes ownership.State.Unfence.
-func (l *Leader) Unfence(move ownership.Move) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Unfence(move) })
+func (t Transitions) Unfence(move ownership.Move) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Unfence(move) })
 }
 
 // HandOff proposes ownership.State.HandOff.
-func (l *Leader) HandOff(move ownership.Move, prepared ownership.Progress) *Proposal {
-	return l.proposeTransition(
+func (t Transitions) HandOff(move ownership.Move, prepared ownership.Progress) *Proposal {
+	return t.proposeTransition(
 		func(e *entry) (*ownership.State, error) { return e.state.HandOff(move, prepared, e.time) },
 	)
 }
 
 // Finish proposes ownership.State.Finish.
-func (l *Leader) Finish(move ownership.Move) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Finish(move) })
+func (t Transitions) Finish(move ownership.Move) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Finish(move) })
 }
 
 // Cancel proposes ownership.State.Cancel.
-func (l *Leader) Cancel(id, reason string) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Cancel(id, reason) })
+func (t Transitions) Cancel(id, reason string) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Cancel(id, reason) })
 }
 
 // Accept proposes ownership.State.Accept.
-func (l *Leader) Accept(move ownership.Move) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Accept(move) })
+func (t Transitions) Accept(move ownership.Move) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Accept(move) })
 }
 
 // Discard proposes ownership.State.Discard.
-func (l *Leader) Discard(move ownership.Move) *Proposal {
-	return l.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Discard(move) })
+func (t Transitions) Discard(move ownership.Move) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Discard(move) })
 }
 
 // Activate proposes ownership.State.Activate.
-func (l *Leader) Activate(move ownership.Move, proof []byte) *Proposal {
-	return l.proposeWithReceipt(move, func(e *entry, receipt ownership.Receipt) (*ownership.State, error) {
+func (t Transitions) Activate(move ownership.Move, proof []byte) *Proposal {
+	return t.proposeWithReceipt(move, func(e *entry, receipt ownership.Receipt) (*ownership.State, error) {
 		return e.state.Activate(move, proof, receipt, e.time)
 	})
 }
 
-func (l *Leader) proposeWithReceipt(
+func (t Transitions) proposeWithReceipt(
 	move ownership.Move,
 	transition func(*entry, ownership.Receipt) (*ownership.State, error),
 ) *Proposal {
-	return l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
+	return t.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		receipt, err := readReceipt(transaction, move)
 		if err != nil {
 			return err
@@ -75,8 +81,8 @@ func (l *Leader) proposeWithReceipt(
 	})
 }
 
-func (l *Leader) proposeTransition(transition func(*entry) (*ownership.State, error)) *Proposal {
-	return l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
+func (t Transitions) proposeTransition(transition func(*entry) (*ownership.State, error)) *Proposal {
+	return t.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		next, err := transition(e)
 		if err != nil {
 			return err

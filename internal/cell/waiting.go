@@ -27,7 +27,7 @@ func (l *Leader) activateFor(call *Call) bool {
 	if !found || ownership.CheckProof(move, call.HandoffProof) != nil {
 		return false
 	}
-	l.Activate(move, call.HandoffProof)
+	l.Transitions.Activate(move, call.HandoffProof)
 	l.waitWhile(call, func(state *ownership.State) bool { return state.CheckIncoming(move) == nil })
 	return true
 }

@@ -63,8 +63,8 @@ func (s *Service) restoreBucket(
 ) (_ *cellindexv1.BucketRestorePlan, err error) {
 	defer containPanic(&err)
 	// The hold precedes the check, so that the window cannot pass instant afterwards.
-	defer t.leader.HoldGarbage()()
-	settings := t.leader.Retention()
+	defer t.leader.Retention.HoldGarbage()()
+	settings := t.leader.Retention.Settings()
 	if err := checkRestoreTime(settings, instant, s.config.WallClock()); err != nil {
 		return nil, err
 	}
@@ -88,9 +88,9 @@ func (s *Service) restoreBucket(
 	case !found:
 		return nil, fmt.Errorf("%s is %w: the bucket did not exist then", formatTime(instant), ErrNotRestorable)
 	case isDryRun:
-		return t.leader.PlanBucketRestore(t.ctx, restore)
+		return t.leader.Restorer.PlanBucketRestore(t.ctx, restore)
 	default:
-		return t.leader.RestoreBucket(t.ctx, restore)
+		return t.leader.Restorer.RestoreBucket(t.ctx, restore)
 	}
 }
 

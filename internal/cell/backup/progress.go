@@ -45,11 +45,13 @@ func (p *progress) updateState(change func(*progressState)) {
 	if p.state.snapshot != nil {
 		p.firstRestorable, p.lastRestorable = p.state.snapshot.continuousSince, p.state.lastTime
 	}
-	status := describeInterval(p.leader.Retention(), p.firstRestorable, newWallTime(p.lastRestorable.Wall))
+	status := describeInterval(p.leader.Retention.Settings(), p.firstRestorable, newWallTime(p.lastRestorable.Wall))
 	if failure := cmp.Or(p.state.logFailure, p.state.snapshotFailure); failure != nil {
 		status.Problem = failure.Error()
 	} else if p.state.snapshot == nil && status.RestorableUntil != nil {
 		status.Problem = "the log has a gap, which the next snapshot closes"
 	}
-	p.leader.SetBackupProgress(cell.BackupProgress{URL: p.url, CellTime: p.lastRestorable.Cell, Status: status})
+	p.leader.Retention.SetBackupProgress(cell.BackupProgress{
+		URL: p.url, CellTime: p.lastRestorable.Cell, Status: status,
+	})
 }

@@ -112,7 +112,7 @@ func (s *Service) SetRetention(
 		return nil, err
 	}
 	defer t.calls.Done()
-	err = t.leader.SetRetention(request.Settings, request.BaseRevision)
+	err = t.leader.Retention.UpdateSettings(t.ctx, request.Settings, request.BaseRevision)
 	if errors.Is(err, cell.ErrRetentionChanged) {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}

@@ -32,7 +32,7 @@ var errGap = errors.New("the replica no longer has an entry that the backup lack
 // runShippers follows the backup URL in the cell's settings until the term ends.
 func (s *Service) runShippers(t *term) {
 	for ; t.ctx.Err() == nil; concurrent.Sleep(t.ctx, settingsPollInterval) {
-		url := t.leader.Retention().GetBackupUrl()
+		url := t.leader.Retention.Settings().GetBackupUrl()
 		if url == "" {
 			continue
 		}
@@ -53,7 +53,7 @@ func (s *Service) runShippers(t *term) {
 		}
 		current.run(t.ctx)
 		region.Close()
-		t.leader.SetBackupProgress(cell.BackupProgress{})
+		t.leader.Retention.SetBackupProgress(cell.BackupProgress{})
 	}
 }
 
@@ -72,7 +72,7 @@ type shipper struct {
 }
 
 func (s *shipper) isCurrent(ctx context.Context) bool {
-	return ctx.Err() == nil && s.leader.Retention().BackupUrl == s.progress.url
+	return ctx.Err() == nil && s.leader.Retention.Settings().BackupUrl == s.progress.url
 }
 
 func (s *shipper) run(ctx context.Context) {

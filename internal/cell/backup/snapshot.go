@@ -70,7 +70,7 @@ func (s *shipper) isSnapshotDue() bool {
 	if state.snapshot == nil {
 		return true
 	}
-	maxAge := min(maxSnapshotAge, s.leader.Retention().RestoreWindow.AsDuration())
+	maxAge := min(maxSnapshotAge, s.leader.Retention.Settings().RestoreWindow.AsDuration())
 	return state.lastTime.Wall.Sub(state.snapshot.time.toTime()) >= maxAge ||
 		(state.logSize >= minSnapshotLogSize && uint64(state.logSize) >= s.store.DiskUsage()/snapshotLogDivisor)
 }
@@ -105,7 +105,7 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 		state.snapshot = &name
 		state.logSize -= coveredLogSize
 	})
-	return s.archive.deleteExpired(ctx, getExpiryTime(s.leader.Retention(), name.time.toTime()), s.leadership)
+	return s.archive.deleteExpired(ctx, getExpiryTime(s.leader.Retention.Settings(), name.time.toTime()), s.leadership)
 }
 
 // uploadCheckpoint writes the files of a new checkpoint that the store lacks.

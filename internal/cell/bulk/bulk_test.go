@@ -204,8 +204,8 @@ func TestImportWaitsForAMoveAndIsRefusedByAFullDisk(t *testing.T) {
 		require.NoError(
 			t,
 			r.FindLeader().RunAsLeader(t.Context(), func(ctx context.Context, leader *cell.Leader) error {
-				time.AfterFunc(time.Until(cancelTime), func() { leader.Cancel(move.ID, "test") })
-				return leader.StartMove(move).Wait(ctx)
+				time.AfterFunc(time.Until(cancelTime), func() { leader.Transitions.Cancel(move.ID, "test") })
+				return leader.Transitions.StartMove(move).Wait(ctx)
 			}),
 		)
 		_, err = r.importBucket(1, continueImport)

@@ -33,9 +33,11 @@ func (w *worker) followDecision(ctx context.Context) error {
 	case err != nil:
 		return err
 	case decision.Canceled:
-		return w.barrier.commitDeletion(ctx, recoveryCount, func() *cell.Proposal { return w.leader.Discard(w.move) })
+		return w.barrier.commitDeletion(ctx, recoveryCount, func() *cell.Proposal {
+			return w.leader.Transitions.Discard(w.move)
+		})
 	case len(decision.Proof) > 0:
-		return w.leader.Activate(w.move, decision.Proof).Wait(ctx)
+		return w.leader.Transitions.Activate(w.move, decision.Proof).Wait(ctx)
 	default:
 		return nil
 	}
@@ -44,7 +46,7 @@ func (w *worker) followDecision(ctx context.Context) error {
 // AcceptMove implements peerpb.TransferServiceServer.
 func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb.MoveProgress, error) {
 	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.MoveProgress, error) {
-		if err := t.leader.Accept(move).Wait(ctx); err != nil {
+		if err := t.leader.Transitions.Accept(move).Wait(ctx); err != nil {
 			return nil, err
 		}
 		if err := t.leader.CheckCanReceiveSpans(); err != nil {
@@ -64,11 +66,11 @@ func (s *Service) ActivateMove(
 	request *peerpb.ActivateMoveRequest,
 ) (*peerpb.ActivateMoveResponse, error) {
 	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.ActivateMoveResponse, error) {
-		if err := t.leader.Activate(move, request.Proof).Wait(ctx); err != nil {
+		if err := t.leader.Transitions.Activate(move, request.Proof).Wait(ctx); err != nil {
 			return nil, err
 		}
 		// The response lets the source delete its copy.
-		return &peerpb.ActivateMoveResponse{}, t.leader.WaitForOwnershipBackup(ctx)
+		return &peerpb.ActivateMoveResponse{}, t.leader.Retention.WaitForOwnershipBackup(ctx)
 	}
 	return handleRequest(ctx, s, request.Move.GetDestination(), request.Move, handler)
 }

@@ -80,12 +80,12 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 func (t *term) commitResolution(state *ownership.State, dispute ownership.Dispute, peerState *ownership.State) error {
 	_, relinquished, err := state.Resolve(dispute, peerState)
 	if err == nil && len(relinquished) > 0 {
-		err = t.leader.ArchiveStore(t.ctx)
+		err = t.leader.Transitions.ArchiveStore(t.ctx)
 	}
 	if err != nil {
 		return err
 	}
-	if err := t.leader.Resolve(dispute, peerState).Wait(t.ctx); err != nil {
+	if err := t.leader.Transitions.Resolve(dispute, peerState).Wait(t.ctx); err != nil {
 		return err
 	}
 	t.config.Logger.Info("resolved a disputed span", "cell", state.Cell, "span", dispute.Span, "peer", dispute.Peer)
@@ -124,7 +124,7 @@ func (s *Service) AssignSpan(ctx context.Context, request *peerpb.Assignment) (*
 		if err != nil {
 			return nil, err
 		}
-		return &peerpb.AssignSpanResponse{}, t.leader.Assign(assignment).Wait(ctx)
+		return &peerpb.AssignSpanResponse{}, t.leader.Transitions.Assign(assignment).Wait(ctx)
 	}
 	return handleAsLeader(ctx, s, request.Recipient, handler)
 }
@@ -140,11 +140,11 @@ func (s *Service) RevokeMove(
 			return nil, err
 		}
 		if state, _ := t.leader.Ownership(); state.CheckIncoming(move) == nil {
-			if err := t.leader.ArchiveStore(t.ctx); err != nil {
+			if err := t.leader.Transitions.ArchiveStore(t.ctx); err != nil {
 				return nil, err
 			}
 		}
-		return &peerpb.RevokeMoveResponse{}, t.leader.Revoke(move, rivals).Wait(ctx)
+		return &peerpb.RevokeMoveResponse{}, t.leader.Transitions.Revoke(move, rivals).Wait(ctx)
 	}
 	return handleRequest(ctx, s, request.Cell, request.Move, handler)
 }

@@ -67,13 +67,13 @@ func (s *Service) GetMoveDecision(ctx context.Context, request *peerpb.Move) (*p
 func (t *term) startOrCancel(ctx context.Context, move ownership.Move, cancelReason string) error {
 	if cancelReason == "" {
 		rand.Read(move.Secret[:])
-		err := t.leader.StartMove(move).Wait(ctx)
+		err := t.leader.Transitions.StartMove(move).Wait(ctx)
 		if !errors.Is(err, ownership.ErrRefused) {
 			return err
 		}
 		cancelReason = err.Error()
 	}
-	if err := t.leader.Cancel(move.ID, cancelReason).Wait(ctx); !errors.Is(err, ownership.ErrRefused) {
+	if err := t.leader.Transitions.Cancel(move.ID, cancelReason).Wait(ctx); !errors.Is(err, ownership.ErrRefused) {
 		return err
 	}
 	// The move is handed off, which its status shows.

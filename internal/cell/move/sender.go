@@ -144,7 +144,7 @@ func (s *sender) cutOver(ctx context.Context) error {
 	s.logger.InfoContext(ctx, "move is verified", "copied_key_count", s.stream.committed.CopiedKeyCount)
 	startTime := time.Now()
 	defer time.AfterFunc(fenceTimeout, func() { s.stream.close(errFenceTimeout) }).Stop()
-	if err := s.leader.Fence(s.move).Wait(ctx); err != nil {
+	if err := s.leader.Transitions.Fence(s.move).Wait(ctx); err != nil {
 		return err
 	}
 	s.logger.InfoContext(ctx, "move is fenced")
@@ -152,7 +152,7 @@ func (s *sender) cutOver(ctx context.Context) error {
 		return err
 	}
 	s.logger.InfoContext(ctx, "move is prepared")
-	if err := s.leader.HandOff(s.move, s.stream.committed).Wait(ctx); err != nil {
+	if err := s.leader.Transitions.HandOff(s.move, s.stream.committed).Wait(ctx); err != nil {
 		return err
 	}
 	s.logger.InfoContext(ctx, "move is handed off", "fence_duration", time.Since(startTime))

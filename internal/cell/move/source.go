@@ -69,7 +69,7 @@ func (s *source) removeFence(ctx context.Context) error {
 	if s.getOutgoing().Phase != ownership.Fenced {
 		return nil
 	}
-	return s.leader.Unfence(s.move).Wait(ctx)
+	return s.leader.Transitions.Unfence(s.move).Wait(ctx)
 }
 
 func (s *source) runAttempt(ctx context.Context) error {
@@ -91,7 +91,9 @@ func (s *source) runAttempt(ctx context.Context) error {
 		return fmt.Errorf("activate the span in %v: %w", s.move.Destination, err)
 	}
 	s.logger.InfoContext(ctx, "move is activated")
-	return s.barrier.commitDeletion(ctx, recoveryCount, func() *cell.Proposal { return s.leader.Finish(s.move) })
+	return s.barrier.commitDeletion(ctx, recoveryCount, func() *cell.Proposal {
+		return s.leader.Transitions.Finish(s.move)
+	})
 }
 
 // cancelIfPermanent cancels the move if another attempt would not overcome failure.
@@ -109,5 +111,5 @@ func (s *source) cancelIfPermanent(ctx context.Context, failure error) error {
 		return failure
 	}
 	s.logger.Error("canceling move", "reason", failure)
-	return s.leader.Cancel(s.move.ID, failure.Error()).Wait(ctx)
+	return s.leader.Transitions.Cancel(s.move.ID, failure.Error()).Wait(ctx)
 }

@@ -124,7 +124,7 @@ FenceHasNoTimeout:
 
 FailedCutoverStaysFenced:
   package: internal/cell/move
-  original: return s.leader.Unfence(s.move).Wait(ctx)
+  original: return s.leader.Transitions.Unfence(s.move).Wait(ctx)
   replacement: return nil
   tests: TestMoveSurvivesEachFaultAtEachStep
 
