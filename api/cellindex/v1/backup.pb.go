@@ -37,6 +37,8 @@ type RetentionSettings struct {
 	GarbagePaused       bool                   `protobuf:"varint,6,opt,name=garbage_paused,json=garbagePaused,proto3" json:"garbage_paused,omitempty"`
 	// The region from whose backup this one was created, until garbage is resumed.
 	SourceRegionId string `protobuf:"bytes,7,opt,name=source_region_id,json=sourceRegionId,proto3" json:"source_region_id,omitempty"`
+	// How often a cell uploads its log. Absent for the default of 1 s.
+	UploadInterval *durationpb.Duration `protobuf:"bytes,40,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (x *RetentionSettings) GetSourceRegionId() string {
 	return ""
 }
 
+func (x *RetentionSettings) GetUploadInterval() *durationpb.Duration {
+	if x != nil {
+		return x.UploadInterval
+	}
+	return nil
+}
+
 // UpdateRetentionRequest leaves a setting unchanged if its field is absent.
 type UpdateRetentionRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -127,6 +136,7 @@ type UpdateRetentionRequest struct {
 	RestoreWindow      *durationpb.Duration   `protobuf:"bytes,2,opt,name=restore_window,json=restoreWindow,proto3" json:"restore_window,omitempty"`
 	GarbageGracePeriod *durationpb.Duration   `protobuf:"bytes,3,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
 	GarbagePaused      *bool                  `protobuf:"varint,4,opt,name=garbage_paused,json=garbagePaused,proto3,oneof" json:"garbage_paused,omitempty"`
+	UploadInterval     *durationpb.Duration   `protobuf:"bytes,40,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
 	// Required to resume garbage while source_region_id is set.
 	SourceRegionRetired bool `protobuf:"varint,5,opt,name=source_region_retired,json=sourceRegionRetired,proto3" json:"source_region_retired,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -189,6 +199,13 @@ func (x *UpdateRetentionRequest) GetGarbagePaused() bool {
 		return *x.GarbagePaused
 	}
 	return false
+}
+
+func (x *UpdateRetentionRequest) GetUploadInterval() *durationpb.Duration {
+	if x != nil {
+		return x.UploadInterval
+	}
+	return nil
 }
 
 func (x *UpdateRetentionRequest) GetSourceRegionRetired() bool {
@@ -292,9 +309,11 @@ type BackupStatus struct {
 	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	Settings *RetentionSettings     `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Empty if backup is disabled.
-	Cells         []*CellBackupStatus `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cells []*CellBackupStatus `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
+	// Why the backup may lack the current routing map.
+	RoutingMapProblem string `protobuf:"bytes,40,opt,name=routing_map_problem,json=routingMapProblem,proto3" json:"routing_map_problem,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BackupStatus) Reset() {
@@ -348,6 +367,13 @@ func (x *BackupStatus) GetCells() []*CellBackupStatus {
 	return nil
 }
 
+func (x *BackupStatus) GetRoutingMapProblem() string {
+	if x != nil {
+		return x.RoutingMapProblem
+	}
+	return ""
+}
+
 type CellBackupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -357,7 +383,11 @@ type CellBackupStatus struct {
 	// The age of restorable_until, or the time for which there has been none.
 	Lag *durationpb.Duration `protobuf:"bytes,4,opt,name=lag,proto3" json:"lag,omitempty"`
 	// Why the backup does not advance.
-	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	// A missing or damaged file that makes a part of the restore window unrestorable.
+	Damage string `protobuf:"bytes,20,opt,name=damage,proto3" json:"damage,omitempty"`
+	// The backup holds entries of another copy of the cell. The cell neither writes it nor restores from it.
+	Diverged      bool `protobuf:"varint,21,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,13 +457,29 @@ func (x *CellBackupStatus) GetProblem() string {
 	return ""
 }
 
+func (x *CellBackupStatus) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+func (x *CellBackupStatus) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 type RestoreCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Return the plan without applying it.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// See InitializeRegionRequest.
+	AcceptedLosses []string `protobuf:"bytes,40,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreCellRequest) Reset() {
@@ -478,6 +524,13 @@ func (x *RestoreCellRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *RestoreCellRequest) GetAcceptedLosses() []string {
+	if x != nil {
+		return x.AcceptedLosses
+	}
+	return nil
 }
 
 type RestoreBucketRequest struct {
@@ -623,7 +676,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x02\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x03\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -632,33 +685,39 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x15earliest_restore_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x13earliestRestoreTime\x12K\n" +
 	"\x14garbage_grace_period\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x12garbageGracePeriod\x12%\n" +
 	"\x0egarbage_paused\x18\x06 \x01(\bR\rgarbagePaused\x12(\n" +
-	"\x10source_region_id\x18\a \x01(\tR\x0esourceRegionId\"\xcd\x02\n" +
+	"\x10source_region_id\x18\a \x01(\tR\x0esourceRegionId\x12B\n" +
+	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\"\x91\x03\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +
 	"\x0erestore_window\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rrestoreWindow\x12K\n" +
 	"\x14garbage_grace_period\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x12garbageGracePeriod\x12*\n" +
-	"\x0egarbage_paused\x18\x04 \x01(\bH\x01R\rgarbagePaused\x88\x01\x01\x122\n" +
+	"\x0egarbage_paused\x18\x04 \x01(\bH\x01R\rgarbagePaused\x88\x01\x01\x12B\n" +
+	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x122\n" +
 	"\x15source_region_retired\x18\x05 \x01(\bR\x13sourceRegionRetiredB\r\n" +
 	"\v_backup_urlB\x11\n" +
 	"\x0f_garbage_paused\"{\n" +
 	"\x17UpdateRetentionResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x12#\n" +
 	"\rpending_cells\x18\x02 \x03(\tR\fpendingCells\"\x18\n" +
-	"\x16GetBackupStatusRequest\"\x9e\x01\n" +
+	"\x16GetBackupStatusRequest\"\xce\x01\n" +
 	"\fBackupStatus\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12;\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x124\n" +
-	"\x05cells\x18\x03 \x03(\v2\x1e.cellindex.v1.CellBackupStatusR\x05cells\"\xf9\x01\n" +
+	"\x05cells\x18\x03 \x03(\v2\x1e.cellindex.v1.CellBackupStatusR\x05cells\x12.\n" +
+	"\x13routing_map_problem\x18( \x01(\tR\x11routingMapProblem\"\xad\x02\n" +
 	"\x10CellBackupStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12C\n" +
 	"\x0frestorable_from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x0erestorableFrom\x12E\n" +
 	"\x10restorable_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x0frestorableUntil\x12+\n" +
 	"\x03lag\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\"A\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x16\n" +
+	"\x06damage\x18\x14 \x01(\tR\x06damage\x12\x1a\n" +
+	"\bdiverged\x18\x15 \x01(\bR\bdiverged\"j\n" +
 	"\x12RestoreCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xb3\x01\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
+	"\x0faccepted_losses\x18( \x03(\tR\x0eacceptedLosses\"\xb3\x01\n" +
 	"\x14RestoreBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12.\n" +
@@ -706,28 +765,30 @@ var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
 	9,  // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
 	10, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
 	9,  // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	9,  // 3: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	9,  // 4: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	0,  // 5: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 6: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	5,  // 7: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	10, // 8: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	10, // 9: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	9,  // 10: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	10, // 11: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	3,  // 12: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	1,  // 13: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	6,  // 14: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	7,  // 15: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	4,  // 16: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	2,  // 17: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	11, // 18: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	8,  // 19: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 3: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	9,  // 4: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	9,  // 5: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	9,  // 6: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	0,  // 7: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 8: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	5,  // 9: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	10, // 10: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	10, // 11: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	9,  // 12: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	10, // 13: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	3,  // 14: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	1,  // 15: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	6,  // 16: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	7,  // 17: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	4,  // 18: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	2,  // 19: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	11, // 20: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	8,  // 21: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }

@@ -35,6 +35,7 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.GarbageGracePeriod = (*durationpb.Duration)((*durationpb1.Duration)(m.GarbageGracePeriod).CloneVT())
 	r.GarbagePaused = m.GarbagePaused
 	r.SourceRegionId = m.SourceRegionId
+	r.UploadInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.UploadInterval).CloneVT())
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -53,6 +54,7 @@ func (m *UpdateRetentionRequest) CloneVT() *UpdateRetentionRequest {
 	r := new(UpdateRetentionRequest)
 	r.RestoreWindow = (*durationpb.Duration)((*durationpb1.Duration)(m.RestoreWindow).CloneVT())
 	r.GarbageGracePeriod = (*durationpb.Duration)((*durationpb1.Duration)(m.GarbageGracePeriod).CloneVT())
+	r.UploadInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.UploadInterval).CloneVT())
 	r.SourceRegionRetired = m.SourceRegionRetired
 	if rhs := m.BackupUrl; rhs != nil {
 		tmpVal := *rhs
@@ -118,6 +120,7 @@ func (m *BackupStatus) CloneVT() *BackupStatus {
 	r := new(BackupStatus)
 	r.RegionId = m.RegionId
 	r.Settings = m.Settings.CloneVT()
+	r.RoutingMapProblem = m.RoutingMapProblem
 	if rhs := m.Cells; rhs != nil {
 		tmpContainer := make([]*CellBackupStatus, len(rhs))
 		for k, v := range rhs {
@@ -146,6 +149,8 @@ func (m *CellBackupStatus) CloneVT() *CellBackupStatus {
 	r.RestorableUntil = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.RestorableUntil).CloneVT())
 	r.Lag = (*durationpb.Duration)((*durationpb1.Duration)(m.Lag).CloneVT())
 	r.Problem = m.Problem
+	r.Damage = m.Damage
+	r.Diverged = m.Diverged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -164,6 +169,11 @@ func (m *RestoreCellRequest) CloneVT() *RestoreCellRequest {
 	r := new(RestoreCellRequest)
 	r.Cell = m.Cell
 	r.DryRun = m.DryRun
+	if rhs := m.AcceptedLosses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AcceptedLosses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -242,6 +252,9 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 	if this.SourceRegionId != that.SourceRegionId {
 		return false
 	}
+	if !(*durationpb1.Duration)(this.UploadInterval).EqualVT((*durationpb1.Duration)(that.UploadInterval)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -271,6 +284,9 @@ func (this *UpdateRetentionRequest) EqualVT(that *UpdateRetentionRequest) bool {
 		return false
 	}
 	if this.SourceRegionRetired != that.SourceRegionRetired {
+		return false
+	}
+	if !(*durationpb1.Duration)(this.UploadInterval).EqualVT((*durationpb1.Duration)(that.UploadInterval)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -356,6 +372,9 @@ func (this *BackupStatus) EqualVT(that *BackupStatus) bool {
 			}
 		}
 	}
+	if this.RoutingMapProblem != that.RoutingMapProblem {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -387,6 +406,12 @@ func (this *CellBackupStatus) EqualVT(that *CellBackupStatus) bool {
 	if this.Problem != that.Problem {
 		return false
 	}
+	if this.Damage != that.Damage {
+		return false
+	}
+	if this.Diverged != that.Diverged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -408,6 +433,15 @@ func (this *RestoreCellRequest) EqualVT(that *RestoreCellRequest) bool {
 	}
 	if this.DryRun != that.DryRun {
 		return false
+	}
+	if len(this.AcceptedLosses) != len(that.AcceptedLosses) {
+		return false
+	}
+	for i, vx := range this.AcceptedLosses {
+		vy := that.AcceptedLosses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -505,6 +539,18 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UploadInterval != nil {
+		size, err := (*durationpb1.Duration)(m.UploadInterval).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.SourceRegionId) > 0 {
 		i -= len(m.SourceRegionId)
 		copy(dAtA[i:], m.SourceRegionId)
@@ -596,6 +642,18 @@ func (m *UpdateRetentionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UploadInterval != nil {
+		size, err := (*durationpb1.Duration)(m.UploadInterval).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.SourceRegionRetired {
 		i--
@@ -762,6 +820,15 @@ func (m *BackupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RoutingMapProblem) > 0 {
+		i -= len(m.RoutingMapProblem)
+		copy(dAtA[i:], m.RoutingMapProblem)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RoutingMapProblem)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.Cells) > 0 {
 		for iNdEx := len(m.Cells) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Cells[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -823,6 +890,27 @@ func (m *CellBackupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Diverged {
+		i--
+		if m.Diverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Damage) > 0 {
+		i -= len(m.Damage)
+		copy(dAtA[i:], m.Damage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Damage)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.Problem) > 0 {
 		i -= len(m.Problem)
@@ -900,6 +988,17 @@ func (m *RestoreCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AcceptedLosses) > 0 {
+		for iNdEx := len(m.AcceptedLosses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AcceptedLosses[iNdEx])
+			copy(dAtA[i:], m.AcceptedLosses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AcceptedLosses[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.DryRun {
 		i--
@@ -1083,6 +1182,10 @@ func (m *RetentionSettings) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UploadInterval != nil {
+		l = (*durationpb1.Duration)(m.UploadInterval).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1110,6 +1213,10 @@ func (m *UpdateRetentionRequest) SizeVT() (n int) {
 	}
 	if m.SourceRegionRetired {
 		n += 2
+	}
+	if m.UploadInterval != nil {
+		l = (*durationpb1.Duration)(m.UploadInterval).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1165,6 +1272,10 @@ func (m *BackupStatus) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.RoutingMapProblem)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1195,6 +1306,13 @@ func (m *CellBackupStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Damage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Diverged {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1211,6 +1329,12 @@ func (m *RestoreCellRequest) SizeVT() (n int) {
 	}
 	if m.DryRun {
 		n += 2
+	}
+	if len(m.AcceptedLosses) > 0 {
+		for _, s := range m.AcceptedLosses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1503,6 +1627,42 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceRegionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadInterval", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UploadInterval == nil {
+				m.UploadInterval = &durationpb.Duration{}
+			}
+			if err := (*durationpb1.Duration)(m.UploadInterval).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1700,6 +1860,42 @@ func (m *UpdateRetentionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SourceRegionRetired = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadInterval", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UploadInterval == nil {
+				m.UploadInterval = &durationpb.Duration{}
+			}
+			if err := (*durationpb1.Duration)(m.UploadInterval).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2023,6 +2219,38 @@ func (m *BackupStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutingMapProblem", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoutingMapProblem = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2246,6 +2474,58 @@ func (m *CellBackupStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Problem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Damage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2349,6 +2629,38 @@ func (m *RestoreCellRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLosses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AcceptedLosses = append(m.AcceptedLosses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,8 @@ type InitializeRegionRequest struct {
 	BackupUrl string `protobuf:"bytes,20,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
 	// Required if backup_url holds the backups of several regions.
 	BackupRegionId string `protobuf:"bytes,21,opt,name=backup_region_id,json=backupRegionId,proto3" json:"backup_region_id,omitempty"`
+	// CELL:INDEX for each cell whose backup has a gap after that entry. A refusal names them.
+	AcceptedLosses []string `protobuf:"bytes,30,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -117,15 +119,24 @@ func (x *InitializeRegionRequest) GetBackupRegionId() string {
 	return ""
 }
 
+func (x *InitializeRegionRequest) GetAcceptedLosses() []string {
+	if x != nil {
+		return x.AcceptedLosses
+	}
+	return nil
+}
+
 type InitializeRegionResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	// False if the region existed already.
-	Created       bool   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
-	NodeCount     uint32 `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	CellCount     uint32 `protobuf:"varint,4,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Created   bool   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	NodeCount uint32 `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	CellCount uint32 `protobuf:"varint,4,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// One description for each damaged last segment that the region lacks and accepted_losses does not name.
+	UnacceptedLosses []string `protobuf:"bytes,30,rep,name=unaccepted_losses,json=unacceptedLosses,proto3" json:"unaccepted_losses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InitializeRegionResponse) Reset() {
@@ -186,11 +197,18 @@ func (x *InitializeRegionResponse) GetCellCount() uint32 {
 	return 0
 }
 
+func (x *InitializeRegionResponse) GetUnacceptedLosses() []string {
+	if x != nil {
+		return x.UnacceptedLosses
+	}
+	return nil
+}
+
 var File_api_cellindex_v1_bootstrap_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\"\xbb\x02\n" +
+	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\"\xe4\x02\n" +
 	"\x17InitializeRegionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
@@ -200,14 +218,16 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	" garbage_grace_period_nanoseconds\x18\x05 \x01(\x03R\x1dgarbageGracePeriodNanoseconds\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x14 \x01(\tR\tbackupUrl\x12(\n" +
-	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\"\x8f\x01\n" +
+	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\x12'\n" +
+	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xbc\x01\n" +
 	"\x18InitializeRegionResponse\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x04 \x01(\rR\tcellCount2u\n" +
+	"cell_count\x18\x04 \x01(\rR\tcellCount\x12+\n" +
+	"\x11unaccepted_losses\x18\x1e \x03(\tR\x10unacceptedLosses2u\n" +
 	"\x10BootstrapService\x12a\n" +
 	"\x10InitializeRegion\x12%.cellindex.v1.InitializeRegionRequest\x1a&.cellindex.v1.InitializeRegionResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 

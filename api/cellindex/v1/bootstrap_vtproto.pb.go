@@ -35,6 +35,11 @@ func (m *InitializeRegionRequest) CloneVT() *InitializeRegionRequest {
 		copy(tmpContainer, rhs)
 		r.Addresses = tmpContainer
 	}
+	if rhs := m.AcceptedLosses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AcceptedLosses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -55,6 +60,11 @@ func (m *InitializeRegionResponse) CloneVT() *InitializeRegionResponse {
 	r.Created = m.Created
 	r.NodeCount = m.NodeCount
 	r.CellCount = m.CellCount
+	if rhs := m.UnacceptedLosses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnacceptedLosses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -99,6 +109,15 @@ func (this *InitializeRegionRequest) EqualVT(that *InitializeRegionRequest) bool
 	if this.BackupRegionId != that.BackupRegionId {
 		return false
 	}
+	if len(this.AcceptedLosses) != len(that.AcceptedLosses) {
+		return false
+	}
+	for i, vx := range this.AcceptedLosses {
+		vy := that.AcceptedLosses[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -126,6 +145,15 @@ func (this *InitializeRegionResponse) EqualVT(that *InitializeRegionResponse) bo
 	}
 	if this.CellCount != that.CellCount {
 		return false
+	}
+	if len(this.UnacceptedLosses) != len(that.UnacceptedLosses) {
+		return false
+	}
+	for i, vx := range this.UnacceptedLosses {
+		vy := that.UnacceptedLosses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -166,6 +194,17 @@ func (m *InitializeRegionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AcceptedLosses) > 0 {
+		for iNdEx := len(m.AcceptedLosses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AcceptedLosses[iNdEx])
+			copy(dAtA[i:], m.AcceptedLosses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AcceptedLosses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.BackupRegionId) > 0 {
 		i -= len(m.BackupRegionId)
@@ -247,6 +286,17 @@ func (m *InitializeRegionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnacceptedLosses) > 0 {
+		for iNdEx := len(m.UnacceptedLosses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnacceptedLosses[iNdEx])
+			copy(dAtA[i:], m.UnacceptedLosses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnacceptedLosses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.CellCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellCount))
 		i--
@@ -309,6 +359,12 @@ func (m *InitializeRegionRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.AcceptedLosses) > 0 {
+		for _, s := range m.AcceptedLosses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -331,6 +387,12 @@ func (m *InitializeRegionResponse) SizeVT() (n int) {
 	}
 	if m.CellCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellCount))
+	}
+	if len(m.UnacceptedLosses) > 0 {
+		for _, s := range m.UnacceptedLosses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -537,6 +599,38 @@ func (m *InitializeRegionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BackupRegionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLosses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AcceptedLosses = append(m.AcceptedLosses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -678,6 +772,38 @@ func (m *InitializeRegionResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnacceptedLosses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnacceptedLosses = append(m.UnacceptedLosses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

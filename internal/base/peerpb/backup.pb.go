@@ -128,6 +128,199 @@ func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{1}
 }
 
+type ShipSegmentRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RegionId  string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	CellId    uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	BackupUrl string                 `protobuf:"bytes,3,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
+	// The name of the volume that gets the segment.
+	Volume string `protobuf:"bytes,4,opt,name=volume,proto3" json:"volume,omitempty"`
+	// The segment starts at first_index, and ends at last_index or earlier.
+	FirstIndex   uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex    uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	PreviousHash uint64 `protobuf:"fixed64,7,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
+	// Only check that the log reaches back to first_index.
+	DryRun        bool `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShipSegmentRequest) Reset() {
+	*x = ShipSegmentRequest{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShipSegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShipSegmentRequest) ProtoMessage() {}
+
+func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShipSegmentRequest.ProtoReflect.Descriptor instead.
+func (*ShipSegmentRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShipSegmentRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *ShipSegmentRequest) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+func (x *ShipSegmentRequest) GetBackupUrl() string {
+	if x != nil {
+		return x.BackupUrl
+	}
+	return ""
+}
+
+func (x *ShipSegmentRequest) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *ShipSegmentRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ShipSegmentRequest) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ShipSegmentRequest) GetPreviousHash() uint64 {
+	if x != nil {
+		return x.PreviousHash
+	}
+	return 0
+}
+
+func (x *ShipSegmentRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type ShipSegmentResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the segment.
+	Segment       string `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShipSegmentResponse) Reset() {
+	*x = ShipSegmentResponse{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShipSegmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShipSegmentResponse) ProtoMessage() {}
+
+func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShipSegmentResponse.ProtoReflect.Descriptor instead.
+func (*ShipSegmentResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShipSegmentResponse) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+// BackupWriters is the part of a cell's state that lists the latest writers of its backup, oldest first.
+type BackupWriters struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Writers       []*BackupWriters_Writer `protobuf:"bytes,1,rep,name=writers,proto3" json:"writers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupWriters) Reset() {
+	*x = BackupWriters{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupWriters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupWriters) ProtoMessage() {}
+
+func (x *BackupWriters) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupWriters.ProtoReflect.Descriptor instead.
+func (*BackupWriters) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackupWriters) GetWriters() []*BackupWriters_Writer {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
 // RestorePoint identifies one state of a cell in a backup.
 type RestorePoint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -144,7 +337,7 @@ type RestorePoint struct {
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +349,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +362,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestorePoint) GetBackupUrl() string {
@@ -224,7 +417,7 @@ type StageRestoreResponse struct {
 
 func (x *StageRestoreResponse) Reset() {
 	*x = StageRestoreResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +429,7 @@ func (x *StageRestoreResponse) String() string {
 func (*StageRestoreResponse) ProtoMessage() {}
 
 func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +442,7 @@ func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreResponse.ProtoReflect.Descriptor instead.
 func (*StageRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageRestoreResponse) GetState() []byte {
@@ -272,7 +465,7 @@ type RestoreBucketInCellRequest struct {
 
 func (x *RestoreBucketInCellRequest) Reset() {
 	*x = RestoreBucketInCellRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +477,7 @@ func (x *RestoreBucketInCellRequest) String() string {
 func (*RestoreBucketInCellRequest) ProtoMessage() {}
 
 func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +490,7 @@ func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketInCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketInCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreBucketInCellRequest) GetRegionId() string {
@@ -345,7 +538,7 @@ type BackupSnapshot struct {
 
 func (x *BackupSnapshot) Reset() {
 	*x = BackupSnapshot{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +550,7 @@ func (x *BackupSnapshot) String() string {
 func (*BackupSnapshot) ProtoMessage() {}
 
 func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +563,7 @@ func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
@@ -392,7 +585,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +597,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +610,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupSegment) GetFirstIndex() uint64 {
@@ -434,6 +627,68 @@ func (x *BackupSegment) GetEntries() [][]byte {
 	return nil
 }
 
+type BackupWriters_Writer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are 0 for all writers of layout 1.
+	Term  uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// No later entry is from the writer's term. 0 until a later leader sets it.
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupWriters_Writer) Reset() {
+	*x = BackupWriters_Writer{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupWriters_Writer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupWriters_Writer) ProtoMessage() {}
+
+func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupWriters_Writer.ProtoReflect.Descriptor instead.
+func (*BackupWriters_Writer) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *BackupWriters_Writer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *BackupWriters_Writer) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *BackupWriters_Writer) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 type BackupSnapshot_File struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -447,7 +702,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +714,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +727,7 @@ func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot_File.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *BackupSnapshot_File) GetName() string {
@@ -513,7 +768,28 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12;\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x12#\n" +
 	"\rbase_revision\x18\x04 \x01(\x04R\fbaseRevision\"\x16\n" +
-	"\x14SetRetentionResponse\"\xc0\x01\n" +
+	"\x14SetRetentionResponse\"\xff\x01\n" +
+	"\x12ShipSegmentRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
+	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1d\n" +
+	"\n" +
+	"backup_url\x18\x03 \x01(\tR\tbackupUrl\x12\x16\n" +
+	"\x06volume\x18\x04 \x01(\tR\x06volume\x12\x1f\n" +
+	"\vfirst_index\x18\x05 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rprevious_hash\x18\a \x01(\x06R\fpreviousHash\x12\x17\n" +
+	"\adry_run\x18\b \x01(\bR\x06dryRun\"/\n" +
+	"\x13ShipSegmentResponse\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\tR\asegment\"\xa5\x01\n" +
+	"\rBackupWriters\x12A\n" +
+	"\awriters\x18\x01 \x03(\v2'.cellindex.peer.v1.BackupWriters.WriterR\awriters\x1aQ\n" +
+	"\x06Writer\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xc0\x01\n" +
 	"\fRestorePoint\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tR\tbackupUrl\x12\x1b\n" +
@@ -542,9 +818,10 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\rBackupSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries2\xaf\x02\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries2\x8d\x03\n" +
 	"\x11CellBackupService\x12_\n" +
-	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12X\n" +
+	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12\\\n" +
+	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
 	"\rRestoreBucket\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a\x1f.cellindex.v1.BucketRestorePlanB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
@@ -560,35 +837,42 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),        // 0: cellindex.peer.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),       // 1: cellindex.peer.v1.SetRetentionResponse
-	(*RestorePoint)(nil),               // 2: cellindex.peer.v1.RestorePoint
-	(*StageRestoreResponse)(nil),       // 3: cellindex.peer.v1.StageRestoreResponse
-	(*RestoreBucketInCellRequest)(nil), // 4: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),             // 5: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),              // 6: cellindex.peer.v1.BackupSegment
-	(*BackupSnapshot_File)(nil),        // 7: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),       // 8: cellindex.v1.RetentionSettings
-	(*timestamppb.Timestamp)(nil),      // 9: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),       // 10: cellindex.v1.BucketRestorePlan
+	(*ShipSegmentRequest)(nil),         // 2: cellindex.peer.v1.ShipSegmentRequest
+	(*ShipSegmentResponse)(nil),        // 3: cellindex.peer.v1.ShipSegmentResponse
+	(*BackupWriters)(nil),              // 4: cellindex.peer.v1.BackupWriters
+	(*RestorePoint)(nil),               // 5: cellindex.peer.v1.RestorePoint
+	(*StageRestoreResponse)(nil),       // 6: cellindex.peer.v1.StageRestoreResponse
+	(*RestoreBucketInCellRequest)(nil), // 7: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),             // 8: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),              // 9: cellindex.peer.v1.BackupSegment
+	(*BackupWriters_Writer)(nil),       // 10: cellindex.peer.v1.BackupWriters.Writer
+	(*BackupSnapshot_File)(nil),        // 11: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),       // 12: cellindex.v1.RetentionSettings
+	(*timestamppb.Timestamp)(nil),      // 13: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),       // 14: cellindex.v1.BucketRestorePlan
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	8,  // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
-	9,  // 1: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	7,  // 2: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	0,  // 3: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	2,  // 4: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	4,  // 5: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 6: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	3,  // 7: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	10, // 8: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	6,  // [6:9] is the sub-list for method output_type
-	3,  // [3:6] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	12, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	10, // 1: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
+	13, // 2: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	11, // 3: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	0,  // 4: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	2,  // 5: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	5,  // 6: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	7,  // 7: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 8: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	3,  // 9: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	6,  // 10: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	14, // 11: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }
@@ -602,7 +886,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

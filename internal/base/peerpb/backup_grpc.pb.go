@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	CellBackupService_SetRetention_FullMethodName  = "/cellindex.peer.v1.CellBackupService/SetRetention"
+	CellBackupService_ShipSegment_FullMethodName   = "/cellindex.peer.v1.CellBackupService/ShipSegment"
 	CellBackupService_StageRestore_FullMethodName  = "/cellindex.peer.v1.CellBackupService/StageRestore"
 	CellBackupService_RestoreBucket_FullMethodName = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
 )
@@ -33,6 +34,8 @@ const (
 type CellBackupServiceClient interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*SetRetentionResponse, error)
+	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
+	ShipSegment(ctx context.Context, in *ShipSegmentRequest, opts ...grpc.CallOption) (*ShipSegmentResponse, error)
 	// StageRestore builds a store from a backup, for a BootstrapReplica within the next hour.
 	StageRestore(ctx context.Context, in *RestorePoint, opts ...grpc.CallOption) (*StageRestoreResponse, error)
 	// RestoreBucket is accepted only by the leader. It fails with the reason WRONG_CELL if
@@ -52,6 +55,16 @@ func (c *cellBackupServiceClient) SetRetention(ctx context.Context, in *SetReten
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetRetentionResponse)
 	err := c.cc.Invoke(ctx, CellBackupService_SetRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *cellBackupServiceClient) ShipSegment(ctx context.Context, in *ShipSegmentRequest, opts ...grpc.CallOption) (*ShipSegmentResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShipSegmentResponse)
+	err := c.cc.Invoke(ctx, CellBackupService_ShipSegment_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +99,8 @@ func (c *cellBackupServiceClient) RestoreBucket(ctx context.Context, in *Restore
 type CellBackupServiceServer interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
+	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
+	ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error)
 	// StageRestore builds a store from a backup, for a BootstrapReplica within the next hour.
 	StageRestore(context.Context, *RestorePoint) (*StageRestoreResponse, error)
 	// RestoreBucket is accepted only by the leader. It fails with the reason WRONG_CELL if
@@ -103,6 +118,9 @@ type UnimplementedCellBackupServiceServer struct{}
 
 func (UnimplementedCellBackupServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
+}
+func (UnimplementedCellBackupServiceServer) ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ShipSegment not implemented")
 }
 func (UnimplementedCellBackupServiceServer) StageRestore(context.Context, *RestorePoint) (*StageRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StageRestore not implemented")
@@ -145,6 +163,24 @@ func _CellBackupService_SetRetention_Handler(srv interface{}, ctx context.Contex
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CellBackupServiceServer).SetRetention(ctx, req.(*SetRetentionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CellBackupService_ShipSegment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShipSegmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellBackupServiceServer).ShipSegment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CellBackupService_ShipSegment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellBackupServiceServer).ShipSegment(ctx, req.(*ShipSegmentRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -195,6 +231,10 @@ var CellBackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRetention",
 			Handler:    _CellBackupService_SetRetention_Handler,
+		},
+		{
+			MethodName: "ShipSegment",
+			Handler:    _CellBackupService_ShipSegment_Handler,
 		},
 		{
 			MethodName: "StageRestore",

@@ -141,10 +141,12 @@ type NodeReport struct {
 	// The CurrentProtocol of the node's build.
 	ProtocolVersion uint32 `protobuf:"varint,10,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Where Prometheus and browsers reach the node. Empty if it serves no HTTP.
-	HttpAddress   string      `protobuf:"bytes,40,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	Calls         *CallReport `protobuf:"bytes,41,opt,name=calls,proto3" json:"calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HttpAddress string      `protobuf:"bytes,40,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Calls       *CallReport `protobuf:"bytes,41,opt,name=calls,proto3" json:"calls,omitempty"`
+	// Why the leader of the control cell last failed to add the routing map to the backup.
+	MapBackupFailure string `protobuf:"bytes,60,opt,name=map_backup_failure,json=mapBackupFailure,proto3" json:"map_backup_failure,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -266,6 +268,13 @@ func (x *NodeReport) GetCalls() *CallReport {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *NodeReport) GetMapBackupFailure() string {
+	if x != nil {
+		return x.MapBackupFailure
+	}
+	return ""
 }
 
 // CallReport is what clients have recently told a node, and what delays its calls.
@@ -1487,7 +1496,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\";\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
-	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\"\xcb\x04\n" +
+	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\"\xf9\x04\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1503,7 +1512,8 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x10protocol_version\x18\n" +
 	" \x01(\rR\x0fprotocolVersion\x12!\n" +
 	"\fhttp_address\x18( \x01(\tR\vhttpAddress\x123\n" +
-	"\x05calls\x18) \x01(\v2\x1d.cellindex.peer.v1.CallReportR\x05calls\"\xe4\x02\n" +
+	"\x05calls\x18) \x01(\v2\x1d.cellindex.peer.v1.CallReportR\x05calls\x12,\n" +
+	"\x12map_backup_failure\x18< \x01(\tR\x10mapBackupFailure\"\xe4\x02\n" +
 	"\n" +
 	"CallReport\x12W\n" +
 	"\x0eclient_results\x18\x01 \x03(\v20.cellindex.peer.v1.CallReport.ClientResultsEntryR\rclientResults\x12+\n" +

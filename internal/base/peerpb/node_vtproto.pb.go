@@ -55,6 +55,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.HttpAddress = m.HttpAddress
 	r.Calls = m.Calls.CloneVT()
+	r.MapBackupFailure = m.MapBackupFailure
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -606,6 +607,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.Calls.EqualVT(that.Calls) {
+		return false
+	}
+	if this.MapBackupFailure != that.MapBackupFailure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1350,6 +1354,15 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MapBackupFailure) > 0 {
+		i -= len(m.MapBackupFailure)
+		copy(dAtA[i:], m.MapBackupFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MapBackupFailure)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Calls != nil {
 		size, err := m.Calls.MarshalToSizedBufferVT(dAtA[:i])
@@ -2676,6 +2689,10 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.Calls.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.MapBackupFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3656,6 +3673,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			if err := m.Calls.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapBackupFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MapBackupFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

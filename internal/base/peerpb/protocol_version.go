@@ -6,9 +6,10 @@ const (
 	// ProtocolV1 is assumed of a node or cell whose version is unknown.
 	ProtocolV1 uint32 = 1
 	ProtocolV2 uint32 = 2
+	ProtocolV3 uint32 = 3
 
 	// CurrentProtocol is the version of this build.
-	CurrentProtocol = ProtocolV2
+	CurrentProtocol = ProtocolV3
 )
 
 // SupportsProtocol reports whether every present and future member of the cell
