@@ -1,11 +1,7 @@
 package backup_test
 
 import (
-	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,29 +11,20 @@ import (
 
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/s3test"
 )
 
 const fullStoreMessage = "No space left on device."
 
 // startFillableStore returns the URL of an S3-compatible store that refuses every PUT while isFull is set.
 func startFillableStore(t *testing.T, isFull *atomic.Bool) string {
-	storeURL := newS3Store(t).url
-	_, endpoint, _ := strings.Cut(storeURL, "endpoint=")
-	target, err := url.Parse(endpoint)
-	require.NoError(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	return s3test.StartWithProxy(t, func(response http.ResponseWriter, request *http.Request) bool {
 		if request.Method != http.MethodPut || !isFull.Load() {
-			proxy.ServeHTTP(response, request)
-			return
+			return false
 		}
-		_, _ = io.Copy(io.Discard, request.Body)
-		response.WriteHeader(http.StatusInsufficientStorage)
-		_, _ = io.WriteString(response,
-			"<Error><Code>InsufficientStorage</Code><Message>"+fullStoreMessage+"</Message></Error>")
-	}))
-	t.Cleanup(server.Close)
-	return strings.Replace(storeURL, endpoint, server.URL, 1)
+		s3test.RefuseRequest(response, request, http.StatusInsufficientStorage, "InsufficientStorage", fullStoreMessage)
+		return true
+	})
 }
 
 func TestFullStoreIsReportedAndCatchesUpWithoutAGap(t *testing.T) {

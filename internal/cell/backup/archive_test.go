@@ -3,13 +3,13 @@ package backup
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 func newArchive(t *testing.T) archive {
@@ -39,7 +39,7 @@ func (a archive) addSnapshot(t *testing.T, index uint64, blobs ...string) {
 
 func (a archive) addFile(t *testing.T, term uint64, suffix string) string {
 	name := position{1, term}.String() + suffix
-	require.NoError(t, a.files.writeBlob(t.Context(), name, strings.NewReader(""), 0))
+	require.NoError(t, a.files.writeBlob(t.Context(), name, blob.NewContent(nil)))
 	return name
 }
 

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -32,10 +31,10 @@ func (d directory) openSubdirectory(name string) directory {
 	return directory{d.store, path.Join(d.path, name)}
 }
 
-func (d directory) writeBlob(ctx context.Context, name string, content io.Reader, size int64) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(size/minWriteBytesPerSecond)*time.Second)
+func (d directory) writeBlob(ctx context.Context, name string, content blob.Content) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(content.Size/minWriteBytesPerSecond)*time.Second)
 	defer cancel()
-	return d.store.Put(ctx, path.Join(d.path, name), content, size)
+	return d.store.Put(ctx, path.Join(d.path, name), content)
 }
 
 func (d directory) writeMessage(ctx context.Context, name string, stored message) error {
@@ -43,7 +42,7 @@ func (d directory) writeMessage(ctx context.Context, name string, stored message
 	if err != nil {
 		return err
 	}
-	return d.writeBlob(ctx, name, bytes.NewReader(encoded), int64(len(encoded)))
+	return d.writeBlob(ctx, name, blob.NewContent(encoded))
 }
 
 func (d directory) readBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
@@ -74,10 +73,18 @@ func (d directory) readMessage(ctx context.Context, name string, stored message)
 	return d.readBytes(ctx, name, func(encoded []byte) error { return decodeMessage(encoded, stored) })
 }
 
-func (d directory) listNames(ctx context.Context, startAfter string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	return d.store.List(ctx, d.path, startAfter)
+func (d directory) listNames(ctx context.Context, startAfter string) (names []string, _ error) {
+	for {
+		pageContext, cancel := context.WithTimeout(ctx, readTimeout)
+		page, err := d.store.List(pageContext, d.path, startAfter)
+		cancel()
+		for _, entry := range page {
+			names, startAfter = append(names, entry.Name), entry.Name
+		}
+		if err != nil || len(page) < blob.PageSize {
+			return names, err
+		}
+	}
 }
 
 // listParsedNames omits the files of other programs, whose names do not parse.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 const (
@@ -248,5 +248,5 @@ func (s *shipper) uploadTable(ctx context.Context, _ int, logged loggedTable) er
 	}
 	defer file.Close()
 	name, size := formatTableName(logged.entry, logged.table), logged.table.Size
-	return s.archive.tables.writeBlob(ctx, name, io.NewSectionReader(file, 0, size), size)
+	return s.archive.tables.writeBlob(ctx, name, blob.Content{Source: file, Size: size})
 }

@@ -4,17 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 const (
@@ -195,20 +193,6 @@ func (s *shipper) uploadFile(
 	}
 	defer file.Close()
 	stored.Blob = s.leadership.String() + content
-	limited := &limitedReader{ctx, file, s.service.snapshotLimiter}
-	return stored, s.archive.files.writeBlob(ctx, stored.Blob, limited, stored.Size)
-}
-
-type limitedReader struct {
-	ctx     context.Context
-	source  io.Reader
-	limiter *rate.Limiter
-}
-
-func (r *limitedReader) Read(buffer []byte) (int, error) {
-	buffer = buffer[:min(len(buffer), r.limiter.Burst())]
-	if err := r.limiter.WaitN(r.ctx, len(buffer)); err != nil {
-		return 0, err
-	}
-	return r.source.Read(buffer)
+	limited := blob.Content{Source: file, Size: stored.Size, Limiter: s.service.snapshotLimiter}
+	return stored, s.archive.files.writeBlob(ctx, stored.Blob, limited)
 }

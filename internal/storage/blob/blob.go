@@ -9,20 +9,31 @@ import (
 	"net/url"
 )
 
+// PageSize is the length of each page of a listing but the last, and of a response of S3.
+const PageSize = 1000
+
+// Entry is a blob or a subdirectory. The Size of a subdirectory is 0.
+type Entry struct {
+	Name string
+	Size int64
+}
+
 // Store is safe for concurrent use. Its paths are relative and separated by slashes.
 type Store interface {
-	// Put atomically and durably replaces a blob by the size bytes of content.
-	Put(ctx context.Context, path string, content io.Reader, size int64) error
-	// Get returns an error that wraps fs.ErrNotExist if there is no such blob.
+	// Put atomically and durably replaces a blob. It fails if content is damaged in transit.
+	Put(ctx context.Context, path string, content Content) error
+	// Get returns an error that wraps fs.ErrNotExist if there is no such blob. Reads fail once ctx ends.
 	Get(ctx context.Context, path string) (io.ReadCloser, error)
-	// List returns the sorted names of the blobs and subdirectories in directory that
-	// sort after startAfter. An absent directory is empty.
-	List(ctx context.Context, directory, startAfter string) ([]string, error)
-	// Delete ignores an absent blob.
+	// List returns the first PageSize entries of directory whose names sort after startAfter.
+	// An absent directory is empty.
+	List(ctx context.Context, directory, startAfter string) ([]Entry, error)
+	// Delete removes a blob or an empty directory, and ignores an absent one.
 	Delete(ctx context.Context, path string) error
-	// Prepare creates the root of a directory store, and checks that a bucket exists. Put
-	// does not create the root, so that it fails while a file system is not mounted.
+	// Prepare creates the root of a directory store, and checks that a bucket exists. Put and
+	// List require the root, so that they fail while its file system is not mounted.
 	Prepare(ctx context.Context) error
+	// OpenSubdirectory returns the store whose root is name. It shares this store's connections.
+	OpenSubdirectory(name string) Store
 	// Close releases idle connections.
 	Close()
 }

@@ -1,15 +1,22 @@
 package blob_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
-	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/internal/storage/blob"
 	"github.com/vokara/cellindex/internal/testing/s3test"
@@ -38,40 +45,99 @@ func checkStore(t *testing.T, url string) {
 	require.NoError(t, store.Prepare(ctx))
 	requireListing := func(directory, startAfter string, expected ...string) {
 		t.Helper()
-		actual, err := store.List(ctx, directory, startAfter)
+		page, err := store.List(ctx, directory, startAfter)
 		require.NoError(t, err)
+		var actual []string
+		for _, entry := range page {
+			actual = append(actual, fmt.Sprint(entry.Name, ":", entry.Size))
+		}
 		require.Equal(t, expected, actual)
 	}
 	for path, expected := range map[string]string{"a/log/1": "first", "a/log/2": "", "a/log/3": "3", "b/1": "b"} {
-		require.NoError(t, store.Put(ctx, path, strings.NewReader(expected), int64(len(expected))))
+		require.NoError(t, store.Put(ctx, path, blob.NewContent([]byte(expected))))
 		content, err := store.Get(ctx, path)
 		require.NoError(t, err)
 		actual, err := io.ReadAll(content)
 		require.NoError(t, errors.Join(err, content.Close()))
 		require.Equal(t, expected, string(actual))
 	}
-	failing := io.MultiReader(strings.NewReader("part"), iotest.ErrReader(io.ErrClosedPipe))
-	require.Error(t, store.Put(ctx, "a/log/4", failing, 10))
-	requireListing("", "", "a", "b")
-	requireListing("a/log", "1", "2", "3")
+	require.Error(t, store.Put(ctx, "a/log/4", blob.Content{Source: strings.NewReader("part"), Size: 10}))
+	requireListing("", "", "a:0", "b:0")
+	requireListing("", "a", "b:0")
+	requireListing("a/log", "1", "2:0", "3:1")
 	requireListing("absent", "")
 
 	for range 2 {
 		require.NoError(t, store.Delete(ctx, "a/log/2"))
 	}
-	requireListing("a/log", "", "1", "3")
+	requireListing("a/log", "", "1:5", "3:1")
 	_, err = store.Get(ctx, "a/log/2")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	require.NoError(t, store.OpenSubdirectory("b").Put(ctx, "2", blob.NewContent(nil)))
+	requireListing("b", "", "1:1", "2:0")
+}
+
+func openStore(t *testing.T, url string) blob.Store {
+	store, err := blob.Open(url)
+	require.NoError(t, err)
+	t.Cleanup(store.Close)
+	return store
+}
+
+func TestEveryCallFailsBelowAnEmptyMountPoint(t *testing.T) {
+	mountPoint := t.TempDir()
+	store := openStore(t, "file://"+mountPoint).OpenSubdirectory("region")
+	_, listErr := store.List(t.Context(), "a", "")
+	_, getErr := store.Get(t.Context(), "a/1")
+	for _, err := range []error{listErr, getErr, store.Put(t.Context(), "a/1", blob.NewContent(nil))} {
+		require.ErrorContains(t, err, "mount its file system")
+		require.NotErrorIs(t, err, fs.ErrNotExist)
+	}
+	require.NoDirExists(t, filepath.Join(mountPoint, "region"))
+}
+
+// A FIFO blocks like a file whose NFS server stops between the open and the read.
+func TestBlockedReadOfAFileEndsWithItsContext(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, syscall.Mkfifo(filepath.Join(root, "blob"), 0o600))
+	writer, err := os.OpenFile(filepath.Join(root, "blob"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	content, err := openStore(t, "file://"+root).Get(ctx, "blob")
+	cancel()
+	require.NoError(t, err)
+	_, err = io.ReadAll(content)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestUploadWithAFlippedBitIsNotStored(t *testing.T) {
+	store := openStore(t, s3test.StartWithProxy(t, func(_ http.ResponseWriter, request *http.Request) bool {
+		if body, _ := io.ReadAll(request.Body); len(body) > 0 {
+			body[len(body)/2] ^= 1
+			request.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		return false
+	}))
+	require.ErrorContains(t, store.Put(t.Context(), "blob", blob.NewContent(make([]byte, 1000))), "Content-MD5")
+	_, err := store.Get(t.Context(), "blob")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
-func TestDirectoryIsNotCreatedByAWrite(t *testing.T) {
-	root := filepath.Join(t.TempDir(), "unmounted")
-	store, err := blob.Open("file://" + root)
-	require.NoError(t, err)
-	require.Error(t, store.Put(t.Context(), "a/1", strings.NewReader(""), 0))
-	_, err = store.List(t.Context(), "a", "")
-	require.Error(t, err)
-	require.NoDirExists(t, root)
+func TestRateLimitedUploadIsRetriedAfterSlowDown(t *testing.T) {
+	var requestCount atomic.Int64
+	store := openStore(t, s3test.StartWithProxy(t, func(response http.ResponseWriter, request *http.Request) bool {
+		isFirst := requestCount.Add(1) == 1
+		if isFirst {
+			s3test.RefuseRequest(response, request, http.StatusServiceUnavailable, "SlowDown", "Reduce the rate.")
+		}
+		return isFirst
+	}))
+	content := blob.NewContent(make([]byte, 1000))
+	content.Limiter = rate.NewLimiter(1<<20, 100)
+	require.NoError(t, store.Put(t.Context(), "blob", content))
+	require.EqualValues(t, 2, requestCount.Load())
 }
 
 func TestInvalidURLsAreRefused(t *testing.T) {

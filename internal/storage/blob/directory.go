@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,14 +56,30 @@ func runInterruptibly[Result any](ctx context.Context, call func() (Result, erro
 	}
 }
 
-func (s directoryStore) Prepare(context.Context) error { return os.MkdirAll(s.root, 0o750) }
+func (s directoryStore) Prepare(ctx context.Context) error {
+	_, err := runInterruptibly(ctx, func() (struct{}, error) { return struct{}{}, os.MkdirAll(s.root, 0o750) })
+	return err
+}
+
+func (s directoryStore) OpenSubdirectory(name string) Store {
+	return directoryStore{filepath.Join(s.root, name)}
+}
 
 func (s directoryStore) Close() {}
 
-func (s directoryStore) Put(ctx context.Context, path string, content io.Reader, size int64) error {
+func (s directoryStore) Put(ctx context.Context, path string, content Content) error {
 	_, err := runInterruptibly(ctx, func() (struct{}, error) {
-		return struct{}{}, s.writeFile(filepath.Join(s.root, path), content, size)
+		return struct{}{}, s.writeFile(filepath.Join(s.root, path), content.newLimitedReader(ctx), content.Size)
 	})
+	return err
+}
+
+// checkRoot returns no fs.ErrNotExist, which would pass for the loss of one blob.
+func (s directoryStore) checkRoot() error {
+	_, err := os.Stat(s.root)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is absent: mount its file system, or create the directory to start anew", s.root)
+	}
 	return err
 }
 
@@ -87,8 +104,11 @@ func (s directoryStore) writeFile(path string, content io.Reader, size int64) er
 
 // createDirectory durably creates directory and its parents below the root.
 func (s directoryStore) createDirectory(directory string) error {
-	if _, err := os.Stat(directory); err == nil || directory == s.root {
-		return err
+	if directory == s.root {
+		return s.checkRoot()
+	}
+	if _, err := os.Stat(directory); err == nil {
+		return nil
 	}
 	parent := filepath.Dir(directory)
 	if err := s.createDirectory(parent); err != nil {
@@ -101,28 +121,57 @@ func (s directoryStore) createDirectory(directory string) error {
 }
 
 func (s directoryStore) Get(ctx context.Context, path string) (io.ReadCloser, error) {
-	return runInterruptibly(ctx, func() (io.ReadCloser, error) { return os.Open(filepath.Join(s.root, path)) })
+	file, err := runInterruptibly(ctx, func() (*os.File, error) {
+		file, err := os.Open(filepath.Join(s.root, path))
+		if err != nil {
+			return nil, cmp.Or(s.checkRoot(), err)
+		}
+		return file, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Unlike a read of the file, one of the pipe ends with ctx.
+	reader, writer := io.Pipe()
+	go func() {
+		defer file.Close()
+		defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+		_, err := io.Copy(writer, file)
+		writer.CloseWithError(err)
+	}()
+	return reader, nil
 }
 
-func (s directoryStore) List(ctx context.Context, directory, startAfter string) ([]string, error) {
-	return runInterruptibly(ctx, func() ([]string, error) {
+func (s directoryStore) List(ctx context.Context, directory, startAfter string) ([]Entry, error) {
+	return runInterruptibly(ctx, func() ([]Entry, error) {
 		return s.listFiles(filepath.Join(s.root, directory), startAfter)
 	})
 }
 
-func (s directoryStore) listFiles(directory, startAfter string) (names []string, err error) {
-	entries, err := os.ReadDir(directory)
+func (s directoryStore) listFiles(directory, startAfter string) (page []Entry, _ error) {
+	files, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Stat(s.root)
+		return nil, s.checkRoot()
 	}
-	for _, entry := range entries {
-		if strings.Contains(entry.Name(), temporaryMarker) {
-			removeIfAbandoned(filepath.Join(directory, entry.Name()))
-		} else if entry.Name() > startAfter {
-			names = append(names, entry.Name())
+	for _, file := range files {
+		if strings.Contains(file.Name(), temporaryMarker) {
+			removeIfAbandoned(filepath.Join(directory, file.Name()))
+			continue
+		}
+		if file.Name() <= startAfter || len(page) == PageSize {
+			continue
+		}
+		switch info, err := os.Stat(filepath.Join(directory, file.Name())); {
+		case errors.Is(err, fs.ErrNotExist): // It was deleted meanwhile.
+		case err != nil:
+			return nil, err
+		case info.IsDir():
+			page = append(page, Entry{Name: file.Name()})
+		default:
+			page = append(page, Entry{file.Name(), info.Size()})
 		}
 	}
-	return names, err
+	return page, err
 }
 
 func removeIfAbandoned(path string) {

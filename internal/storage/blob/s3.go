@@ -3,6 +3,8 @@ package blob
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"io/fs"
@@ -91,10 +93,20 @@ func (s bucketStore) Prepare(ctx context.Context) error {
 
 func (s bucketStore) Close() { s.transport.CloseIdleConnections() }
 
-func (s bucketStore) Put(ctx context.Context, path string, content io.Reader, size int64) error {
-	// Callers checksum their blobs, at a fraction of the cost of SHA-256.
-	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true}
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+path, content, size, options)
+func (s bucketStore) OpenSubdirectory(name string) Store {
+	s.prefix += formatPrefix(name)
+	return s
+}
+
+// Put sends Content-MD5, the one checksum that every S3 server verifies. Object Lock requires a checksum.
+func (s bucketStore) Put(ctx context.Context, path string, content Content) error {
+	hash := md5.New()
+	if _, err := io.CopyN(hash, content.newReader(), content.Size); err != nil {
+		return s.describeError("write", path, err)
+	}
+	checksum := base64.StdEncoding.EncodeToString(hash.Sum(nil))
+	_, err := minio.Core{Client: s.client}.PutObject(ctx, s.bucket, s.prefix+path,
+		content.newLimitedReader(ctx), content.Size, checksum, "", minio.PutObjectOptions{DisableContentSha256: true})
 	return s.describeError("write", path, err)
 }
 
@@ -103,7 +115,7 @@ func (s bucketStore) Get(ctx context.Context, path string) (io.ReadCloser, error
 	return content, s.describeError("read", path, err)
 }
 
-func (s bucketStore) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
+func (s bucketStore) List(ctx context.Context, directory, startAfter string) (page []Entry, err error) {
 	options := minio.ListObjectsOptions{Prefix: s.prefix + formatPrefix(directory)}
 	if startAfter != "" {
 		options.StartAfter = options.Prefix + startAfter
@@ -113,12 +125,16 @@ func (s bucketStore) List(ctx context.Context, directory, startAfter string) (na
 			return nil, s.describeError("list", directory, object.Err)
 		}
 		if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, options.Prefix), "/"); name > startAfter {
-			names = append(names, name)
+			page = append(page, Entry{name, object.Size})
+		}
+		if len(page) == PageSize {
+			break
 		}
 	}
-	slices.Sort(names)
+	// A response has its subdirectories after its blobs.
+	slices.SortFunc(page, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
 	// The iterator ends without an error when ctx does.
-	return names, s.describeError("list", directory, ctx.Err())
+	return page, s.describeError("list", directory, ctx.Err())
 }
 
 func (s bucketStore) Delete(ctx context.Context, path string) error {

@@ -2,10 +2,17 @@
 package s3test
 
 import (
+	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +32,7 @@ func SetCredentials() {
 
 // Start returns the URL of an empty prefix, and its server. It skips the test if versitygw
 // is not installed, unless CI is set.
-func Start(t testing.TB) (url string, server *devcluster.Process) {
+func Start(t testing.TB) (storeURL string, server *devcluster.Process) {
 	if _, err := exec.LookPath("versitygw"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("versitygw is not installed; run 'make install-s3-server'")
 	}
@@ -49,4 +56,27 @@ func Start(t testing.TB) (url string, server *devcluster.Process) {
 		return err == nil && connection.Close() == nil
 	}, time.Minute, 10*time.Millisecond)
 	return "s3://backups/index?region=us-east-1&endpoint=http://" + address, server
+}
+
+// StartWithProxy is like Start, but passes each request to intercept first, which may change or answer it.
+func StartWithProxy(t testing.TB, intercept func(http.ResponseWriter, *http.Request) (isAnswered bool)) string {
+	storeURL, _ := Start(t)
+	_, endpoint, _ := strings.Cut(storeURL, "endpoint=")
+	target, err := url.Parse(endpoint)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !intercept(response, request) {
+			proxy.ServeHTTP(response, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return strings.Replace(storeURL, endpoint, server.URL, 1)
+}
+
+// RefuseRequest answers request with an S3 error.
+func RefuseRequest(response http.ResponseWriter, request *http.Request, status int, code, message string) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	response.WriteHeader(status)
+	_, _ = fmt.Fprintf(response, "<Error><Code>%s</Code><Message>%s</Message></Error>", code, message)
 }
