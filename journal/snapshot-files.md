@@ -10,7 +10,7 @@ A snapshot decoded every key on the leader, encoded it again on the receiver, an
 | A stalled earlier attempt | Wait for it; or rename its directory | The rename |
 
 Retries offer the same checkpoint for a minute, so a receiver that refuses costs the leader one flush per minute.
-The stream of keys remains for nodes of 556257d. Wiping and rebuilding an old or a new node among old, new or mixed peers gave consistent scrubs.
+The stream of keys remained in 4b33124 for nodes of 556257d, and was then deleted. Until then the replica harness used it, so no test of `internal/replica` saw a replica stop and reopen after a snapshot. Wiping and rebuilding an old or a new node among old, new or mixed peers gave consistent scrubs.
 
 ## Rate and disturbance
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 // This file holds the calls of a cell's request path and of the network. admin.go holds those of the control plane.
@@ -116,13 +117,13 @@ func (r *Replica) Step(senderAddress string, messages ...*peerpb.RaftMessage) {
 	})
 }
 
-// InstallSnapshot calls ingest, unless the replica already has the entry at
-// header.Index or knows a later term. Ingest must atomically and durably replace
-// the store's content and applied position; any error, also
-// storage.ErrReplaced, stops the replica.
-// Once ingest is scheduled, the call waits for it even if ctx ends.
-func (r *Replica) InstallSnapshot(ctx context.Context, header *peerpb.SnapshotHeader, ingest func() error) error {
-	return r.snapshots.installSnapshot(ctx, header, ingest)
+// InstallSnapshot replaces the store by files, unless the replica already has the entry at
+// header.Index or knows a later term. The replica then stops with storage.ErrReplaced, and its
+// owner must open the store and start it again. An accepted snapshot is installed even if ctx ends.
+func (r *Replica) InstallSnapshot(
+	ctx context.Context, header *peerpb.SnapshotHeader, files *storage.IncomingCheckpoint,
+) error {
+	return r.snapshots.installSnapshot(ctx, header, files)
 }
 
 // ReportAddress has the same effect on the address of replicaID as a message

@@ -106,8 +106,7 @@ type BulkCommand struct{ Command }
 // StateMachine keeps in-memory state that derives from the store. Its methods
 // and Command.Evaluate never run concurrently. An error stops the replica.
 type StateMachine interface {
-	// Restore loads the state at startup, unless the store is empty, and after
-	// a snapshot has replaced the store.
+	// Restore loads the state at startup, unless the store is empty.
 	Restore(kv.Reader) error
 	// BeginTerm loads leader-only state, before the first Evaluate of a term.
 	BeginTerm(kv.Reader) error

@@ -102,7 +102,7 @@
 //   - Storage.Snapshot returns a placeholder, and the library's MsgSnap is never sent. The
 //     recipient builds one for a checkpoint at a later index (snapshotReceiver.installSnapshot).
 //     TestSnapshotIsRetriedAndCatchesUpWithConcurrentWrites.
-//   - A snapshot and its HardState are persisted in three steps instead of atomically
+//   - A snapshot and its HardState are persisted in two steps, and Start resets the log
 //     (snapshotReceiver.persistSnapshot).
 //     TestPowerLossAtEachOperationOfSnapshotInstallation, with the build tag "long".
 //

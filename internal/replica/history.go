@@ -15,11 +15,10 @@ var errLeaderReverted = errors.New("the leader has forgotten entries of its term
 // historyChecker detects replicas that have forgotten what they synced. Raft assumes that none
 // does, and does not compare entries that both sides consider committed.
 type historyChecker struct {
-	raft      *raftNode
-	role      *role
-	log       *logView
-	writer    *logWriter
-	snapshots *snapshotReceiver
+	raft   *raftNode
+	role   *role
+	log    *logView
+	writer *logWriter
 }
 
 // compareMessage fails if message is inconsistent with this replica's log.
@@ -66,8 +65,7 @@ func (h *historyChecker) compareAppend(message *peerpb.RaftMessage) error {
 }
 
 func (h *historyChecker) compareEntry(expected entrySummary, leaderTerm uint64) error {
-	// While a snapshot is installed, the log still has the uncommitted entries that it replaces.
-	if expected.term != 0 && expected.index <= h.log.appliedIndex && expected.index > h.snapshots.acceptedIndex {
+	if expected.term != 0 && expected.index <= h.log.appliedIndex {
 		if term, err := h.log.Term(expected.index); err == nil && term != expected.term {
 			return fmt.Errorf("%w: entry %d has term %d, expected %d",
 				ErrLogConflict, expected.index, term, expected.term)

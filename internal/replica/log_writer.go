@@ -63,7 +63,7 @@ func (w *logWriter) queueWriteLocked(message *raftpb.Message, hardState *raftpb.
 	switch {
 	case message.Snapshot != nil:
 		write.snapshot = w.snapshots.acceptSnapshotLocked()
-		w.lastQueuedIndex = write.snapshot.header.Index
+		w.lastQueuedIndex = write.snapshot.index
 	case !mustSync && !w.busy:
 		// A commit index need not be durable. The next write includes it.
 		w.deliverResponses(write.responses)
@@ -141,10 +141,6 @@ func (w *logWriter) persistWrites(writes []logWrite) error {
 func (w *logWriter) finishWritesLocked(writes []logWrite, duration time.Duration) {
 	synced := false
 	for _, write := range writes {
-		if snapshot := write.snapshot; snapshot != nil {
-			w.log.reset(snapshot.header.Index, snapshot.header.LogTerm)
-			close(snapshot.installed)
-		}
 		w.log.appendEntries(write.entries)
 		w.writtenSize += getPayloadSize(write.entries)
 		w.deliverResponses(write.responses)

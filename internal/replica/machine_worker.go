@@ -11,7 +11,6 @@ type machineWorker struct {
 	committed *applyQueue
 	applier   *applier
 	proposer  *proposer
-	snapshots *snapshotReceiver
 
 	wake chan struct{}
 }
@@ -69,9 +68,6 @@ func (w *machineWorker) takeTaskLocked() func() error {
 	case w.canApplyLocked():
 		entries, responses := w.committed.takeEntries()
 		return func() error { return w.applier.applyCommitted(entries, responses) }
-	case w.snapshots.restorable != nil:
-		snapshot := w.snapshots.takeRestorableLocked()
-		return func() error { return w.snapshots.restoreSnapshot(snapshot) }
 	}
 	return nil
 }
@@ -84,12 +80,11 @@ func (w *machineWorker) wakeIfNeededLocked() {
 }
 
 func (w *machineWorker) hasWorkLocked() bool {
-	return w.isTermOverLocked() || w.canApplyLocked() || w.snapshots.restorable != nil || w.proposer.canEvaluateLocked()
+	return w.isTermOverLocked() || w.canApplyLocked() || w.proposer.canEvaluateLocked()
 }
 
 func (w *machineWorker) isTermOverLocked() bool { return w.term.lead != nil && w.term.lead.ended }
 
 func (w *machineWorker) canApplyLocked() bool {
-	isUrgent := w.role.leading != nil || w.snapshots.restorable != nil
-	return w.committed.due || (isUrgent && len(w.committed.entries) > 0)
+	return w.committed.due || (w.role.leading != nil && len(w.committed.entries) > 0)
 }

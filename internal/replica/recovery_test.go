@@ -88,7 +88,7 @@ func TestLogIsRetainedForLaggingFollower(t *testing.T) {
 
 		lagging.Restart()
 		g.RequireEqualDigests()
-		require.Zero(t, lagging.Replica().Status().Counters.SnapshotsInstalled)
+		require.Zero(t, lagging.InstalledSnapshotCount())
 	})
 }
 

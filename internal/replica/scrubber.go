@@ -131,7 +131,9 @@ func (s *scrubber) startDigest(index uint64) {
 	s.store.SetIngestionBarrier() // A restart may compute this digest again.
 	snapshot := s.store.NewSnapshot()
 	running := s.executor.runEvent(func() {
-		s.cancelDigestLocked()
+		if s.digest != nil {
+			s.digest.cancel()
+		}
 		ctx, cancel := context.WithCancel(s.executor.ctx)
 		job := &digestJob{index: index, cancel: cancel}
 		s.digest = job
@@ -168,13 +170,6 @@ func (s *scrubber) runScrub(ctx context.Context, snapshot *storage.Snapshot) ([]
 		s.finishScrub()
 	}
 	return digest, nil
-}
-
-func (s *scrubber) cancelDigestLocked() {
-	if s.digest != nil {
-		s.digest.cancel()
-		s.digest = nil
-	}
 }
 
 // computeDigest hashes every key and value. It detects accidents, not forgery.

@@ -55,7 +55,7 @@ func TestPowerLossAtEachOperationOfSnapshotInstallation(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				interrupted = operationCount.Load() >= number
 				if !interrupted {
-					require.EqualValues(t, 1, lagging.Replica().Status().Counters.SnapshotsInstalled)
+					require.Equal(t, 1, lagging.InstalledSnapshotCount())
 				}
 				lagging.Crash()
 				lagging.Restart()

@@ -76,7 +76,7 @@ func TestFollowerFetchesMissedTablesFromTheNextLeaderWithoutSnapshot(t *testing.
 		putValues(t, g.WaitForLeader(), "later", 1)
 		leader.Restart()
 		requireIngestedKeys(t, g, keys...)
-		require.Zero(t, follower.Replica().Status().Counters.SnapshotsInstalled)
+		require.Zero(t, follower.InstalledSnapshotCount())
 	})
 }
 

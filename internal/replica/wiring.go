@@ -80,16 +80,7 @@ func (r *Replica) connectLog() {
 		store:    config.Store,
 		network:  config.Network,
 	}
-	r.snapshots = snapshotReceiver{
-		executor:     &r.executor,
-		local:        &r.local,
-		raft:         &r.raft,
-		role:         &r.role,
-		log:          &r.log,
-		scrubber:     &r.scrubber,
-		store:        config.Store,
-		stateMachine: config.StateMachine,
-	}
+	r.snapshots = snapshotReceiver{executor: &r.executor, local: &r.local, raft: &r.raft, log: &r.log}
 	r.truncator = logTruncator{
 		executor: &r.executor,
 		role:     &r.role,
@@ -107,7 +98,7 @@ func (r *Replica) connectLog() {
 		observeSync:      r.observeLogSyncLocked,
 		wake:             make(chan struct{}, 1),
 	}
-	r.history = historyChecker{raft: &r.raft, role: &r.role, log: &r.log, writer: &r.writer, snapshots: &r.snapshots}
+	r.history = historyChecker{raft: &r.raft, role: &r.role, log: &r.log, writer: &r.writer}
 }
 
 func (r *Replica) connectMembership() {
@@ -166,7 +157,6 @@ func (r *Replica) connectStateMachine() {
 		committed: &r.committed,
 		applier:   &r.applier,
 		proposer:  &r.proposer,
-		snapshots: &r.snapshots,
 		wake:      wake,
 	}
 }

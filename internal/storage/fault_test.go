@@ -36,24 +36,24 @@ func requireStateAtAppliedIndex(t *testing.T, store *Store, minIndex uint64) {
 	require.Equal(t, readAll(t, expected, testKeys), readAll(t, openView(t, store), testKeys))
 }
 
-// lifecycle opens a store three times, and applies, flushes and ingests until the first error.
+// lifecycle opens a store three times, and applies, flushes and installs a checkpoint until the first error.
 type lifecycle struct {
-	exported     []byte
+	checkpoint   checkpointFiles
 	durableIndex atomic.Uint64
 }
 
-const lifecycleSnapshotIndex = 20
+const lifecycleCheckpointIndex = 20
 
 func newLifecycle(t *testing.T) *lifecycle {
 	source := openStore(t, vfs.NewMem())
-	for index := range uint64(lifecycleSnapshotIndex) {
+	for index := range uint64(lifecycleCheckpointIndex) {
 		require.NoError(t, source.Apply(index+1, 1, makeEntryEffects(index+1)))
 	}
-	return &lifecycle{exported: exportSnapshot(t, source)}
+	return &lifecycle{checkpoint: readCheckpoint(t, source)}
 }
 
 func (l *lifecycle) run(engine *Engine) error {
-	for _, step := range []func(*Store) error{l.applyEntries, l.ingestSnapshot, l.applyEntries} {
+	for _, step := range []func(*Store) error{l.applyEntries, l.installCheckpoint, l.applyEntries} {
 		store, err := engine.Open(storeDirectory)
 		if err != nil {
 			return err
@@ -82,14 +82,14 @@ func (l *lifecycle) applyEntries(store *Store) error {
 	return nil
 }
 
-func (l *lifecycle) ingestSnapshot(store *Store) error {
+func (l *lifecycle) installCheckpoint(store *Store) error {
 	if err := l.applyEntries(store); err != nil {
 		return err
 	}
-	if err := ingestSnapshot(store, l.exported); err != nil {
+	if err := installCheckpoint(store, l.checkpoint); err != nil {
 		return err
 	}
-	l.durableIndex.Store(lifecycleSnapshotIndex)
+	l.durableIndex.Store(lifecycleCheckpointIndex)
 	return nil
 }
 
@@ -123,12 +123,12 @@ func TestPowerLossBetweenEveryTwoOperations(t *testing.T) {
 // followed by a false report of durability.
 func TestErrorInEachOperation(t *testing.T) {
 	t.Parallel()
-	exported := newLifecycle(t).exported
+	checkpoint := newLifecycle(t).checkpoint
 	for _, errorCount := range []int64{1, 1 << 40} {
 		for firstError, isReached := int64(1), true; isReached; firstError++ {
 			synctest.Test(t, func(t *testing.T) {
 				var operationCount atomic.Int64
-				disk, steps := faultfs.New(uint64(firstError)), &lifecycle{exported: exported}
+				disk, steps := faultfs.New(uint64(firstError)), &lifecycle{checkpoint: checkpoint}
 				disk.SetHook(func() error {
 					if number := operationCount.Add(1); number >= firstError && number < firstError+errorCount {
 						return syscall.EIO

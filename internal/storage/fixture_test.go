@@ -2,13 +2,19 @@ package storage
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
 const (
@@ -75,19 +81,40 @@ func requireEqualValue(t testingT, expected, actual kv.Reader, key []byte) {
 	require.Equal(t, string(expectedValue), string(actualValue), "key %q", key)
 }
 
-func exportSnapshot(t testingT, store *Store) []byte {
-	var exported bytes.Buffer
-	snapshot := store.NewSnapshot()
-	defer snapshot.Close()
-	require.NoError(t, snapshot.Export(&exported))
-	return exported.Bytes()
+// checkpointFiles holds the content of a checkpoint's files by name.
+type checkpointFiles map[string][]byte
+
+func readCheckpoint(t testingT, store *Store) checkpointFiles {
+	checkpoint, err := store.NewCheckpoint()
+	require.NoError(t, err)
+	defer checkpoint.Close()
+	files := checkpointFiles{}
+	for _, name := range checkpoint.FileNames() {
+		file, err := checkpoint.OpenFile(name)
+		require.NoError(t, err)
+		files[name], err = io.ReadAll(file)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	return files
 }
 
-func ingestSnapshot(store *Store, exported []byte) error {
-	received, err := store.ReceiveSnapshot(bytes.NewReader(exported))
+// installCheckpoint makes files the content of store from its next Open.
+func installCheckpoint(store *Store, files checkpointFiles) error {
+	names := slices.Sorted(maps.Keys(files))
+	incoming, err := store.ReceiveCheckpoint(1, names)
 	if err != nil {
 		return err
 	}
-	defer received.Close()
-	return received.Ingest()
+	for _, name := range names {
+		err := incoming.AddFile(name, func(path string) error {
+			return shipping.WriteFile(context.Background(), store.engine.config.FS, path, bytes.Clone(files[name]))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := incoming.Install(); !errors.Is(err, ErrReplaced) {
+		return err
+	}
+	return nil
 }

@@ -40,7 +40,6 @@ func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store, model := openStore(t, vfs.NewMem()), kvtest.NewStore()
 		require.NoError(t, store.Apply(1, 1))
-		exported, exportedModel := exportSnapshot(t, store), model.Clone()
 		var views, expected []kv.Reader
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": func(t *rapid.T) {
@@ -56,12 +55,7 @@ func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
 					effects,
 				))
 			},
-			"flush":  func(t *rapid.T) { require.NoError(t, store.Flush()) },
-			"export": func(t *rapid.T) { exported, exportedModel = exportSnapshot(t, store), model.Clone() },
-			"ingest": func(t *rapid.T) {
-				require.NoError(t, ingestSnapshot(store, exported))
-				model = exportedModel.Clone()
-			},
+			"flush": func(t *rapid.T) { require.NoError(t, store.Flush()) },
 			"": func(t *rapid.T) {
 				views, expected = append(views, openView(t, store)), append(expected, model.Clone())
 				for i := max(0, len(views)-4); i < len(views); i++ {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -21,20 +20,6 @@ func scanPartialTables(reader kv.Reader, visit func(tableKey []byte, table fileC
 			return err
 		}
 		return visit(key, table)
-	})
-}
-
-// exportPartialTables writes each incomplete table of the snapshot as one chunk,
-// so that the receiver can apply the table's later chunks.
-func (s *Snapshot) exportPartialTables(output io.Writer) error {
-	return scanPartialTables(s, func(key []byte, expected fileChecksum) error {
-		data, err := s.readStagedFile(key, expected)
-		if err != nil {
-			return fmt.Errorf("read staged table %x: %w", key, err)
-		}
-		var chunk kv.Batch
-		chunk.WriteTableChunk(kv.TableChunk{Key: key, Data: data})
-		return writeChunk(output, chunk)
 	})
 }
 

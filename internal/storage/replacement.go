@@ -17,6 +17,9 @@ import (
 // replacementSuffix names a complete checkpoint beside the directory of the store that it replaces.
 const replacementSuffix = ".next"
 
+// checkpointSyncSize is how much of a checkpoint's file a log's sync can queue behind.
+const checkpointSyncSize = 1 << 20
+
 func checkFileName(name string) error {
 	if !filepath.IsLocal(name) || filepath.Base(name) != name {
 		return fmt.Errorf("checkpoint file has the name %q, expected one without a directory", name)
@@ -38,7 +41,7 @@ func (e *Engine) WriteCheckpointFile(directory string, expected CheckpointFile, 
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: snapshotSyncSize})
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: checkpointSyncSize})
 	hash := xxhash.New()
 	// The hash comes first, because a vfs.File may modify the data that it writes.
 	size, err := io.Copy(io.MultiWriter(hash, file), io.LimitReader(content, expected.Size+1))

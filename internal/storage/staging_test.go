@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -178,12 +177,12 @@ func TestTablesSurviveErrorInEachOperation(t *testing.T) {
 	}
 }
 
-func TestSnapshotAtEachEntryCarriesIncompleteTables(t *testing.T) {
+func TestCheckpointAtEachEntryCarriesIncompleteTables(t *testing.T) {
 	log, source := newTableLog(t), openStore(t, vfs.NewMem())
 	for index := range log.entries {
 		require.NoError(t, log.applyEntries(source, index+1, 100))
 		disk := faultfs.New(uint64(index))
-		require.NoError(t, ingestSnapshot(openStore(t, disk), exportSnapshot(t, source)))
+		require.NoError(t, installCheckpoint(openStore(t, disk), readCheckpoint(t, source)))
 		log.requireReplay(t, openStore(t, disk.LosePower()))
 	}
 }
@@ -222,9 +221,8 @@ func TestDamagedStagedFileIsCorruption(t *testing.T) {
 	store, key := openStore(t, disk), []byte{PartialTableKeyspace, 1}
 	require.NoError(t, log.applyEntries(store, 1, 100))
 	require.NoError(t, store.writeStagedFile(kv.TableChunk{Key: key, Data: []byte("damage")}))
-	snapshot := store.NewSnapshot()
-	defer snapshot.Close()
-	require.ErrorIs(t, snapshot.Export(io.Discard), kv.ErrCorruption)
+	_, err := store.NewCheckpoint()
+	require.ErrorIs(t, err, kv.ErrCorruption)
 
 	require.NoError(t, disk.Remove(store.getStagedPath(key)))
 	require.ErrorIs(t, log.applyEntries(store, 2, 100), kv.ErrCorruption)

@@ -96,6 +96,11 @@ func (s *Store) open() (err error) {
 	return nil
 }
 
+// getIncomingDirectory returns where tables are linked for their ingestion.
+func (s *Store) getIncomingDirectory() string {
+	return s.engine.config.FS.PathJoin(s.directory, "incoming")
+}
+
 // loadState reads the applied position and starts with an empty row cache. The
 // memtables must be empty.
 func (s *Store) loadState() error {

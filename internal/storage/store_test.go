@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -150,35 +149,6 @@ func TestIdleStoreReclaimsDeletedRangesOnceTheyAreLarge(t *testing.T) {
 			"the bulk data was rewritten",
 		)
 	})
-}
-
-func TestDamagedOrIncompleteSnapshotIsRejected(t *testing.T) {
-	disk := vfs.NewMem()
-	source, destination := openStore(t, vfs.NewMem()), openStore(t, disk)
-	applyNext(t, source, func(effects *kv.Batch) { effects.Set(makeKey(1), []byte("value")) })
-	exported := exportSnapshot(t, source)
-	for offset := range exported {
-		require.Error(t, ingestSnapshot(destination, exported[:offset]))
-		damaged := bytes.Clone(exported)
-		damaged[offset] ^= 0x10
-		require.Error(t, ingestSnapshot(destination, damaged))
-	}
-	require.Empty(t, readAll(t, openView(t, destination), kv.AllKeys()))
-	remainingFiles, err := disk.List(destination.getIncomingDirectory())
-	require.NoError(t, err)
-	require.Empty(t, remainingFiles)
-}
-
-func TestSnapshotOfSeveralTables(t *testing.T) {
-	t.Parallel()
-	const valueSize = 8 * targetChunkSize
-	source, destination := openStore(t, vfs.NewMem()), openStore(t, vfs.NewMem())
-	for number := range targetTableSize/valueSize + 1 {
-		applyNext(t, source, func(effects *kv.Batch) { effects.Set(makeKey(number), make([]byte, valueSize)) })
-	}
-	exported := exportSnapshot(t, source)
-	require.NoError(t, ingestSnapshot(destination, exported))
-	require.True(t, bytes.Equal(exported, exportSnapshot(t, destination)))
 }
 
 func TestCacheSizeBoundsTheBlocksAndMemtablesOfAllStores(t *testing.T) {

@@ -251,32 +251,29 @@ func (*CreateLearnerResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{3}
 }
 
-type SnapshotChunk struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set in the first chunk only, which has no data.
-	Target *HostTarget     `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Header *SnapshotHeader `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
-	Data   []byte          `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// Set from protocol version 2. No further chunk follows.
-	Files         *SnapshotFiles `protobuf:"bytes,4,opt,name=files,proto3" json:"files,omitempty"`
+type SnapshotOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *HostTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Header        *SnapshotHeader        `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	Files         *SnapshotFiles         `protobuf:"bytes,4,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SnapshotChunk) Reset() {
-	*x = SnapshotChunk{}
+func (x *SnapshotOffer) Reset() {
+	*x = SnapshotOffer{}
 	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SnapshotChunk) String() string {
+func (x *SnapshotOffer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SnapshotChunk) ProtoMessage() {}
+func (*SnapshotOffer) ProtoMessage() {}
 
-func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
+func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -288,33 +285,26 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
-func (*SnapshotChunk) Descriptor() ([]byte, []int) {
+// Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
+func (*SnapshotOffer) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SnapshotChunk) GetTarget() *HostTarget {
+func (x *SnapshotOffer) GetTarget() *HostTarget {
 	if x != nil {
 		return x.Target
 	}
 	return nil
 }
 
-func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
+func (x *SnapshotOffer) GetHeader() *SnapshotHeader {
 	if x != nil {
 		return x.Header
 	}
 	return nil
 }
 
-func (x *SnapshotChunk) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *SnapshotChunk) GetFiles() *SnapshotFiles {
+func (x *SnapshotOffer) GetFiles() *SnapshotFiles {
 	if x != nil {
 		return x.Files
 	}
@@ -382,26 +372,26 @@ func (x *SnapshotFiles) GetFiles() []*SnapshotFiles_File {
 	return nil
 }
 
-type SnapshotAdmission struct {
+type SendSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SnapshotAdmission) Reset() {
-	*x = SnapshotAdmission{}
+func (x *SendSnapshotResponse) Reset() {
+	*x = SendSnapshotResponse{}
 	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SnapshotAdmission) String() string {
+func (x *SendSnapshotResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SnapshotAdmission) ProtoMessage() {}
+func (*SendSnapshotResponse) ProtoMessage() {}
 
-func (x *SnapshotAdmission) ProtoReflect() protoreflect.Message {
+func (x *SendSnapshotResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -413,8 +403,8 @@ func (x *SnapshotAdmission) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SnapshotAdmission.ProtoReflect.Descriptor instead.
-func (*SnapshotAdmission) Descriptor() ([]byte, []int) {
+// Deprecated: Use SendSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*SendSnapshotResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{6}
 }
 
@@ -1125,20 +1115,19 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\x17\n" +
-	"\x15CreateLearnerResponse\"\xcd\x01\n" +
-	"\rSnapshotChunk\x125\n" +
+	"\x15CreateLearnerResponse\"\xbf\x01\n" +
+	"\rSnapshotOffer\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x129\n" +
-	"\x06header\x18\x02 \x01(\v2!.cellindex.peer.v1.SnapshotHeaderR\x06header\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x126\n" +
-	"\x05files\x18\x04 \x01(\v2 .cellindex.peer.v1.SnapshotFilesR\x05files\"\xac\x01\n" +
+	"\x06header\x18\x02 \x01(\v2!.cellindex.peer.v1.SnapshotHeaderR\x06header\x126\n" +
+	"\x05files\x18\x04 \x01(\v2 .cellindex.peer.v1.SnapshotFilesR\x05filesJ\x04\b\x03\x10\x04\"\xac\x01\n" +
 	"\rSnapshotFiles\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\tR\x05share\x12;\n" +
 	"\x05files\x18\x03 \x03(\v2%.cellindex.peer.v1.SnapshotFiles.FileR\x05files\x1a.\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\x13\n" +
-	"\x11SnapshotAdmission\"\xa7\x01\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x16\n" +
+	"\x14SendSnapshotResponse\"\xa7\x01\n" +
 	"\x17ReportDivergenceRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1d\n" +
@@ -1182,11 +1171,11 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\tSuspicion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\acorrupt\x18\x02 \x01(\bR\acorrupt\x12 \n" +
-	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xf4\x06\n" +
+	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xf7\x06\n" +
 	"\vHostService\x12V\n" +
 	"\fProbeReplica\x12\x1d.cellindex.peer.v1.HostTarget\x1a'.cellindex.peer.v1.ProbeReplicaResponse\x12b\n" +
-	"\rCreateLearner\x12'.cellindex.peer.v1.CreateLearnerRequest\x1a(.cellindex.peer.v1.CreateLearnerResponse\x12Z\n" +
-	"\fSendSnapshot\x12 .cellindex.peer.v1.SnapshotChunk\x1a$.cellindex.peer.v1.SnapshotAdmission(\x010\x01\x12k\n" +
+	"\rCreateLearner\x12'.cellindex.peer.v1.CreateLearnerRequest\x1a(.cellindex.peer.v1.CreateLearnerResponse\x12]\n" +
+	"\fSendSnapshot\x12 .cellindex.peer.v1.SnapshotOffer\x1a'.cellindex.peer.v1.SendSnapshotResponse(\x010\x01\x12k\n" +
 	"\x10ReportDivergence\x12*.cellindex.peer.v1.ReportDivergenceRequest\x1a+.cellindex.peer.v1.ReportDivergenceResponse\x12\\\n" +
 	"\x0fInspectReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
 	"\x0fInspectArchives\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
@@ -1212,9 +1201,9 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
 	(*CreateLearnerRequest)(nil),     // 2: cellindex.peer.v1.CreateLearnerRequest
 	(*CreateLearnerResponse)(nil),    // 3: cellindex.peer.v1.CreateLearnerResponse
-	(*SnapshotChunk)(nil),            // 4: cellindex.peer.v1.SnapshotChunk
+	(*SnapshotOffer)(nil),            // 4: cellindex.peer.v1.SnapshotOffer
 	(*SnapshotFiles)(nil),            // 5: cellindex.peer.v1.SnapshotFiles
-	(*SnapshotAdmission)(nil),        // 6: cellindex.peer.v1.SnapshotAdmission
+	(*SendSnapshotResponse)(nil),     // 6: cellindex.peer.v1.SendSnapshotResponse
 	(*ReportDivergenceRequest)(nil),  // 7: cellindex.peer.v1.ReportDivergenceRequest
 	(*ReportDivergenceResponse)(nil), // 8: cellindex.peer.v1.ReportDivergenceResponse
 	(*InspectReplicasResponse)(nil),  // 9: cellindex.peer.v1.InspectReplicasResponse
@@ -1237,9 +1226,9 @@ var file_internal_base_peerpb_host_proto_depIdxs = []int32{
 	19, // 0: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 1: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	20, // 2: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	0,  // 3: cellindex.peer.v1.SnapshotChunk.target:type_name -> cellindex.peer.v1.HostTarget
-	21, // 4: cellindex.peer.v1.SnapshotChunk.header:type_name -> cellindex.peer.v1.SnapshotHeader
-	5,  // 5: cellindex.peer.v1.SnapshotChunk.files:type_name -> cellindex.peer.v1.SnapshotFiles
+	0,  // 3: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
+	21, // 4: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	5,  // 5: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
 	18, // 6: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
 	0,  // 7: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	10, // 8: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
@@ -1253,7 +1242,7 @@ var file_internal_base_peerpb_host_proto_depIdxs = []int32{
 	0,  // 16: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
 	0,  // 17: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
 	2,  // 18: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	4,  // 19: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotChunk
+	4,  // 19: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
 	7,  // 20: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
 	0,  // 21: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
 	0,  // 22: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
@@ -1262,7 +1251,7 @@ var file_internal_base_peerpb_host_proto_depIdxs = []int32{
 	14, // 25: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
 	1,  // 26: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
 	3,  // 27: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	6,  // 28: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SnapshotAdmission
+	6,  // 28: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
 	8,  // 29: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
 	9,  // 30: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
 	9,  // 31: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse

@@ -39,9 +39,9 @@ type HostServiceClient interface {
 	ProbeReplica(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ProbeReplicaResponse, error)
 	// CreateLearner creates an empty replica, which supersedes an older one of the same cell.
 	CreateLearner(ctx context.Context, in *CreateLearnerRequest, opts ...grpc.CallOption) (*CreateLearnerResponse, error)
-	// SendSnapshot offers a copy of a store. The receiver fetches its files, or asks for a
-	// stream of its keys by acknowledging the first chunk. It ends the call after the installation.
-	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, SnapshotAdmission], error)
+	// SendSnapshot offers a copy of a store in one message. The receiver fetches its files,
+	// and ends the call after the installation, without a response.
+	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotOffer, SendSnapshotResponse], error)
 	// ReportDivergence makes a replica suspect because a majority has other data.
 	ReportDivergence(ctx context.Context, in *ReportDivergenceRequest, opts ...grpc.CallOption) (*ReportDivergenceResponse, error)
 	// InspectReplicas describes every replica directory of a cell, suspect ones too.
@@ -84,18 +84,18 @@ func (c *hostServiceClient) CreateLearner(ctx context.Context, in *CreateLearner
 	return out, nil
 }
 
-func (c *hostServiceClient) SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, SnapshotAdmission], error) {
+func (c *hostServiceClient) SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotOffer, SendSnapshotResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &HostService_ServiceDesc.Streams[0], HostService_SendSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[SnapshotChunk, SnapshotAdmission]{ClientStream: stream}
+	x := &grpc.GenericClientStream[SnapshotOffer, SendSnapshotResponse]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type HostService_SendSnapshotClient = grpc.BidiStreamingClient[SnapshotChunk, SnapshotAdmission]
+type HostService_SendSnapshotClient = grpc.BidiStreamingClient[SnapshotOffer, SendSnapshotResponse]
 
 func (c *hostServiceClient) ReportDivergence(ctx context.Context, in *ReportDivergenceRequest, opts ...grpc.CallOption) (*ReportDivergenceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -166,9 +166,9 @@ type HostServiceServer interface {
 	ProbeReplica(context.Context, *HostTarget) (*ProbeReplicaResponse, error)
 	// CreateLearner creates an empty replica, which supersedes an older one of the same cell.
 	CreateLearner(context.Context, *CreateLearnerRequest) (*CreateLearnerResponse, error)
-	// SendSnapshot offers a copy of a store. The receiver fetches its files, or asks for a
-	// stream of its keys by acknowledging the first chunk. It ends the call after the installation.
-	SendSnapshot(grpc.BidiStreamingServer[SnapshotChunk, SnapshotAdmission]) error
+	// SendSnapshot offers a copy of a store in one message. The receiver fetches its files,
+	// and ends the call after the installation, without a response.
+	SendSnapshot(grpc.BidiStreamingServer[SnapshotOffer, SendSnapshotResponse]) error
 	// ReportDivergence makes a replica suspect because a majority has other data.
 	ReportDivergence(context.Context, *ReportDivergenceRequest) (*ReportDivergenceResponse, error)
 	// InspectReplicas describes every replica directory of a cell, suspect ones too.
@@ -197,7 +197,7 @@ func (UnimplementedHostServiceServer) ProbeReplica(context.Context, *HostTarget)
 func (UnimplementedHostServiceServer) CreateLearner(context.Context, *CreateLearnerRequest) (*CreateLearnerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateLearner not implemented")
 }
-func (UnimplementedHostServiceServer) SendSnapshot(grpc.BidiStreamingServer[SnapshotChunk, SnapshotAdmission]) error {
+func (UnimplementedHostServiceServer) SendSnapshot(grpc.BidiStreamingServer[SnapshotOffer, SendSnapshotResponse]) error {
 	return status.Error(codes.Unimplemented, "method SendSnapshot not implemented")
 }
 func (UnimplementedHostServiceServer) ReportDivergence(context.Context, *ReportDivergenceRequest) (*ReportDivergenceResponse, error) {
@@ -276,11 +276,11 @@ func _HostService_CreateLearner_Handler(srv interface{}, ctx context.Context, de
 }
 
 func _HostService_SendSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(HostServiceServer).SendSnapshot(&grpc.GenericServerStream[SnapshotChunk, SnapshotAdmission]{ServerStream: stream})
+	return srv.(HostServiceServer).SendSnapshot(&grpc.GenericServerStream[SnapshotOffer, SendSnapshotResponse]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type HostService_SendSnapshotServer = grpc.BidiStreamingServer[SnapshotChunk, SnapshotAdmission]
+type HostService_SendSnapshotServer = grpc.BidiStreamingServer[SnapshotOffer, SendSnapshotResponse]
 
 func _HostService_ReportDivergence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReportDivergenceRequest)

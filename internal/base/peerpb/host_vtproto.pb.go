@@ -95,19 +95,14 @@ func (m *CreateLearnerResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
+func (m *SnapshotOffer) CloneVT() *SnapshotOffer {
 	if m == nil {
-		return (*SnapshotChunk)(nil)
+		return (*SnapshotOffer)(nil)
 	}
-	r := new(SnapshotChunk)
+	r := new(SnapshotOffer)
 	r.Target = m.Target.CloneVT()
 	r.Header = m.Header.CloneVT()
 	r.Files = m.Files.CloneVT()
-	if rhs := m.Data; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Data = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -115,7 +110,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	return r
 }
 
-func (m *SnapshotChunk) CloneMessageVT() proto.Message {
+func (m *SnapshotOffer) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -162,11 +157,11 @@ func (m *SnapshotFiles) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SnapshotAdmission) CloneVT() *SnapshotAdmission {
+func (m *SendSnapshotResponse) CloneVT() *SendSnapshotResponse {
 	if m == nil {
-		return (*SnapshotAdmission)(nil)
+		return (*SendSnapshotResponse)(nil)
 	}
-	r := new(SnapshotAdmission)
+	r := new(SendSnapshotResponse)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -174,7 +169,7 @@ func (m *SnapshotAdmission) CloneVT() *SnapshotAdmission {
 	return r
 }
 
-func (m *SnapshotAdmission) CloneMessageVT() proto.Message {
+func (m *SendSnapshotResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -506,7 +501,7 @@ func (this *CreateLearnerResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *SnapshotChunk) EqualVT(that *SnapshotChunk) bool {
+func (this *SnapshotOffer) EqualVT(that *SnapshotOffer) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -518,17 +513,14 @@ func (this *SnapshotChunk) EqualVT(that *SnapshotChunk) bool {
 	if !this.Header.EqualVT(that.Header) {
 		return false
 	}
-	if string(this.Data) != string(that.Data) {
-		return false
-	}
 	if !this.Files.EqualVT(that.Files) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *SnapshotChunk) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SnapshotChunk)
+func (this *SnapshotOffer) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SnapshotOffer)
 	if !ok {
 		return false
 	}
@@ -595,7 +587,7 @@ func (this *SnapshotFiles) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *SnapshotAdmission) EqualVT(that *SnapshotAdmission) bool {
+func (this *SendSnapshotResponse) EqualVT(that *SendSnapshotResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -604,8 +596,8 @@ func (this *SnapshotAdmission) EqualVT(that *SnapshotAdmission) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *SnapshotAdmission) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SnapshotAdmission)
+func (this *SendSnapshotResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SendSnapshotResponse)
 	if !ok {
 		return false
 	}
@@ -1112,7 +1104,7 @@ func (m *CreateLearnerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	return len(dAtA) - i, nil
 }
 
-func (m *SnapshotChunk) MarshalVT() (dAtA []byte, err error) {
+func (m *SnapshotOffer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1125,12 +1117,12 @@ func (m *SnapshotChunk) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SnapshotChunk) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SnapshotOffer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SnapshotOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1151,13 +1143,6 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x22
-	}
-	if len(m.Data) > 0 {
-		i -= len(m.Data)
-		copy(dAtA[i:], m.Data)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Data)))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if m.Header != nil {
 		size, err := m.Header.MarshalToSizedBufferVT(dAtA[:i])
@@ -1286,7 +1271,7 @@ func (m *SnapshotFiles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SnapshotAdmission) MarshalVT() (dAtA []byte, err error) {
+func (m *SendSnapshotResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1299,12 +1284,12 @@ func (m *SnapshotAdmission) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SnapshotAdmission) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SendSnapshotResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SnapshotAdmission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SendSnapshotResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2002,7 +1987,7 @@ func (m *CreateLearnerResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *SnapshotChunk) SizeVT() (n int) {
+func (m *SnapshotOffer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2014,10 +1999,6 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	}
 	if m.Header != nil {
 		l = m.Header.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Data)
-	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Files != nil {
@@ -2069,7 +2050,7 @@ func (m *SnapshotFiles) SizeVT() (n int) {
 	return n
 }
 
-func (m *SnapshotAdmission) SizeVT() (n int) {
+func (m *SendSnapshotResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2758,7 +2739,7 @@ func (m *CreateLearnerResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
+func (m *SnapshotOffer) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2781,10 +2762,10 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SnapshotChunk: wiretype end group for non-group")
+			return fmt.Errorf("proto: SnapshotOffer: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SnapshotChunk: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SnapshotOffer: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2857,40 +2838,6 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Header.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Data = append(m.Data[:0], dAtA[iNdEx:postIndex]...)
-			if m.Data == nil {
-				m.Data = []byte{}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -3202,7 +3149,7 @@ func (m *SnapshotFiles) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SnapshotAdmission) UnmarshalVT(dAtA []byte) error {
+func (m *SendSnapshotResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3225,10 +3172,10 @@ func (m *SnapshotAdmission) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SnapshotAdmission: wiretype end group for non-group")
+			return fmt.Errorf("proto: SendSnapshotResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SnapshotAdmission: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SendSnapshotResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:

@@ -46,7 +46,7 @@ func TestMoveWaitsForADegradedDestination(t *testing.T) {
 
 				restart()
 				r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
-				require.Zero(t, follower.Replica().Status().Counters.SnapshotsInstalled)
+				require.Zero(t, follower.InstalledSnapshotCount())
 				crashNodes(destination.WaitForLeader())
 				w.finish(2)
 				require.LessOrEqual(t, w.longestDelay, 2*fenceTimeout)

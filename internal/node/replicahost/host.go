@@ -81,10 +81,9 @@ type Config struct {
 	ContentKeyspaces []byte
 
 	// Zero selects a default for each of the following.
-	DiskReserveBytes       int64
-	SnapshotBytesPerSecond int64
-	ScrubBytesPerSecond    int64
-	ScrubInterval          time.Duration
+	DiskReserveBytes    int64
+	ScrubBytesPerSecond int64
+	ScrubInterval       time.Duration
 }
 
 // Host is safe for concurrent use.

@@ -80,7 +80,7 @@ func (r *hostedReplica) describe() *peerpb.ReplicaReport {
 	case running != nil:
 		report.State, report.Status = peerpb.ReplicaReport_RUNNING, running.replica.Status()
 		report.DiskBytes, report.UnflushedBytes = r.diskBytes.Load(), running.store.UnflushedSize()
-		report.Status.Counters.SnapshotsInstalled += r.replacementCount.Load()
+		report.Status.Counters.SnapshotsInstalled = r.replacementCount.Load()
 	case failure != nil && !errors.Is(failure, storage.ErrReplaced):
 		report.State, report.Detail = peerpb.ReplicaReport_QUARANTINED, failure.Error()
 	default:

@@ -8,14 +8,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
-	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
 const (
@@ -29,34 +27,27 @@ var errSnapshotStalled = errors.New("snapshot transfer made no progress")
 
 // snapshotLimits is the node-wide budget for snapshot transfers.
 type snapshotLimits struct {
-	outgoing, incoming transferBudget
+	outgoing, incoming *semaphore.Weighted
 	// pool keeps snapshots from delaying other calls on the same connection.
 	pool *transport.Pool
 }
 
-type transferBudget struct {
-	slots *semaphore.Weighted
-	// bandwidth limits streams of keys. The shipping service limits files.
-	bandwidth *rate.Limiter
-}
-
 func newSnapshotLimits(config Config) *snapshotLimits {
-	newBudget := func() transferBudget {
-		bytesPerSecond := cmp.Or(config.SnapshotBytesPerSecond, shipping.DefaultBytesPerSecond)
-		bandwidth := rate.NewLimiter(rate.Limit(bytesPerSecond), snapshotChunkSize)
-		return transferBudget{semaphore.NewWeighted(maxConcurrentSnapshots), bandwidth}
+	return &snapshotLimits{
+		outgoing: semaphore.NewWeighted(maxConcurrentSnapshots),
+		incoming: semaphore.NewWeighted(maxConcurrentSnapshots),
+		pool:     transport.NewPool(config.Dialer),
 	}
-	return &snapshotLimits{newBudget(), newBudget(), transport.NewPool(config.Dialer)}
 }
 
-func (b transferBudget) acquireSlot(ctx context.Context, direction string) (release func(), err error) {
+func acquireTransferSlot(ctx context.Context, slots *semaphore.Weighted, direction string) (release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotSlotTimeout)
 	defer cancel()
-	if err := b.slots.Acquire(ctx, 1); err != nil {
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, status.Errorf(codes.ResourceExhausted,
 			"the node has %d %s snapshot transfers already", maxConcurrentSnapshots, direction)
 	}
-	return func() { b.slots.Release(1) }, nil
+	return func() { slots.Release(1) }, nil
 }
 
 // SendSnapshot implements replica.Network. The sender enforces the timeouts, and
@@ -65,7 +56,7 @@ func (n replicaNetwork) SendSnapshot(
 	ctx context.Context, address string, header *peerpb.SnapshotHeader, checkpoint *storage.Checkpoint,
 ) error {
 	limits := n.host.snapshots
-	release, err := limits.outgoing.acquireSlot(ctx, "outgoing")
+	release, err := acquireTransferSlot(ctx, limits.outgoing, "outgoing")
 	if err != nil {
 		return err
 	}
@@ -84,7 +75,7 @@ func (n replicaNetwork) SendSnapshot(
 		return err
 	}
 	sender := &snapshotSender{n.host, stream, watchdog, cancel}
-	offer := &peerpb.SnapshotChunk{Target: n.newTarget(header.Cell.FindMember(header.To).GetNode()), Header: header}
+	offer := &peerpb.SnapshotOffer{Target: n.newTarget(header.Cell.FindMember(header.To).GetNode()), Header: header}
 	switch err := sender.send(offer, checkpoint); {
 	case status.Code(err) == codes.DataLoss:
 		return cmp.Or(checkpoint.VerifyTables(n.runContext), err)
@@ -102,27 +93,21 @@ type snapshotSender struct {
 	cancel   context.CancelCauseFunc
 }
 
-func (s *snapshotSender) send(offer *peerpb.SnapshotChunk, checkpoint *storage.Checkpoint) error {
-	if s.host.getProtocolVersion(offer.Target.Node) >= peerpb.ProtocolV2 {
-		release, err := s.shareFiles(offer, checkpoint)
-		if err != nil {
-			return err
-		}
-		defer release()
+func (s *snapshotSender) send(offer *peerpb.SnapshotOffer, checkpoint *storage.Checkpoint) error {
+	release, err := s.shareFiles(offer, checkpoint)
+	if err != nil {
+		return err
 	}
+	defer release()
 	// A stream's Send returns io.EOF when the receiver has ended the call, whose
 	// result the following Recv returns.
 	if err := s.stream.Send(offer); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	_, err := s.stream.Recv()
-	if err == nil {
-		err = s.streamKeys(checkpoint)
+	if _, err := s.stream.Recv(); !errors.Is(err, io.EOF) {
+		return err
 	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
+	return nil
 }
 
 // SendSnapshot implements peerpb.HostServiceServer.
@@ -135,7 +120,7 @@ func (h *Host) SendSnapshot(stream peerpb.HostService_SendSnapshotServer) error 
 	if err != nil {
 		return err
 	}
-	release, err := h.snapshots.incoming.acquireSlot(stream.Context(), "incoming")
+	release, err := acquireTransferSlot(stream.Context(), h.snapshots.incoming, "incoming")
 	if err != nil {
 		return err
 	}
@@ -151,9 +136,7 @@ func (h *Host) SendSnapshot(stream peerpb.HostService_SendSnapshotServer) error 
 	}
 	switch {
 	case len(offer.Files.GetFiles()) == 0:
-		err = context.Canceled
-		running.useStore(func(store *storage.Store) { err = running.receiveKeys(stream, header, store) })
-		return err
+		return status.Errorf(codes.InvalidArgument, "the snapshot of %s lists no files", cell)
 	case running.replica.Status().AppliedIndex >= header.Index:
 		return nil // The result of an earlier attempt was lost.
 	default:

@@ -21,7 +21,7 @@ const concurrentFileCount = 2
 
 // shareFiles lists the checkpoint's files in offer, and lets the receiver fetch them until release is called.
 func (s *snapshotSender) shareFiles(
-	offer *peerpb.SnapshotChunk, checkpoint *storage.Checkpoint,
+	offer *peerpb.SnapshotOffer, checkpoint *storage.Checkpoint,
 ) (release func(), err error) {
 	offer.Files = &peerpb.SnapshotFiles{Address: s.host.config.Self.Address, Share: rand.Text()}
 	fs := s.host.config.Directory.FS()
@@ -61,16 +61,12 @@ func (i *instance) receiveFiles(
 		err = i.fetchFiles(ctx, source, incoming)
 	}
 	if err == nil {
-		err = i.replica.InstallSnapshot(ctx, header, incoming.Install)
+		err = i.replica.InstallSnapshot(ctx, header, incoming)
 	}
-	switch {
-	case errors.Is(err, storage.ErrDamagedAtSource):
+	if errors.Is(err, storage.ErrDamagedAtSource) {
 		return status.Error(codes.DataLoss, err.Error())
-	case errors.Is(err, storage.ErrReplaced):
-		return nil
-	default:
-		return err
 	}
+	return err
 }
 
 func (i *instance) fetchFiles(

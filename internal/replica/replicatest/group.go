@@ -76,10 +76,12 @@ func NewGroup(t testing.TB, options Options) *Group {
 	descriptor := replica.NewDescriptor(options.CellID, members...)
 	for i, node := range g.Nodes() {
 		node.createFiles(descriptor.Members[i].ReplicaId, descriptor)
-		require.NoError(t, replica.Bootstrap(node.log, node.store, descriptor, options.InitialEffects))
+		node.editFiles(func(files replicaFiles) error {
+			return replica.Bootstrap(files.log, files.store, descriptor, options.InitialEffects)
+		})
 	}
 	for _, node := range g.Nodes() {
-		node.startReplica()
+		node.startProcess()
 	}
 	return g
 }

@@ -2,12 +2,10 @@ package replicatest
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
@@ -24,7 +22,7 @@ type DeliveryRule struct {
 }
 
 // Filter returns the DeliveryRule of a message between two nodes. The message is nil for
-// a snapshot. Calls are serialized.
+// a snapshot or a table. Calls are serialized.
 type Filter func(from, to *Node, message *peerpb.RaftMessage) DeliveryRule
 
 // SetFilter replaces the filter. Nil delivers everything.
@@ -92,19 +90,6 @@ func (e endpoint) Queue(address string, message *peerpb.RaftMessage) {
 }
 
 func (endpoint) Flush(string) {}
-
-func (e endpoint) SendSnapshot(
-	ctx context.Context,
-	address string,
-	header *peerpb.SnapshotHeader,
-	snapshot *storage.Checkpoint,
-) error {
-	to, rule := e.node.group.routeMessage(e.node, address, nil)
-	if rule.Drop || !concurrent.Sleep(ctx, rule.Delay) {
-		return fmt.Errorf("%s is unreachable", address)
-	}
-	return to.receiveSnapshot(ctx, header.CloneVT(), snapshot)
-}
 
 func (n *Node) deliverMessages(ctx context.Context) {
 	for {

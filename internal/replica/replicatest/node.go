@@ -1,17 +1,13 @@
 package replicatest
 
 import (
-	"bytes"
-	"context"
-	"fmt"
-	"sync"
+	"errors"
 	"sync/atomic"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/faultfs"
@@ -38,19 +34,11 @@ type Node struct {
 	// descriptor is the one with which the replica was created.
 	descriptor *peerpb.CellDescriptor
 	disk       *faultfs.FS
-	engine     *storage.Engine
-	log        *raftlog.Log
-	store      *storage.Store
-	process    atomic.Pointer[process]
-}
-
-// process is one run of a replica.
-type process struct {
-	replica *replica.Replica
-	cancel  context.CancelFunc
-	// users counts the goroutines that use the store, besides the replica's own.
-	// It grows only under Group.mu, while the process is current.
-	users sync.WaitGroup
+	// store is that of the latest run. It is closed while the node is down.
+	store   atomic.Pointer[storage.Store]
+	process atomic.Pointer[process]
+	// installedSnapshotCount includes earlier processes.
+	installedSnapshotCount atomic.Int64
 }
 
 func newNode(group *Group, name, rack string) *Node {
@@ -60,7 +48,7 @@ func newNode(group *Group, name, rack string) *Node {
 // Replica returns the running or failed replica, or nil if the node is down.
 func (n *Node) Replica() *replica.Replica {
 	if process := n.process.Load(); process != nil {
-		return process.replica
+		return process.run.Load().replica
 	}
 	return nil
 }
@@ -68,8 +56,11 @@ func (n *Node) Replica() *replica.Replica {
 // ReplicaID returns the ID of the replica on the node's disk.
 func (n *Node) ReplicaID() uint64 { return n.replicaID }
 
-// Store returns the store of a running node.
-func (n *Node) Store() *storage.Store { return n.store }
+// Store returns the store of a running node. The installation of a snapshot replaces it, and the replica.
+func (n *Node) Store() *storage.Store { return n.store.Load() }
+
+// InstalledSnapshotCount returns how many snapshots have replaced the node's store.
+func (n *Node) InstalledSnapshotCount() int { return int(n.installedSnapshotCount.Load()) }
 
 // Disk returns the node's file system, which each crash replaces.
 func (n *Node) Disk() *faultfs.FS { return n.disk }
@@ -98,14 +89,9 @@ func (n *Node) Crash() {
 		return
 	}
 	// The replica must not acknowledge a write that is missing from the disk's copy.
-	process.replica.Fail(replica.ErrStopped)
+	process.run.Load().replica.Fail(replica.ErrStopped)
 	n.disk = n.disk.LosePower()
-	process.cancel()
-	process.replica.Stop()
-	process.users.Wait()
-	require.NoError(n.group.t, n.log.Close())
-	require.NoError(n.group.t, n.store.Close())
-	n.engine.Close()
+	process.stop()
 	for _, other := range n.group.Nodes() {
 		if replica := other.Replica(); replica != nil {
 			replica.ReportDisconnected(n.Member().Address)
@@ -114,24 +100,20 @@ func (n *Node) Crash() {
 }
 
 // Restart starts a crashed node from its disk.
-func (n *Node) Restart() {
-	n.openFiles()
-	n.startReplica()
-}
+func (n *Node) Restart() { n.startProcess() }
 
 // StartEmpty wipes the node and starts a replica without data.
 func (n *Node) StartEmpty(replicaID uint64, descriptor *peerpb.CellDescriptor) {
 	n.Crash()
 	n.createFiles(replicaID, descriptor)
-	n.startReplica()
+	n.startProcess()
 }
 
 // Recover restarts the node as the origin of a new incarnation.
 func (n *Node) Recover(descriptor *peerpb.CellDescriptor) {
 	n.Crash()
-	n.openFiles()
-	require.NoError(n.group.t, replica.Recover(n.log, n.store, descriptor, nil))
-	n.startReplica()
+	n.editFiles(func(files replicaFiles) error { return replica.Recover(files.log, files.store, descriptor, nil) })
+	n.startProcess()
 }
 
 func (n *Node) createFiles(replicaID uint64, descriptor *peerpb.CellDescriptor) {
@@ -139,61 +121,22 @@ func (n *Node) createFiles(replicaID uint64, descriptor *peerpb.CellDescriptor) 
 	log, err := raftlog.Create(n.disk, logDirectory)
 	require.NoError(n.group.t, err)
 	require.NoError(n.group.t, log.Close())
-	n.openFiles()
 }
 
-func (n *Node) openFiles() {
-	var err error
-	n.log, err = raftlog.Open(n.disk, logDirectory)
+// editFiles runs edit on the files of a node that is down.
+func (n *Node) editFiles(edit func(replicaFiles) error) {
+	process := n.newProcess()
+	defer process.stop()
+	files, err := process.openFiles()
 	require.NoError(n.group.t, err)
-	n.engine = storage.NewEngine(storage.EngineConfig{FS: n.disk, CacheSize: cacheSize})
-	n.store, err = n.engine.Open(storeDirectory)
-	require.NoError(n.group.t, err)
+	require.NoError(n.group.t, errors.Join(edit(files), files.close()))
 }
 
-func (n *Node) startReplica() {
-	options := n.group.options
-	config := replica.Config{
-		ReplicaID: n.replicaID, Descriptor: n.descriptor, Log: n.log, Store: n.store,
-		StateMachine: StatelessMachine{}, Network: endpoint{n, n.disk, n.Member().Address},
-	}
-	config.Node = replica.NodeConfig{GrantLeases: options.GrantLeases, Congestion: &scheduling.CongestionMeter{}}
-	if options.NewStateMachine != nil {
-		config.StateMachine = options.NewStateMachine(n)
-	}
-	started, err := replica.Start(config)
-	require.NoError(n.group.t, err)
-
-	ctx, cancel := context.WithCancel(n.group.ctx)
-	process := &process{replica: started, cancel: cancel}
+func (n *Node) startProcess() {
+	process := n.newProcess()
+	require.NoError(n.group.t, process.startRun())
 	n.process.Store(process)
-	if options.Serve != nil {
-		process.users.Go(func() { options.Serve(ctx, n, started) })
-	}
-}
-
-func (n *Node) receiveSnapshot(ctx context.Context, header *peerpb.SnapshotHeader, snapshot *storage.Checkpoint) error {
-	n.group.mu.Lock()
-	process := n.process.Load()
-	if process != nil {
-		process.users.Add(1)
-		defer process.users.Done()
-	}
-	n.group.mu.Unlock()
-	if process == nil {
-		return fmt.Errorf("%s is down", n.Name)
-	}
-
-	var stream bytes.Buffer
-	if err := snapshot.Export(&stream); err != nil {
-		return err
-	}
-	received, err := n.store.ReceiveSnapshot(&stream)
-	if err != nil {
-		return err
-	}
-	defer received.Close()
-	return process.replica.InstallSnapshot(ctx, header, received.Ingest)
+	process.supervisor.Go(process.superviseRuns)
 }
 
 // StatelessMachine is a replica.StateMachine that keeps nothing in memory.
