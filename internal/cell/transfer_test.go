@@ -351,3 +351,38 @@ func TestRecoveryDiscardsAnIncompleteTable(t *testing.T) {
 		require.Zero(t, countTables())
 	})
 }
+
+func TestImportBatchIsRefusedOnceAMoveHasStarted(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		leader, key, move := f.leader.Load(), bucketKey.Next(), testMove
+		move.Span = routing.SingleKeySpan(key)
+		batch, err := leader.NewImportBatch()
+		require.NoError(t, err)
+		defer batch.Close()
+		require.NoError(t, batch.AddSegment(t.Context(), key, &cellindexv1.ImportSegment{
+			Account: account, Bucket: "other", ImportId: "input", IsLast: true,
+			Versions: []*cellindexv1.ObjectVersion{{Key: "a"}},
+		}))
+		require.NoError(t, leader.Transitions.StartMove(move).Wait(t.Context()))
+		require.NoError(t, leader.Transitions.Fence(move).Wait(t.Context()))
+		_, err = batch.Commit(t.Context())
+		require.ErrorIs(t, err, cellindexv1.Error_MOVING)
+	})
+}
+
+func TestRestoreDuringAMoveReachesTheDestination(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		earlier := m.source.WaitForLeader().Store().NewBackgroundView()
+		defer earlier.Close()
+		restore, _, err := index.NewBucketRestore(earlier, bucketKey)
+		require.NoError(t, err)
+		m.source.requireSuccess(m.source.newPut(bucketKey, "a"))
+		m.copyAll()
+		plan, err := m.source.leader.Load().Restorer.RestoreBucket(t.Context(), restore)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, plan.RemovedVersionCount)
+		m.fenceSource()
+		m.activateDestination(m.handOff())
+		require.Zero(t, m.destination.countVersions())
+	})
+}

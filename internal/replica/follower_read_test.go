@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -114,5 +115,51 @@ func TestReadIndexFromBeforeARestartIsIgnored(t *testing.T) {
 		response.Index = 1
 		isolated.deliverMessage(response)
 		require.True(t, isNotLeader(<-result))
+	})
+}
+
+// One answer covers all rounds that a slow application has delayed. It must have the read index of the latest.
+func TestLaterRoundDoesNotGetTheReadIndexOfAnEarlierOne(t *testing.T) {
+	var blockedNode atomic.Pointer[node]
+	options := replicatest.Options{NewStateMachine: func(n *node) replica.StateMachine {
+		return hookedMachine{onApplied: func() {
+			if blockedNode.Load() == n {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}}
+	}}
+	runGroup(t, options, func(t *testing.T, g *group, leader *node) {
+		follower := g.ListOthers(leader)[0]
+		var lastResponseIndex atomic.Uint64
+		g.SetFilter(func(_, _ *node, sent *message) deliveryRule {
+			if sent.GetType() == peerpb.RaftMessage_READ_INDEX_RESPONSE && sent.ReadRound == 2 {
+				lastResponseIndex.Store(sent.Index)
+			}
+			return deliveryRule{Drop: sent.GetType() == peerpb.RaftMessage_APPEND_RESPONSE}
+		})
+		baseIndex, _ := leader.Store().Applied()
+		descriptor := leader.Replica().Descriptor()
+		deliverMessage := func(m *message) {
+			m.CellId, m.Incarnation, m.Term = descriptor.CellId, descriptor.Incarnation, leader.Replica().TermState().Term
+			m.From, m.To = follower.ReplicaID(), leader.ReplicaID()
+			leader.Replica().Step(follower.Member().Address, m)
+			time.Sleep(time.Millisecond)
+		}
+		blockedNode.Store(leader)
+		const incrementCount = 1 + 16 + 128 // The sizes of three entries in flight.
+		for range incrementCount {
+			proposeIncrement(leader.Replica(), "key")
+		}
+		time.Sleep(20 * time.Millisecond)
+		deliverMessage(&message{Type: peerpb.RaftMessage_APPEND_RESPONSE, Index: baseIndex + 1})
+		deliverMessage(&message{Type: peerpb.RaftMessage_APPEND_RESPONSE, Index: baseIndex + 2})
+		deliverMessage(&message{Type: peerpb.RaftMessage_READ_INDEX, ReadRound: 1})
+		deliverMessage(&message{Type: peerpb.RaftMessage_APPEND_RESPONSE, Index: baseIndex + 3})
+		g.WaitUntil("the leader exposes the third entry", func() bool {
+			return readLocalValue(t, leader, "key") == strconv.Itoa(incrementCount)
+		})
+		deliverMessage(&message{Type: peerpb.RaftMessage_READ_INDEX, ReadRound: 2})
+		time.Sleep(300 * time.Millisecond)
+		require.Equal(t, baseIndex+3, lastResponseIndex.Load())
 	})
 }

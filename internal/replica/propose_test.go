@@ -175,3 +175,16 @@ func TestPanicStopsOnlyItsReplica(t *testing.T) {
 		putValues(t, g.WaitForLeader(leader), "key", 1)
 	})
 }
+
+func TestReadEffectsOmitsUncommittedEntries(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		putValues(t, leader, "key", 1)
+		appliedIndex, _ := leader.Store().Applied()
+		g.Isolate(leader)
+		proposeIncrement(leader.Replica(), "uncommitted")
+		time.Sleep(100 * time.Millisecond)
+		effects, err := leader.Replica().ReadEffects(appliedIndex + 1)
+		require.NoError(t, err)
+		require.Empty(t, effects)
+	})
+}

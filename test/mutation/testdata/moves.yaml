@@ -170,3 +170,15 @@ EntryIsAcknowledgedWithoutItsTable:
   original: 'message.Entries = entries[:min(i, len(message.Entries))]'
   replacement: ''
   tests: TestEntryCommitsOnlyOnceAMajorityHasItsTable
+
+ImportCommitsDuringAMove:
+  package: internal/cell
+  original: b.leader.checkImportable(e.state, bucket.RoutingKey())
+  replacement: error(nil)
+  tests: TestImportBatchIsRefusedOnceAMoveHasStarted
+
+RestoreBypassesTheJournal:
+  package: internal/cell
+  original: e.evaluator.ApplyRestore( e.journal.wrapTransaction(transaction),
+  replacement: e.evaluator.ApplyRestore(transaction,
+  tests: TestRestoreDuringAMoveReachesTheDestination

@@ -177,3 +177,17 @@ LeaseIgnoresNodeClock:
   original: now.Sub(reading.arrivalTime) < usableLeaseDuration
   replacement: 'true'
   tests: TestClientClock_LeaseCoversAReadOnlyByBothClocks
+
+LeaseStartsAtTheAnswer:
+  package: internal/replica
+  original: return l.timedSendTime
+  replacement: return now
+  tests: TestLeaseStartsWhenItsRoundWasSent
+
+LaterRoundGetsAnEarlierReadIndex:
+  package: internal/replica
+  original: latest, peer.readIndexRequests = peer.readIndexRequests[0], peer.readIndexRequests[1:]
+  replacement: |
+    if latest.index == 0 { latest.index = peer.readIndexRequests[0].index }
+    latest.round, peer.readIndexRequests = peer.readIndexRequests[0].round, peer.readIndexRequests[1:]
+  tests: TestLaterRoundDoesNotGetTheReadIndexOfAnEarlierOne
