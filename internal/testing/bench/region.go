@@ -30,7 +30,8 @@ type ClientPool []*client.Client
 func NewClientPool(
 	ctx context.Context, clientCount int, connect func(context.Context) (*client.Client, error),
 ) (ClientPool, error) {
-	const connectConcurrency = 8
+	// A connecting client mostly waits for round trips, so each further batch would add the same time again.
+	const connectConcurrency = 128
 	pool := make(ClientPool, clientCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(connectConcurrency)
