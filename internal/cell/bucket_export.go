@@ -4,11 +4,12 @@ import (
 	"context"
 	"sync"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 // bulkUrgency leaves an import or export 0.2 cores of a saturated node.
@@ -39,27 +40,36 @@ func (c *Cell) RunAsLeader(ctx context.Context, task func(context.Context, *Lead
 	return err
 }
 
-// ExportBucket calls read with a snapshot that includes every write acknowledged before
-// the call. The snapshot stays valid if the term ends.
-func (l *Leader) ExportBucket(
-	ctx context.Context, key routing.Key, request *cellindexv1.ExportBucketRequest,
-	read func(*index.BucketExport) error,
-) error {
-	if _, err := l.Confirm(ctx); err != nil {
+// Exporter opens snapshots of buckets during one term. It is safe for concurrent use.
+type Exporter struct {
+	store             *storage.Store
+	confirmLeadership func(context.Context) (*ownership.State, error)
+	newRedirect       func(*ownership.State, routing.Key) Result
+}
+
+// NewExporter returns the Exporter of the term of leader.
+func NewExporter(leader *Leader) *Exporter {
+	return &Exporter{
+		store:             leader.cell.config.Store,
+		confirmLeadership: leader.Confirm,
+		newRedirect:       leader.cell.newRedirect,
+	}
+}
+
+// ReadSnapshot calls read with a snapshot that includes every write to key that was
+// acknowledged before the call. The snapshot stays valid if the term ends.
+func (e *Exporter) ReadSnapshot(ctx context.Context, key routing.Key, read func(kv.Reader) error) error {
+	if _, err := e.confirmLeadership(ctx); err != nil {
 		return ConvertError(err)
 	}
-	view := l.cell.config.Store.NewView()
+	view := e.store.NewView()
 	defer view.Close()
 	state, err := readOwnership(view)
 	if err != nil {
 		return err
 	}
 	if state.FindOwned(key) == nil {
-		return l.cell.newRedirect(state, key).Error
+		return e.newRedirect(state, key).Error
 	}
-	export, err := index.OpenExport(view.NewPacedReader(bulkUrgency), key, request.Account, request.Bucket)
-	if err != nil {
-		return err
-	}
-	return read(export)
+	return read(view.NewPacedReader(bulkUrgency))
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -14,9 +13,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cli/bucketfile"
 )
-
-// incompleteExportLine makes an import refuse the output of a failed export.
-const incompleteExportLine = "error: the export failed, and the lines above are incomplete"
 
 func newBucketExportCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
@@ -33,16 +29,17 @@ standard output.`,
 }
 
 func (c *bulkCommand) exportBucket(ctx context.Context) error {
-	return c.writeFile(func(output io.Writer) (int64, error) { return c.writeVersions(ctx, output) })
+	return c.writeFile(func(visit func(*cellindexv1.ExportBucketResponse) error) error {
+		return simplifyRPCError(c.bulk.Export(ctx, c.account, c.bucket, visit))
+	})
 }
 
-func (c *bulkCommand) writeFile(writeVersions func(io.Writer) (versionCount int64, err error)) error {
+func (c *bulkCommand) writeFile(scanPages bucketfile.PageScanner) error {
 	var versionCount int64
 	write := func(output io.Writer) (err error) {
-		versionCount, err = writeVersions(output)
-		if err != nil && versionCount > 0 {
-			fmt.Fprintln(output, incompleteExportLine)
-		}
+		versionCount, err = bucketfile.Write(output, scanPages, func(count, totalCount int64) {
+			c.reportProgress("exported %s of %s versions", count, totalCount)
+		})
 		return err
 	}
 	if c.path == standardStreamPath {
@@ -76,18 +73,4 @@ func replaceFile(path string, write func(io.Writer) error) error {
 		err = file.CloseAtomicallyReplace()
 	}
 	return errors.Join(err, file.Cleanup())
-}
-
-func (c *bulkCommand) writeVersions(ctx context.Context, output io.Writer) (versionCount int64, _ error) {
-	err := c.bulk.Export(ctx, c.account, c.bucket, func(page *cellindexv1.ExportBucketResponse) error {
-		lines, err := bucketfile.EncodeLines(page.Versions)
-		if err != nil {
-			return err
-		}
-		versionCount += int64(len(page.Versions))
-		c.reportProgress("exported %s of %s versions", versionCount, page.TotalVersionCount)
-		_, err = output.Write(lines)
-		return err
-	})
-	return versionCount, simplifyRPCError(err)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -14,19 +15,32 @@ import (
 )
 
 func newBucketImportCommand(env *environment) *cobra.Command {
-	return &cobra.Command{
+	var options bucketfile.Options
+	importBucket := func(c *bulkCommand, ctx context.Context) error { return c.importBucket(ctx, options) }
+	command := &cobra.Command{
 		Use:   "import " + string(bucketAddress) + " FILE",
 		Short: "Create a bucket from versions in JSON Lines",
 		Long: `Create a bucket, or fill an empty one, from the output of 'bucket export' or from
 another system's versions in that format. - is the standard input. The lines may be
 in any order. All are checked, and sorted in TMPDIR, before anything is changed.
+A truncated export is refused, and so is a key without its latest version.
 
 The bucket appears only once it is complete. If the command is interrupted, run it
 again with the same input to continue, or run 'bucket cancel-import'.`,
 		Example: "  cellindex bucket import acme/photos photos.jsonl",
 		Args:    cobra.ExactArgs(2),
-		RunE:    newBulkRunner(env, (*bulkCommand).importBucket),
+		RunE:    newBulkRunner(env, importBucket),
 	}
+	flags := command.Flags()
+	flags.Func("confirm-count", "Import a filtered or edited export, which must have `COUNT` versions",
+		newOptionalIntegerSetter(&options.ConfirmedCount))
+	flags.BoolVar(&options.AllowSharedLocations, "allow-shared-locations", false,
+		"Accept one location under several keys; the data plane must count references")
+	flags.BoolVar(&options.AllowMissingLocations, "allow-missing-locations", false,
+		"Accept versions that have a size and no location")
+	flags.BoolVar(&options.ConfirmBytesExist, "confirm-bytes-exist", false,
+		"Accept versions that are older than the bucket's collected garbage")
+	return command
 }
 
 func newBucketCancelImportCommand(env *environment) *cobra.Command {
@@ -39,8 +53,8 @@ func newBucketCancelImportCommand(env *environment) *cobra.Command {
 	}
 }
 
-func (c *bulkCommand) importBucket(ctx context.Context) error {
-	file, err := c.readInput(ctx)
+func (c *bulkCommand) importBucket(ctx context.Context, options bucketfile.Options) error {
+	file, err := c.readInput(ctx, options)
 	if err != nil {
 		return fmt.Errorf("read %s: %w. Nothing was changed", c.path, err)
 	}
@@ -60,7 +74,9 @@ func (c *bulkCommand) importBucket(ctx context.Context) error {
 	if err == nil && addedCount == 0 && file.VersionCount > 0 {
 		return c.confirmEarlierImport(ctx, file.VersionCount)
 	}
-	if err != nil && addedCount > 0 {
+	if errors.Is(err, cellindexv1.Error_LOCATION_COLLECTED) || errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) {
+		err = fmt.Errorf("%w. Run 'bucket cancel-import', and correct the input", err)
+	} else if err != nil && addedCount > 0 {
 		err = fmt.Errorf("%w. Run the same command to continue, or 'bucket cancel-import'", err)
 	}
 	if err != nil {
@@ -69,17 +85,20 @@ func (c *bulkCommand) importBucket(ctx context.Context) error {
 	return c.printSummary("Imported", file.VersionCount)
 }
 
-func (c *bulkCommand) readInput(ctx context.Context) (*bucketfile.SortedFile, error) {
-	reportProgress := func(lineCount int64) { c.reportProgress("checked %s lines", lineCount) }
+func (c *bulkCommand) readInput(ctx context.Context, options bucketfile.Options) (*bucketfile.SortedFile, error) {
+	options.ReportProgress = func(lineCount int64) { c.reportProgress("checked %s lines", lineCount) }
+	options.ScanGarbage = func(visit func(*cellindexv1.ExportGarbageResponse) error) error {
+		return simplifyRPCError(c.bulk.ExportGarbage(ctx, c.account, c.bucket, visit))
+	}
 	if c.path == standardStreamPath {
-		return bucketfile.Read(ctx, os.Stdin, reportProgress)
+		return bucketfile.Read(ctx, os.Stdin, options)
 	}
 	input, err := os.Open(c.path)
 	if err != nil {
 		return nil, err
 	}
 	defer input.Close()
-	return bucketfile.Read(ctx, input, reportProgress)
+	return bucketfile.Read(ctx, input, options)
 }
 
 // confirmEarlierImport lets a command succeed whose previous run was interrupted after

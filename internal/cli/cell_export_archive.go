@@ -1,11 +1,10 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -14,7 +13,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
-	"github.com/vokara/cellindex/internal/cli/bucketfile"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 )
 
@@ -36,19 +34,19 @@ no node. 'cellindex bucket import' loads the result; - is the standard output.`,
 			if err != nil {
 				return err
 			}
-			export := &bulkCommand{dataAddress: address, path: arguments[2], env: env}
+			export := &bulkCommand{dataAddress: address, path: arguments[2], env: env, progressTime: time.Now()}
 			return replicahost.ReadArchive(vfs.Default, directory, func(reader kv.Reader) error {
-				return export.writeFile(func(output io.Writer) (int64, error) {
-					return writeArchivedVersions(command.Context(), output, reader, address)
+				return export.writeFile(func(visit func(*cellindexv1.ExportBucketResponse) error) error {
+					return scanArchivedPages(command.Context(), reader, address, visit)
 				})
 			})
 		},
 	}
 }
 
-func writeArchivedVersions(
-	ctx context.Context, output io.Writer, reader kv.Reader, address dataAddress,
-) (versionCount int64, _ error) {
+func scanArchivedPages(
+	ctx context.Context, reader kv.Reader, address dataAddress, visit func(*cellindexv1.ExportBucketResponse) error,
+) error {
 	var routingKey routing.Key
 	err := index.ScanBuckets(reader, routing.FullSpan, func(bucket index.BucketSummary) {
 		if string(bucket.Account) == address.account && string(bucket.Name) == address.bucket {
@@ -56,21 +54,17 @@ func writeArchivedVersions(
 		}
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	export, err := index.OpenExport(reader, routingKey, address.account, address.bucket)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	buffered := bufio.NewWriter(output)
 	err = export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {
-		line, err := bucketfile.EncodeLines([]*cellindexv1.ObjectVersion{version})
-		if err != nil {
-			return err
-		}
-		versionCount++
-		_, err = buffered.Write(line)
-		return cmp.Or(err, ctx.Err())
+		return cmp.Or(visit(export.NewPage(version)), ctx.Err())
 	})
-	return versionCount, cmp.Or(err, buffered.Flush())
+	if err != nil {
+		return err
+	}
+	return visit(export.NewPage())
 }

@@ -40,10 +40,10 @@ selects an entry to remove. Deleting a key that does not exist succeeds.`,
 	flags.Var((*nonEmptyString)(&request.IfMatch), "if-match",
 		"Delete only if the version has `ETAG`, or exists for *")
 	flags.Func("if-match-size", "Delete only if the version has this size in `BYTES`",
-		newConditionSetter(&request.IfMatchSize))
+		newOptionalIntegerSetter(&request.IfMatchSize))
 	flags.Func("if-match-last-modified-ms", "Delete only if the version has this Unix time in `MILLISECONDS`",
-		newConditionSetter(&request.IfMatchLastModifiedMs))
+		newOptionalIntegerSetter(&request.IfMatchLastModifiedMs))
 	flags.Func("if-match-write-id", "Delete only if the version has the write `ID` that object get prints",
-		newConditionSetter(&request.IfMatchWriteId))
+		newOptionalIntegerSetter(&request.IfMatchWriteId))
 	return command
 }

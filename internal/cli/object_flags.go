@@ -40,8 +40,8 @@ func formatLocation(location []byte) string {
 	return binaryLocationPrefix + base64.StdEncoding.EncodeToString(location)
 }
 
-// newConditionSetter returns a flag function that stores a decimal integer in an optional field.
-func newConditionSetter(field **int64) func(string) error {
+// newOptionalIntegerSetter returns a flag function that stores a decimal integer in an optional field.
+func newOptionalIntegerSetter(field **int64) func(string) error {
 	return func(text string) error {
 		value, err := strconv.ParseInt(text, 10, 64)
 		if err != nil {

@@ -88,7 +88,7 @@ func TestImportedVersionsAreRestoredFromBeforeACellRestore(t *testing.T) {
 	importVersions := func(versionIDs ...string) {
 		var lines []byte
 		for _, id := range versionIDs {
-			lines = fmt.Appendf(lines, `{"key": "k", "versionId": %q, "size": 1, "etag": "e"}`+"\n", id)
+			lines = fmt.Appendf(lines, `{"key": "k", "versionId": %q, "etag": "e"}`+"\n", id)
 		}
 		path := filepath.Join(t.TempDir(), "versions.jsonl")
 		require.NoError(t, os.WriteFile(path, lines, 0o600))

@@ -127,9 +127,9 @@ func (r *secureRegion) testBulkAccountLimit(t *testing.T) {
 	identity := security.Identity{Name: "limited", Role: security.RoleFrontend, Accounts: []string{"own"}}
 	directory, err := r.IssueCertificate(identity)
 	require.NoError(t, err)
-	for _, command := range []string{"import", "export"} {
-		r.RequireCLI("bucket", command, "own/photos", "-", "--certs-dir", directory)
-		denied := r.RunCLI("bucket", command, "other/photos", "-", "--certs-dir", directory)
+	for _, command := range [][]string{{"bucket", "import", "--confirm-count=0"}, {"bucket", "export"}} {
+		r.RequireCLI(append(command, "own/photos", "-", "--certs-dir", directory)...)
+		denied := r.RunCLI(append(command, "other/photos", "-", "--certs-dir", directory)...)
 		require.Contains(t, denied.Stderr, "is limited to accounts")
 	}
 }

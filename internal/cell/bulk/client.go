@@ -97,13 +97,30 @@ func (c *Client) callLeader(ctx context.Context, account, bucket string, call se
 func (c *Client) Export(
 	ctx context.Context, account, bucket string, visit func(*cellindexv1.ExportBucketResponse) error,
 ) error {
+	return receivePages(ctx, c, account, bucket, cellindexv1.BulkServiceClient.ExportBucket, visit)
+}
+
+// ExportGarbage is like Export, for the garbage records under the name of a bucket.
+func (c *Client) ExportGarbage(
+	ctx context.Context, account, bucket string, visit func(*cellindexv1.ExportGarbageResponse) error,
+) error {
+	return receivePages(ctx, c, account, bucket, cellindexv1.BulkServiceClient.ExportGarbage, visit)
+}
+
+type exportMethod[Page any] func(
+	cellindexv1.BulkServiceClient, context.Context, *cellindexv1.ExportBucketRequest, ...grpc.CallOption,
+) (grpc.ServerStreamingClient[Page], error)
+
+func receivePages[Page any](
+	ctx context.Context, c *Client, account, bucket string, method exportMethod[Page], visit func(*Page) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var stream cellindexv1.BulkService_ExportBucketClient
-	var page *cellindexv1.ExportBucketResponse
+	var stream grpc.ServerStreamingClient[Page]
+	var page *Page
 	open := func(_ context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) (err error) {
 		request := &cellindexv1.ExportBucketRequest{Cell: uint32(cell), Account: account, Bucket: bucket}
-		stream, err = service.ExportBucket(ctx, request)
+		stream, err = method(service, ctx, request)
 		if err == nil {
 			page, err = stream.Recv()
 		}

@@ -109,43 +109,6 @@ func (s *Service) runAsLeader(
 	})
 }
 
-// ExportBucket implements cellindexv1.BulkServiceServer.
-func (s *Service) ExportBucket(
-	request *cellindexv1.ExportBucketRequest, stream cellindexv1.BulkService_ExportBucketServer,
-) error {
-	task := func(ctx context.Context, leader *cell.Leader, key routing.Key) error {
-		return leader.ExportBucket(ctx, key, request, func(export *index.BucketExport) error {
-			return sendVersions(ctx, export, stream)
-		})
-	}
-	return s.runAsLeader(stream.Context(), request, s.exportSlots, task)
-}
-
-func sendVersions(
-	ctx context.Context,
-	export *index.BucketExport,
-	stream cellindexv1.BulkService_ExportBucketServer,
-) error {
-	var versions []*cellindexv1.ObjectVersion
-	size := 0
-	flush := func() error {
-		response := &cellindexv1.ExportBucketResponse{Versions: versions, TotalVersionCount: export.CountVersions()}
-		versions, size = nil, 0
-		return startOperation(func() error { return stream.Send(response) }).wait(ctx, exportIdleTimeout)
-	}
-	err := export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {
-		versions, size = append(versions, version), size+version.SizeVT()
-		if size < targetMessageSize {
-			return nil
-		}
-		return flush()
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
-}
-
 // ImportBatch implements cellindexv1.BulkServiceServer.
 func (s *Service) ImportBatch(stream cellindexv1.BulkService_ImportBatchServer) error {
 	first, err := startReceive(stream).wait(stream.Context())
@@ -154,7 +117,7 @@ func (s *Service) ImportBatch(stream cellindexv1.BulkService_ImportBatchServer) 
 	}
 	response := &cellindexv1.ImportBatchResponse{}
 	task := func(ctx context.Context, leader *cell.Leader, _ routing.Key) error {
-		batch, err := leader.NewImportBatch()
+		batch, err := cell.NewImporter(leader).NewBatch()
 		if err != nil {
 			return err
 		}
@@ -206,7 +169,7 @@ func (s *Service) CancelImport(
 ) (*cellindexv1.CancelImportResponse, error) {
 	response := &cellindexv1.CancelImportResponse{}
 	task := func(ctx context.Context, leader *cell.Leader, key routing.Key) (err error) {
-		response.Canceled, err = leader.CancelImport(ctx, key, request)
+		response.Canceled, err = cell.NewImporter(leader).CancelImport(ctx, key, request)
 		return err
 	}
 	return response, s.runAsLeader(ctx, request, s.batchSlots, task)

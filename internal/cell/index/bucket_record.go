@@ -22,7 +22,7 @@ type bucketRecord struct {
 	creationTimeMs int64
 	lastSequence   sequence
 	usage          usage
-	// delivered is stored only if it is not empty.
+	// delivered is stored only once a record has been delivered.
 	delivered deliveredRange
 }
 
@@ -58,7 +58,7 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	buffer = appendInteger(buffer, r.usage.deleteMarkerCount)
 	buffer = appendInteger(buffer, r.usage.uploadCount)
 	buffer = appendInteger(buffer, r.usage.completionCount)
-	if r.delivered.isEmpty() {
+	if r.delivered == (deliveredRange{}) {
 		return buffer
 	}
 	return r.delivered.encode(buffer)

@@ -22,7 +22,8 @@ const (
 type deliveredRange struct {
 	// firstChunk is 0 if the range is empty.
 	firstChunk sequence
-	last       recordPosition
+	// last is the newest record that has ever been delivered, also if the range is empty.
+	last recordPosition
 }
 
 func (r deliveredRange) isEmpty() bool { return r.firstChunk == 0 }
@@ -157,7 +158,7 @@ func (c *deliveryCache) clearAcknowledgedRange(bucket *bucketWriter) error {
 		}
 	}
 	c.removeBucket(bucket.routingKey)
-	bucket.delivered, bucket.modified = deliveredRange{}, true
+	bucket.delivered.firstChunk, bucket.modified = 0, true
 	return nil
 }
 

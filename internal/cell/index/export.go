@@ -21,7 +21,16 @@ func OpenExport(view kv.Reader, routingKey routing.Key, account, name string) (*
 // CountVersions returns the number of versions and delete markers.
 func (e *BucketExport) CountVersions() int64 { return e.bucket.usage.countVersions() }
 
-// ScanVersions visits them by key and then newest first, until visit returns an
+// NewPage returns a response with versions, and with the fields that describe the whole export.
+func (e *BucketExport) NewPage(versions ...*cellindexv1.ObjectVersion) *cellindexv1.ExportBucketResponse {
+	return &cellindexv1.ExportBucketResponse{
+		Versions:          versions,
+		TotalVersionCount: e.CountVersions(),
+		Versioning:        e.bucket.versioning,
+	}
+}
+
+// ScanVersions visits the versions by key and then newest first, until visit returns an
 // error. visit may retain its argument.
 func (e *BucketExport) ScanVersions(visit func(*cellindexv1.ObjectVersion) error) (err error) {
 	cursor, err := e.bucket.newVersionCursor(listing{}, "")
@@ -55,6 +64,7 @@ func (e *BucketExport) describeVersion(key string, source *version) (*cellindexv
 		VersionId:      source.formatID(),
 		LastModifiedMs: source.lastModifiedMs,
 		DeleteMarker:   source.isDeleteMarker,
+		WriteId:        int64(source.writeID()),
 	}
 	if source.isDeleteMarker {
 		return exported, nil

@@ -173,8 +173,10 @@ func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 		if routingKey == f.start.routingKey && number == f.start.chunk {
 			first = f.start
 		}
-		switch {
-		case chunk.spanTime <= f.dueTime:
+		switch isDue, err := f.isChunkDue(routingKey, &chunk); {
+		case err != nil:
+			return err
+		case isDue:
 			if err := f.addChunk(first, &chunk); err != nil {
 				return err
 			}
@@ -187,6 +189,14 @@ func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 		}
 	}
 	return nil
+}
+
+func (f *garbageFetch) isChunkDue(routingKey routing.Key, chunk *garbageChunk) (bool, error) {
+	if chunk.spanTime > f.dueTime {
+		return false, nil
+	}
+	isWithheld, err := hasIncompleteImport(f.view, routingKey)
+	return !isWithheld, err
 }
 
 // addChunk adds the records of chunk from first until the page ends.

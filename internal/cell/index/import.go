@@ -10,7 +10,7 @@ import (
 )
 
 // ErrImportUnprepared reports that Evaluator.PrepareImport must be applied first.
-var ErrImportUnprepared = errors.New("the routing key has held a bucket")
+var ErrImportUnprepared = errors.New("the routing key has held a bucket or has garbage")
 
 // BucketImport is one bucket's share of a batch of imported versions. It turns them into
 // rows outside the log; an Evaluator then commits its progress together with those rows.
@@ -21,6 +21,7 @@ type BucketImport struct {
 	// stored is the record from which the batch starts. The encoder holds the next one.
 	stored  importRecord
 	encoder importEncoder
+	garbage deliveryChecker
 }
 
 // OpenImport begins or continues the import of segment, whose rows go to output.
@@ -38,7 +39,7 @@ func OpenImport(
 	if err != nil {
 		return nil, err
 	}
-	if next != stored && bucket.generation != 0 {
+	if next != stored && bucket.needsImportPreparation() {
 		return nil, ErrImportUnprepared
 	}
 	encoder := importEncoder{
@@ -48,7 +49,12 @@ func OpenImport(
 		wallTimeMs:   scope.WallTime.UnixMilli(),
 		sequences:    map[string]sequence{},
 	}
-	return &BucketImport{scope.Key, segment.Account, segment.Bucket, stored, encoder}, nil
+	garbage := deliveryChecker{bucket: bucket}
+	return &BucketImport{scope.Key, segment.Account, segment.Bucket, stored, encoder, garbage}, nil
+}
+
+func (b *bucketReader) needsImportPreparation() bool {
+	return b.generation != 0 || b.usage.garbage.count > 0
 }
 
 // selectImport returns the stored record, and the one to which segment adds. They
@@ -101,7 +107,7 @@ func (i *BucketImport) AddSegment(view kv.Reader, segment *cellindexv1.ImportSeg
 	}
 	for position := int(encoder.usage.countVersions() - segment.Offset); position < len(segment.Versions); position++ {
 		err := i.addVersion(view, segment.Versions[position])
-		if _, isRejection := errors.AsType[*cellindexv1.Error](err); isRejection {
+		if errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) {
 			return qualifyField("versions", position, err)
 		}
 		if err != nil {
@@ -114,6 +120,9 @@ func (i *BucketImport) AddSegment(view kv.Reader, segment *cellindexv1.ImportSeg
 
 func (i *BucketImport) addVersion(view kv.Reader, imported *cellindexv1.ObjectVersion) error {
 	if err := ValidateVersion(imported); err != nil {
+		return err
+	}
+	if err := i.garbage.checkVersion(view, imported); err != nil {
 		return err
 	}
 	if imported.Key == i.stored.cursorKey {
@@ -151,7 +160,7 @@ func (i *BucketImport) IsIncomplete() bool { return i.encoder.isIncomplete() }
 // RoutingKey returns that of the bucket.
 func (i *BucketImport) RoutingKey() routing.Key { return i.routingKey }
 
-// PrepareImport begins the import of segment at a routing key that has held a bucket.
+// PrepareImport begins the import of segment at a routing key that has held a bucket or has garbage.
 // It hides an empty bucket, and clears the tombstones and aliases of earlier versions.
 func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, segment *cellindexv1.ImportSegment) error {
 	bucket, err := e.loadBucket(transaction, scope.Key)
@@ -161,6 +170,9 @@ func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, segme
 	stored, next, err := bucket.selectImport(scope, segment)
 	if err != nil || next == stored {
 		return err
+	}
+	if bucket.usage.garbage.count > 0 {
+		scope.Offers.Invalidate(scope.Revision)
 	}
 	bucket.deleteImportedVersions()
 	bucket.exists, bucket.modified = false, true
@@ -181,7 +193,7 @@ func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) err
 		return err
 	}
 	stored, err := bucket.readImport()
-	if err == nil && (stored != i.stored || (stored.id == "" && bucket.generation != 0)) {
+	if err == nil && (stored != i.stored || (stored.id == "" && bucket.needsImportPreparation())) {
 		return cellindexv1.Errorf(
 			cellindexv1.Error_UNAVAILABLE,
 			"bucket %q changed during a batch of its import",

@@ -58,13 +58,18 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 		)
 	}
 	if next.isLatest {
+		if err := ValidateNewestVersion(imported); err != nil {
+			return err
+		}
 		e.finishKey()
 		e.cursorKey, e.cursorSequence = imported.Key, latestMarkerSlot
 	}
 	if _, isDuplicate := e.sequences[id]; isDuplicate {
 		return newDuplicateVersionError(imported)
 	}
-	e.assignSequence(&next.version, id)
+	if err := e.assignSequence(&next.version, imported); err != nil {
+		return err
+	}
 	next.lastModifiedMs = cmp.Or(imported.LastModifiedMs, e.wallTimeMs)
 	if !next.isDeleteMarker {
 		e.encodeContent(&next.version, imported)
@@ -78,25 +83,41 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 	return nil
 }
 
-// assignSequence gives next a sequence below that of the key's previous version. That is
-// the one in id if possible, so a bucket that an index has exported needs no alias.
-func (e *importEncoder) assignSequence(next *version, id string) {
-	parsed, isKept := parseSequence(id)
-	isKept = isKept && parsed >= minKeptSequence && parsed <= maxKeptSequence
-	if isKept {
-		e.lastSequence = max(e.lastSequence, parsed)
+// assignSequence gives next its sequence, and an alias unless that sequence implies its version ID.
+func (e *importEncoder) assignSequence(next *version, imported *cellindexv1.ObjectVersion) error {
+	id := GetVersionID(imported)
+	parsed, isSequence := parseSequence(id)
+	if !isSequence {
+		parsed = nullSlot
 	}
-	switch {
-	case e.versioning == cellindexv1.Bucket_UNVERSIONED:
-	case isKept && parsed < e.cursorSequence:
-		next.sequence = parsed
-	default:
-		next.sequence = min(e.cursorSequence-1, e.baseSequence)
-		if !next.isNull {
-			next.importedID, e.aliasedIDs = id, append(e.aliasedIDs, id)
-		}
+	next.sequence = e.chooseSequence(imported, parsed)
+	if next.sequence >= e.cursorSequence || (next.sequence == nullSlot && !next.isNull) {
+		return newWriteOrderError(imported, int64(e.cursorSequence))
 	}
+	if !next.isNull && next.sequence != parsed {
+		next.importedID, e.aliasedIDs = id, append(e.aliasedIDs, id)
+	}
+	e.lastSequence = max(e.lastSequence, next.sequence)
 	e.cursorSequence, e.sequences[id] = next.sequence, next.sequence
+	return nil
+}
+
+// chooseSequence keeps the write ID of imported. Without one it prefers parsedID, the sequence in the version ID.
+func (e *importEncoder) chooseSequence(imported *cellindexv1.ObjectVersion, parsedID sequence) sequence {
+	writeID, isUnversioned := sequence(imported.WriteId), e.versioning == cellindexv1.Bucket_UNVERSIONED
+	switch {
+	case hasImpliedWriteID(imported) && (isUnversioned || writeID >= e.cursorSequence):
+		return nullSlot
+	case writeID != 0:
+		return writeID
+	case isUnversioned && imported.LastModifiedMs == 0:
+		// Only the current time implies a new ID. A kept time implies that of the first write in its millisecond.
+		return nullSlot
+	case parsedID >= minKeptSequence && parsedID <= maxKeptSequence && parsedID < e.cursorSequence:
+		return parsedID
+	default:
+		return min(e.cursorSequence-1, e.baseSequence)
+	}
 }
 
 // encodeContent also writes the rows of the parts.

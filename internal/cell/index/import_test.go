@@ -88,13 +88,13 @@ func (f *fixture) cancelImport() bool {
 
 func newMultipartVersion(key, id string) *pb.ObjectVersion {
 	return &pb.ObjectVersion{Key: key, VersionId: id, Size: 7, Etag: "etag-2", Parts: []*pb.Part{
-		{PartNumber: 2, Size: 3, Etag: computeETag(id), Location: []byte(key + id + "-2"), LastModifiedMs: 1},
-		{PartNumber: 9, Size: 4, Checksum: "crc", Location: []byte(key + id + "-9"), LastModifiedMs: 2},
+		{PartNumber: 2, Size: 3, Etag: computeETag(id), Location: []byte(key + id + "-2"), LastModifiedMs: 1e12},
+		{PartNumber: 9, Size: 4, Checksum: "crc", Location: []byte(key + id + "-9"), LastModifiedMs: 2e12},
 	}}
 }
 
 // drawVersions mixes the IDs of an index, in any order, with those of other systems.
-func drawVersions(t *rapid.T) (versions []*pb.ObjectVersion) {
+func drawVersions(t *rapid.T, hasWriteIDs bool) (versions []*pb.ObjectVersion) {
 	ids := rapid.SampledFrom([]string{
 		nullVersionID, "0006000000000001", "0006000000000002", "0006000000000003", "0000000100000000",
 		"00000000ffffffff", "0000000000000001", "fffffffffffffffe", "3HL4kqtJlcpXroDTDmJ+rmSpXd3dIbrHY", "v1", "é",
@@ -116,7 +116,10 @@ func drawVersions(t *rapid.T) (versions []*pb.ObjectVersion) {
 					Tags:           []*pb.Tag{{Key: "tag", Value: id}},
 				},
 			}).Draw(t, "version")
-			next.LastModifiedMs = rapid.Int64Range(1, 5).Draw(t, "time")
+			next.LastModifiedMs = minLastModifiedMs + rapid.Int64Range(1, 5).Draw(t, "time")
+			if hasWriteIDs {
+				next.WriteId = 0x0006000000000004 - int64(rank)
+			}
 			next.IsLatest, next.NewerVersionCount = rank == 0, uint32(rank)
 			versions = append(versions, next)
 			versions[0].BucketVersioning = pb.Bucket_ENABLED
@@ -127,7 +130,8 @@ func drawVersions(t *rapid.T) (versions []*pb.ObjectVersion) {
 
 func TestImportedVersionsBehaveLikeWrittenOnes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f, versions := newEmptyFixture(t), drawVersions(t)
+		hasWriteIDs := rapid.Bool().Draw(t, "hasWriteIDs")
+		f, versions := newEmptyFixture(t), drawVersions(t, hasWriteIDs)
 		for count := 0; count < len(versions); {
 			offset := rapid.IntRange(0, count).Draw(t, "offset")
 			count = rapid.IntRange(count+1, len(versions)).Draw(t, "end")
@@ -135,7 +139,13 @@ func TestImportedVersionsBehaveLikeWrittenOnes(t *testing.T) {
 			f.requireRejection(pb.Error_NO_SUCH_BUCKET, &pb.ListObjectsRequest{})
 		}
 		require.NoError(t, f.importSegment(newLastSegment(len(versions))))
-		requireEqualMessages(t, newSegment(0, versions...), newSegment(0, f.exportVersions()...))
+		exported := f.exportVersions()
+		for _, version := range exported {
+			if !hasWriteIDs {
+				version.WriteId = 0
+			}
+		}
+		requireEqualMessages(t, newSegment(0, versions...), newSegment(0, exported...))
 
 		var expectedLocations []string
 		for i, deleted := range versions {
@@ -198,6 +208,9 @@ func TestImportRejectsInvalidSequences(t *testing.T) {
 	first := &pb.ObjectVersion{Key: "b", VersionId: "v1"}
 	for expected, invalid := range map[string]*pb.ObjectVersion{
 		"expected at least the preceding": {Key: "a"},
+		"lacks its latest version":        {Key: "c", NewerVersionCount: 1},
+		"expected a positive one below":   {Key: "b", VersionId: "v0", WriteId: maxWriteID},
+		"Unix time in milliseconds":       {Key: "c", LastModifiedMs: 1_800_000_000},
 		"repeats an earlier one":          {Key: "b", VersionId: "v1", DeleteMarker: true},
 		"the total of its parts":          {Key: "c", Parts: newMultipartVersion("c", "").Parts},
 		"delete_marker is set together":   {Key: "c", DeleteMarker: true, Location: []byte("lost")},
@@ -247,4 +260,33 @@ func TestVersionIDThatNoImportHasStoredIsInvalid(t *testing.T) {
 	f.requireRejection(pb.Error_INVALID_ARGUMENT, &pb.DeleteObjectRequest{Key: "b", VersionId: "v1"})
 	f.requireRejection(pb.Error_INVALID_ARGUMENT, &pb.GetObjectRequest{Key: "a", VersionId: "ffffffffffffffff"})
 	f.requireRejection(pb.Error_NO_SUCH_VERSION, &pb.GetObjectRequest{Key: "a", VersionId: minKeptSequence.String()})
+}
+
+func TestCopyDoesNotGiveANewerObjectTheWriteIDOfAnOlderOne(t *testing.T) {
+	for _, steps := range []string{"", "enable", "suspend", "put:Z enable", "enable put:Z suspend"} {
+		for _, hasWriteIDs := range []bool{true, false} {
+			source, destination := buildHistory(t, steps+" put:A"), newEmptyFixture(t)
+			olderID := source.getObject("k", "").WriteId
+			source.applySteps("put:B")
+			segment := newLastSegment(0, source.exportVersions()...)
+			segment.Versioning = segment.Versions[0].BucketVersioning
+			for _, version := range segment.Versions {
+				if !hasWriteIDs {
+					version.WriteId = 0
+				}
+			}
+			require.NoError(t, destination.importSegment(segment), steps)
+
+			deletion := &pb.DeleteObjectRequest{Key: "k", IfMatchWriteId: &olderID}
+			destination.requireRejection(pb.Error_PRECONDITION_FAILED, deletion)
+			copiedID := destination.getObject("k", "").WriteId
+			if hasWriteIDs {
+				require.Equal(t, source.getObject("k", "").WriteId, copiedID, steps)
+				copied := destination.exportVersions()
+				requireEqualMessages(t, newSegment(0, segment.Versions...), newSegment(0, copied...))
+			}
+			destination.putObject("k", "C")
+			require.Greater(t, destination.getObject("k", "").WriteId, copiedID, steps)
+		}
+	}
 }

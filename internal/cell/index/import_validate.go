@@ -9,8 +9,14 @@ import (
 // maxObjectSize is what a multipart upload can reach.
 const maxObjectSize = maxUploadSize * maxPartNumber
 
-// maxLastModifiedMs is in the year 2100. It rejects times in microseconds.
-const maxLastModifiedMs = 4_102_444_800_000
+// These are in the years 1973 and 2100. They reject times in seconds and in microseconds.
+const (
+	minLastModifiedMs = 100_000_000_000
+	maxLastModifiedMs = 4_102_444_800_000
+)
+
+// maxWriteID allows for the writes that have followed a version with maxKeptSequence.
+const maxWriteID = 2 * int64(maxKeptSequence)
 
 // ValidateBucketName checks the names that address a bucket.
 func ValidateBucketName(account, bucket string) error {
@@ -31,7 +37,8 @@ func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
 	err := cmp.Or(
 		checkKey(imported.Key),
 		checkText("version_id", imported.VersionId, maxIdentifierSize),
-		checkRange("last_modified_ms", imported.LastModifiedMs, 0, maxLastModifiedMs),
+		checkImportedTime(imported.LastModifiedMs),
+		checkRange("write_id", imported.WriteId, 0, maxWriteID),
 		checkNoUnknownFields(imported.ProtoReflect().GetUnknown()))
 	if imported.DeleteMarker {
 		return cmp.Or(err, checkMarkerHasNoContent(imported))
@@ -43,6 +50,44 @@ func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
 		checkSize("location", len(imported.Location), 0, maxLocationSize),
 		checkAttributes(getAttributes(imported)),
 		checkImportedParts(imported))
+}
+
+func checkImportedTime(lastModifiedMs int64) error {
+	if lastModifiedMs != 0 && (lastModifiedMs < minLastModifiedMs || lastModifiedMs > maxLastModifiedMs) {
+		return newInvalidArgument(
+			"last_modified_ms is %d, expected Unix time in milliseconds, from %d (the year 1973) to %d (2100)",
+			lastModifiedMs, minLastModifiedMs, maxLastModifiedMs)
+	}
+	return nil
+}
+
+// ValidateNewestVersion checks the version that an import would make the latest of its key.
+func ValidateNewestVersion(newest *cellindexv1.ObjectVersion) error {
+	if newest.NewerVersionCount > 0 && !newest.IsLatest {
+		return newInvalidArgument("key %s lacks its latest version: the newest has newer_version_count %d, expected 0",
+			quoteValue(newest.Key), newest.NewerVersionCount)
+	}
+	return nil
+}
+
+// ValidateWriteOrder checks the write IDs of two consecutive versions of a key.
+func ValidateWriteOrder(newer, older *cellindexv1.ObjectVersion) error {
+	if newer.WriteId != 0 && older.WriteId >= newer.WriteId && !hasImpliedWriteID(older) {
+		return newWriteOrderError(older, newer.WriteId)
+	}
+	return nil
+}
+
+// hasImpliedWriteID reports whether imported keeps its write ID without a sequence. If such a version
+// was superseded in format version 1, its write ID can exceed those of the newer versions.
+func hasImpliedWriteID(imported *cellindexv1.ObjectVersion) bool {
+	return imported.LastModifiedMs != 0 && !NeedsVersioning(imported) &&
+		sequence(imported.WriteId) == (&version{lastModifiedMs: imported.LastModifiedMs}).writeID()
+}
+
+func newWriteOrderError(older *cellindexv1.ObjectVersion, newerWriteID int64) error {
+	return newInvalidArgument("write_id is %d, expected a positive one below %d, that of the newer version of key %s",
+		older.WriteId, newerWriteID, quoteValue(older.Key))
 }
 
 func checkMarkerHasNoContent(marker *cellindexv1.ObjectVersion) error {
@@ -67,7 +112,7 @@ func checkImportedParts(imported *cellindexv1.ObjectVersion) error {
 			checkContent(part.GetSize(), part.GetEtag()),
 			checkSize("location", len(part.GetLocation()), 1, maxLocationSize),
 			checkText("checksum", part.GetChecksum(), maxChecksumSize),
-			checkNotNegative("last_modified_ms", part.GetLastModifiedMs()))
+			checkImportedTime(part.GetLastModifiedMs()))
 		if err != nil {
 			return qualifyField("parts", i, err)
 		}

@@ -13,7 +13,8 @@ import (
 const maxRecentOfferCount = 1 << 15
 
 var errOffersForgotten = cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
-	"the cell moved a span or took over %d writes while it read the page; repeat the call", maxRecentOfferCount/2)
+	"the cell moved a span, began an import or took over %d writes while it read the page; repeat the call",
+	maxRecentOfferCount/2)
 
 // OfferLog lists the locations that a leader's latest writes have offered. FetchGarbage
 // reads a view that lacks some of those writes, so it must withhold their locations.
@@ -40,7 +41,7 @@ func hashLocation(routingKey routing.Key, location []byte) locationHash {
 	return locationHash(maphash.Comparable(fingerprintSeed, routingKey) ^ maphash.Bytes(fingerprintSeed, location))
 }
 
-// Invalidate reports that another cell may have taken writes before revision.
+// Invalidate rejects the pages read before revision, because a move or an import bypasses the OfferLog.
 func (l *OfferLog) Invalidate(revision Revision) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -2,7 +2,6 @@ package bucketfile
 
 import (
 	"bufio"
-	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"errors"
@@ -10,38 +9,24 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// line is a version and its position in the input, from 1.
-type line struct {
-	*cellindexv1.ObjectVersion
-	number int64
+// recordFormat orders and stores the records of a runFile.
+type recordFormat[Record any] struct {
+	compare func(a, b Record) int
+	// encode appends to buffer. decode does not retain its argument.
+	encode func(buffer []byte, record Record) ([]byte, error)
+	decode func(encoded []byte) (Record, error)
 }
 
-// compareLines orders by key and then newest first.
-func compareLines(a, b line) int {
-	switch order := strings.Compare(a.Key, b.Key); {
-	case order != 0:
-		return order
-	case a.IsLatest && !b.IsLatest:
-		return -1
-	case b.IsLatest && !a.IsLatest:
-		return +1
-	}
-	return cmp.Or(
-		cmp.Compare(a.NewerVersionCount, b.NewerVersionCount),
-		cmp.Compare(b.LastModifiedMs, a.LastModifiedMs),
-		cmp.Compare(a.number, b.number))
-}
-
-// runFile is the temporary file of an external merge sort. A line is stored as its
-// number (8 bytes), the size of its version (4 bytes) and that version.
-type runFile struct {
-	file *os.File
+// runFile is the temporary file of an external merge sort, which the system deletes
+// however the process ends. Each record is preceded by its size, as a varint.
+type runFile[Record any] struct {
+	format recordFormat[Record]
+	file   *os.File
 
 	mutex sync.Mutex
 	// runEnds holds the offset after each sorted run.
@@ -49,9 +34,7 @@ type runFile struct {
 	size    int64
 }
 
-const lineHeaderSize = 12
-
-func createRunFile() (*runFile, error) {
+func createRunFile[Record any](format recordFormat[Record]) (*runFile[Record], error) {
 	file, err := os.CreateTemp("", "cellindex-import-")
 	if err != nil {
 		return nil, err
@@ -59,87 +42,98 @@ func createRunFile() (*runFile, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &runFile{file: file}, nil
+	return &runFile[Record]{format: format, file: file}, nil
 }
 
-// addRun sorts and stores lines. It is safe for concurrent use.
-func (f *runFile) addRun(lines []line) error {
-	slices.SortFunc(lines, compareLines)
-	var encoded []byte
-	for _, next := range lines {
-		version, err := next.MarshalVT()
+// addRun sorts and stores records. It is safe for concurrent use.
+func (f *runFile[Record]) addRun(records []Record) (err error) {
+	slices.SortFunc(records, f.format.compare)
+	var run, encoded []byte
+	for _, record := range records {
+		encoded, err = f.format.encode(encoded[:0], record)
 		if err != nil {
 			return err
 		}
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(next.number))
-		encoded = append(binary.BigEndian.AppendUint32(encoded, uint32(len(version))), version...)
+		run = protowire.AppendBytes(run, encoded)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if _, err := f.file.Write(encoded); err != nil {
+	if _, err := f.file.Write(run); err != nil {
 		return fmt.Errorf("sort the input in the directory that TMPDIR selects: %w", err)
 	}
-	f.size += int64(len(encoded))
-	f.runEnds = append(f.runEnds, f.size)
+	if len(run) > 0 {
+		f.size += int64(len(run))
+		f.runEnds = append(f.runEnds, f.size)
+	}
 	return nil
 }
 
-// mergeRuns is an iterator over all lines in order.
-func (f *runFile) mergeRuns(yield func(line, error) bool) {
-	var readers runHeap
+// mergeRuns is an iterator over all records in order.
+func (f *runFile[Record]) mergeRuns(yield func(Record, error) bool) {
+	runs := &runHeap[Record]{compare: f.format.compare}
 	var start int64
 	for _, end := range f.runEnds {
-		// A reader that has no line yet sorts first, so the loop below advances it.
 		input := bufio.NewReader(io.NewSectionReader(f.file, start, end-start))
-		readers, start = append(readers, &runReader{input: input, current: line{&cellindexv1.ObjectVersion{}, 0}}), end
-	}
-	for len(readers) > 0 {
-		first := readers[0]
-		if first.current.number != 0 && !yield(first.current, nil) {
+		reader := &runReader[Record]{input: input, decode: f.format.decode}
+		if err := reader.readRecord(); err != nil {
+			yield(reader.current, err)
 			return
 		}
-		err := first.readLine()
-		switch {
+		heap.Push(runs, reader)
+		start = end
+	}
+	for runs.Len() > 0 && yield(runs.readers[0].current, nil) {
+		switch err := runs.readers[0].readRecord(); {
 		case err == nil:
-			heap.Fix(&readers, 0)
+			heap.Fix(runs, 0)
 		case errors.Is(err, io.EOF):
-			heap.Pop(&readers)
+			heap.Pop(runs)
 		default:
-			yield(line{}, err)
+			yield(runs.readers[0].current, err)
 			return
 		}
 	}
 }
 
-type runReader struct {
+type runReader[Record any] struct {
 	input   *bufio.Reader
-	current line
+	decode  func([]byte) (Record, error)
+	buffer  []byte
+	current Record
 }
 
-// readLine returns io.EOF after the last line.
-func (r *runReader) readLine() error {
-	var header [lineHeaderSize]byte
-	if _, err := io.ReadFull(r.input, header[:]); err != nil {
+// readRecord returns io.EOF after the last record.
+func (r *runReader[Record]) readRecord() error {
+	size, err := binary.ReadUvarint(r.input)
+	if err != nil {
 		return err
 	}
-	encoded := make([]byte, binary.BigEndian.Uint32(header[8:]))
-	if _, err := io.ReadFull(r.input, encoded); err != nil {
+	r.buffer = slices.Grow(r.buffer[:0], int(size))[:size]
+	if _, err := io.ReadFull(r.input, r.buffer); err != nil {
 		return err
 	}
-	r.current = line{&cellindexv1.ObjectVersion{}, int64(binary.BigEndian.Uint64(header[:]))}
-	return r.current.UnmarshalVT(encoded)
+	r.current, err = r.decode(r.buffer)
+	return err
 }
 
 // runHeap is a heap.Interface, whose signatures require the type any.
-type runHeap []*runReader
+type runHeap[Record any] struct {
+	readers []*runReader[Record]
+	compare func(a, b Record) int
+}
 
-func (h *runHeap) Len() int           { return len(*h) }
-func (h *runHeap) Less(i, j int) bool { return compareLines((*h)[i].current, (*h)[j].current) < 0 }
-func (h *runHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *runHeap) Push(reader any)    { *h = append(*h, reader.(*runReader)) }
+func (h *runHeap[Record]) Len() int      { return len(h.readers) }
+func (h *runHeap[Record]) Swap(i, j int) { h.readers[i], h.readers[j] = h.readers[j], h.readers[i] }
+func (h *runHeap[Record]) Push(reader any) {
+	h.readers = append(h.readers, reader.(*runReader[Record]))
+}
 
-func (h *runHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
+func (h *runHeap[Record]) Less(i, j int) bool {
+	return h.compare(h.readers[i].current, h.readers[j].current) < 0
+}
+
+func (h *runHeap[Record]) Pop() any {
+	last := h.readers[len(h.readers)-1]
+	h.readers = h.readers[:len(h.readers)-1]
 	return last
 }

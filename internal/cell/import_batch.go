@@ -1,0 +1,125 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// ImportBatch turns segments of the imports of many buckets into a few tables and one
+// log entry. It is not safe for concurrent use, and is of no use after an error.
+type ImportBatch struct {
+	importer *Importer
+	rows     importedRows
+	imports  []*index.BucketImport
+	results  []*cellindexv1.ImportResult
+	// currentKey is that of the last segment. current is nil if its bucket was rejected.
+	currentKey *routing.Key
+	current    *index.BucketImport
+}
+
+// AddSegment adds a segment that has passed index.ValidateSegment. key is its routing key.
+func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {
+	if b.currentKey == nil || key != *b.currentKey {
+		if err := b.beginBucket(ctx, key, segment); err != nil {
+			return err
+		}
+	}
+	if b.current == nil {
+		return nil
+	}
+	view := b.importer.config.Store.NewView()
+	defer view.Close()
+	return b.current.AddSegment(view, segment)
+}
+
+func (b *ImportBatch) beginBucket(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {
+	if b.currentKey != nil && key.Compare(*b.currentKey) < 0 {
+		return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT,
+			"bucket %q has routing key %v, expected one above the preceding %v", segment.Bucket, key, b.currentKey)
+	}
+	b.finishBucket()
+	b.currentKey = &key
+	if err := b.importer.checkImportable(b.importer.getOwnership(), key); err != nil {
+		return err
+	}
+	err := b.openImport(key, segment)
+	for errors.Is(err, index.ErrImportUnprepared) {
+		if err := b.importer.prepareImport(ctx, key, segment); err != nil {
+			return err
+		}
+		err = b.openImport(key, segment)
+	}
+	if rejection, isRejected := errors.AsType[*cellindexv1.Error](err); isRejected {
+		result := &cellindexv1.ImportResult{Account: segment.Account, Bucket: segment.Bucket, Error: rejection}
+		b.results = append(b.results, result)
+		return nil
+	}
+	return err
+}
+
+func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSegment) (err error) {
+	view := b.importer.config.Store.NewView()
+	defer view.Close()
+	b.current, err = index.OpenImport(view, b.importer.newScope(key), segment, &b.rows)
+	return err
+}
+
+func (b *ImportBatch) finishBucket() {
+	if b.current != nil {
+		b.imports, b.results = append(b.imports, b.current), append(b.results, b.current.Close())
+		b.current = nil
+	}
+}
+
+// Commit returns once the batch is as durable as a write.
+func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, error) {
+	b.finishBucket()
+	if slices.ContainsFunc(b.imports, (*index.BucketImport).IsIncomplete) {
+		// Only an ingestion tells an index.Reader that versions may lack their bucket.
+		b.rows.useTablesOnly()
+	}
+	encodedTables, sets, err := b.rows.finish()
+	if err != nil {
+		return nil, err
+	}
+	tables, err := b.importer.log.stageTables(ctx, encodedTables...)
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	proposal := b.importer.log.proposeBulk(func(transaction *storage.Transaction, e *entry) error {
+		if err := b.checkImports(transaction, e); err != nil {
+			return err
+		}
+		for _, table := range tables {
+			transaction.IngestTable(table)
+		}
+		for _, bucket := range b.imports {
+			e.buckets.RecordChange(index.Revision(e.sequence), bucket.RoutingKey())
+			e.evaluator.CommitImport(b.importer.newScope(bucket.RoutingKey()), bucket)
+		}
+		return sets.ApplyTo(transaction)
+	})
+	return b.results, waitForImportStep(ctx, proposal)
+}
+
+func (b *ImportBatch) checkImports(transaction kv.Transaction, e *entry) error {
+	for _, bucket := range b.imports {
+		if err := b.importer.checkImportable(e.state, bucket.RoutingKey()); err != nil {
+			return err
+		}
+		if err := e.evaluator.CheckImport(transaction, bucket); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close releases the batch.
+func (b *ImportBatch) Close() { _, _, _ = b.rows.finish() }
