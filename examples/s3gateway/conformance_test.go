@@ -75,6 +75,10 @@ func testListingDocuments(t *testing.T, h *harness) {
 		require.NotContains(t, page, "<Delimiter")
 	}
 	require.Contains(t, findElements(h.getListing("encoding-type=url"), "Key"), "b%20%3C%26%3E%2B/")
+	for query, expected := range map[string]string{"": "b <", "&list-type=2": "b%20%3C", "&versions": "b%20%3C"} {
+		page := h.getListing("encoding-type=url&prefix=b%20%3C" + query)
+		require.Equal(t, []string{expected}, findElements(page, "Prefix"), query)
+	}
 	require.Empty(t, findElements(h.getListing("list-type=2"), "Owner"))
 	require.Contains(t, findElements(h.getListing("list-type=2&fetch-owner=true"), "ID"), testAccount)
 	requireResult(h.deleteObject(expectedKeys[0], s3.DeleteObjectInput{}))(t)
@@ -163,4 +167,16 @@ func testS3Responses(t *testing.T, h *harness) {
 
 	h.enableVersioning()
 	require.Equal(t, nullVersionID, *requireResult(h.s3.HeadObject(ctx, head))(t).VersionId)
+}
+
+func testContentEncoding(t *testing.T, h *harness) {
+	for sent, expected := range map[string]string{
+		"aws-chunked":                "",
+		"gzip,aws-chunked":           "gzip",
+		"aws-chunked, deflate, gzip": "deflate, gzip",
+	} {
+		requireResult(h.putObject("k", "content", s3.PutObjectInput{ContentEncoding: &sent}))(t)
+		head := requireResult(h.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: testBucket, Key: new("k")}))(t)
+		require.Equal(t, expected, aws.ToString(head.ContentEncoding), sent)
+	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -35,11 +36,19 @@ func (h contentHeaders) convert() *cellindexv1.SystemMetadata {
 	return &cellindexv1.SystemMetadata{
 		CacheControl:       aws.ToString(h.cacheControl),
 		ContentDisposition: aws.ToString(h.disposition),
-		ContentEncoding:    aws.ToString(h.encoding),
+		ContentEncoding:    removeChunkedEncoding(aws.ToString(h.encoding)),
 		ContentLanguage:    aws.ToString(h.language),
 		Expires:            aws.ToString(h.expires),
 		StorageClass:       string(h.storageClass),
 	}
+}
+
+// removeChunkedEncoding removes aws-chunked, which describes the request and not the object.
+func removeChunkedEncoding(contentEncoding string) string {
+	codings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(coding string) bool {
+		return strings.EqualFold(strings.TrimSpace(coding), "aws-chunked")
+	})
+	return strings.TrimSpace(strings.Join(codings, ","))
 }
 
 const (

@@ -24,7 +24,7 @@ func TestOperations(t *testing.T) {
 		"Versions": testVersions, "Multipart": testMultipart, "CrashBeforeKnownOutcome": testCrashBeforeKnownOutcome,
 		"UnknownLocation": testUnknownLocation, "ListingDocuments": testListingDocuments,
 		"ConditionalDeletes": testConditionalDeletes, "S3Responses": testS3Responses,
-		"ConditionalCompletion": testConditionalCompletion,
+		"ConditionalCompletion": testConditionalCompletion, "ContentEncoding": testContentEncoding,
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := *shared

@@ -28,6 +28,8 @@ func (g *gateway) ListObjects(
 	if err != nil {
 		return empty, err
 	}
+	// S3 does not URL-encode Prefix in this version of the listing, so clients do not decode it.
+	document.Prefix = escapeKey(aws.ToString(input.Prefix))
 	document.Marker = encoder.encodeKey(aws.ToString(input.Marker))
 	document.NextMarker = encoder.encodeOptionalKey(page.NextMarker)
 	return empty, replaceDocument(ctx, document)

@@ -69,12 +69,16 @@ func (g *gateway) newListingEncoder(ctx context.Context) listingEncoder {
 
 var pathEscapeReplacer = strings.NewReplacer("+", "%20", "%2F", "/")
 
-// encodeKey writes a control character as a character reference, as S3 does. A client
-// whose XML parser rejects those asks for encoding-type=url.
 func (e listingEncoder) encodeKey(key string) *keyElement {
 	if e.encodingType != "" {
 		return &keyElement{pathEscapeReplacer.Replace(url.QueryEscape(key))}
 	}
+	return escapeKey(key)
+}
+
+// escapeKey writes a control character as a character reference, as S3 does. A client
+// whose XML parser rejects those asks for encoding-type=url.
+func escapeKey(key string) *keyElement {
 	var content strings.Builder
 	for _, character := range key {
 		if character < ' ' || character == 0xfffe || character == 0xffff {

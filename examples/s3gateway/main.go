@@ -85,9 +85,10 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 		return err
 	}
 	index, err := client.New(ctx, client.Config{
-		Endpoints:   strings.Split(selected.endpoints, ","),
-		TLS:         tlsConfig,
-		CallTimeout: callTimeout,
+		DisableReadLease: true, // The gateway may share the machine of a node.
+		Endpoints:        strings.Split(selected.endpoints, ","),
+		TLS:              tlsConfig,
+		CallTimeout:      callTimeout,
 	})
 	if err != nil {
 		return err
