@@ -23,7 +23,8 @@ const (
 	runtimeOverheadBytes = 16 << 20
 )
 
-// TuneGarbageCollector adjusts GOGC until ctx ends, unless the environment sets it or GOMEMLIMIT.
+// TuneGarbageCollector adjusts GOGC and GOMEMLIMIT until ctx ends. The environment can
+// fix GOGC, and can only lower GOMEMLIMIT.
 //
 // A server's live heap is usually tens of megabytes, so GOGC=100 collects many
 // times per second. A fixed high value is unsafe, because the heap grows under
@@ -36,9 +37,8 @@ func TuneGarbageCollector(ctx context.Context) {
 // TuneGarbageCollector is like the function, but also keeps the heap within b.HeapBytes
 // while its live part allows that.
 func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return
-	}
+	isPercentFixed := os.Getenv("GOGC") != ""
+	maxLimit := debug.SetMemoryLimit(-1) // A negative argument only reads the limit.
 	headroomBytes := min(GetMemoryBytes()/headroomDivisor, int64(runtime.GOMAXPROCS(0))*headroomBytesPerCore)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	// A quarter is left for the program's code and the C allocator's overhead.
@@ -46,11 +46,12 @@ func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
 	for currentPercent, currentLimit := 0, int64(0); ctx.Err() == nil; concurrent.Sleep(ctx, tuningInterval) {
 		metrics.Read(liveHeap)
 		liveBytes := int64(liveHeap[0].Value.Uint64())
-		if percent := chooseGCPercent(liveBytes, min(headroomBytes, targetBytes-liveBytes)); percent != currentPercent {
+		percent := chooseGCPercent(liveBytes, min(headroomBytes, targetBytes-liveBytes))
+		if percent != currentPercent && !isPercentFixed {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
-		if limit := chooseMemoryLimit(liveBytes, targetBytes); limit != currentLimit {
+		if limit := min(chooseMemoryLimit(liveBytes, targetBytes), maxLimit); limit != currentLimit {
 			debug.SetMemoryLimit(limit)
 			currentLimit = limit
 		}
