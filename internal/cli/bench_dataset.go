@@ -57,6 +57,7 @@ func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
 
 func (o *datasetOptions) buildClientConfig(env *environment) client.Config {
 	config := env.clientConfig()
+	config.DisableReadLease = false // As in a front end.
 	config.FollowerReads = o.followerReads
 	return config
 }

@@ -12,8 +12,14 @@ import (
 )
 
 // clientConfig returns the client settings that the global flags imply.
+// clientConfig declines the read lease, because a command may share the machine and the clock of a node.
 func (e *environment) clientConfig() client.Config {
-	return client.Config{Endpoints: e.endpoints, GetTLS: e.credentials.ClientConfig, Logger: e.logger}
+	return client.Config{
+		Endpoints:        e.endpoints,
+		GetTLS:           e.credentials.ClientConfig,
+		Logger:           e.logger,
+		DisableReadLease: true,
+	}
 }
 
 // newClient connects to the region. The caller closes the client.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/client/clientmetrics"
@@ -15,8 +16,30 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/processmetrics"
 )
 
+// routerOptions holds the flags of "router start".
+type routerOptions struct {
+	listenAddress, mapCacheFile string
+	// acceptsReadLease saves a round trip per read. It is off by default, because a router that is frozen together
+	// with a leader can get a stale read. Turn it on only on a machine without a node. See journal/read-lease.md.
+	acceptsReadLease bool
+}
+
+func (o *routerOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.listenAddress, "listen", "127.0.0.1:7000", "`HOST:PORT` to serve on")
+	flags.StringVar(&o.mapCacheFile, "map-cache", "",
+		"`FILE` that keeps the routing map, so that the router starts while the endpoints are down")
+	flags.BoolVar(&o.acceptsReadLease, "accept-read-lease", false,
+		"Let nodes with --read-lease confirm reads by their lease; only on a machine without a node")
+}
+
+func (o *routerOptions) newClientConfig(env *environment) client.Config {
+	config := env.clientConfig()
+	config.MapCacheFile, config.DisableReadLease = o.mapCacheFile, !o.acceptsReadLease
+	return config
+}
+
 func newRouterStartCommand(env *environment) *cobra.Command {
-	var listenAddress, mapCacheFile string
+	var options routerOptions
 	command := &cobra.Command{
 		Use:   "start",
 		Short: "Serve the index API as gRPC and JSON",
@@ -26,20 +49,20 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 		Example: "  cellindex router start --listen 127.0.0.1:7000 --endpoints 127.0.0.1:7001",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := env.checkListenAddresses(listenAddress); err != nil {
+			if err := env.checkListenAddresses(options.listenAddress); err != nil {
 				return err
 			}
 			go resources.TuneGarbageCollector(command.Context())
-			config := env.clientConfig()
+			config := options.newClientConfig(env)
 			callMetrics := clientmetrics.NewCollector()
-			config.MapCacheFile, config.ObserveCall = mapCacheFile, callMetrics.ObserveCall
+			config.ObserveCall = callMetrics.ObserveCall
 			region := connectWithRetries(command.Context(), config)
 			if region == nil {
 				return nil
 			}
 			defer region.Close()
 			go region.ConnectAll(command.Context())
-			listener, err := net.Listen("tcp", listenAddress)
+			listener, err := net.Listen("tcp", options.listenAddress)
 			if err != nil {
 				return err
 			}
@@ -52,13 +75,7 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			})
 		},
 	}
-	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:7000", "`HOST:PORT` to serve on")
-	command.Flags().StringVar(
-		&mapCacheFile,
-		"map-cache",
-		"",
-		"`FILE` that keeps the routing map, so that the router starts while the endpoints are down",
-	)
+	options.addFlags(command.Flags())
 	return command
 }
 
