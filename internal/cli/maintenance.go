@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 func newMaintenanceBeginCommand(env *environment) *cobra.Command {
@@ -24,8 +25,11 @@ nodes.`,
 		Example: "  cellindex maintenance begin --rack rack-7 --id OPS-1234",
 	}
 	command.Flags().BoolVar(&options.dryRun, "dry-run", false, "Run the safety check without reserving")
-	command.Flags().StringVar(&options.id, "id", "", "`ID` of the reservation, with which the command can be repeated")
+	command.Flags().StringVar(&options.id, "id", "", "`ID` that repeats this command, and that ending it requires")
 	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
+		if status.IsUnnamedReservation(options.id) {
+			return newUsageError("--id", options.id, `another form than the generated "maintenance-" and 10 characters`)
+		}
 		return options.runOperation(
 			ctx, env, &cellindexv1.StartOperationRequest{Kind: cellindexv1.Operation_MAINTENANCE, Selector: selector},
 		)

@@ -35,11 +35,13 @@ func newMaintenanceEndCommand(env *environment) *cobra.Command {
 		Long: `Release the reservation of the selected nodes, and wait until they serve and their
 replicas have caught up. The command fails (exit code 1) if a node is down or
 unable to serve for 20s, so that a rollout stops. Such a node is treated as
-failed, and repaired.`,
+failed, and repaired.
+
+Without --id, a reservation that was begun with --id is refused (exit code 3).`,
 		Example: "  cellindex maintenance end --rack rack-7 --id OPS-1234",
 	}
 	options.addFlags(command.Flags())
-	command.Flags().StringVar(&request.OperationId, "id", "", "Refuse to release a reservation with another `ID`")
+	command.Flags().StringVar(&request.OperationId, "id", "", "`ID` of the reservation; required if it was begun with one")
 	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
 		request.Selector = selector
 		released, err := releaseNodes(ctx, env, request)

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -85,7 +84,7 @@ func (o *operationOptions) addWithdrawalFlags(flags *pflag.FlagSet) {
 func (o *operationOptions) runOperation(
 	ctx context.Context, env *environment, request *cellindexv1.StartOperationRequest,
 ) error {
-	request.Id = cmp.Or(o.id, status.FormatEnum(request.Kind)+"-"+strings.ToLower(rand.Text()[:10]))
+	request.Id = cmp.Or(o.id, status.NewOperationID(request.Kind))
 	request.DryRun, request.ConfirmedCount = o.dryRun, o.confirmedCount
 	return env.withControl(ctx, func(control *controlConnection) error {
 		operation, err := control.admin().StartOperation(ctx, request)

@@ -10,6 +10,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // CancelOperation implements cellindexv1.AdminServiceServer.
@@ -77,6 +78,10 @@ func checkRelease(operations []*cellindexv1.Operation, request *cellindexv1.Rele
 			if id := request.OperationId; id != "" && id != operation.Id {
 				return newRefusal(fmt.Sprintf("%s is reserved by %s, not by %s", node, operation.Id, id), nil)
 			}
+			if request.OperationId == "" && isNamedReservation(operation) {
+				return newRefusal(fmt.Sprintf("%s is reserved by %s; if that is yours, pass its ID with --id",
+					node, operation.Id), nil)
+			}
 			if holder := holderByNode[node]; holder != "" && permitsStop(operation.Kind) {
 				return newRefusal(fmt.Sprintf("%s is reserved by both %s and %s; end each with "+
 					"'cellindex operation cancel ID'", node, holder, operation.Id), nil)
@@ -85,6 +90,10 @@ func checkRelease(operations []*cellindexv1.Operation, request *cellindexv1.Rele
 		}
 	}
 	return nil
+}
+
+func isNamedReservation(operation *cellindexv1.Operation) bool {
+	return operation.Kind == cellindexv1.Operation_MAINTENANCE && !status.IsUnnamedReservation(operation.Id)
 }
 
 // releaseNodes takes the sorted nodes out of the running operations of kind.

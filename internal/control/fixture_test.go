@@ -26,6 +26,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/control/controltest"
 	"github.com/vokara/cellindex/internal/control/placement"
+	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -66,8 +67,6 @@ type testRegion struct {
 	log        *memoryLog
 	controller *Controller
 	stopLeader func()
-	// lastOperationNumber makes operation IDs unique.
-	lastOperationNumber atomic.Int64
 }
 
 // memoryLog is a replicatedLog that outlives the leaders that use it.
@@ -203,7 +202,7 @@ func (r *testRegion) updateAutomation(request *cellindexv1.Automation) {
 }
 
 func (r *testRegion) newRequest(kind cellindexv1.Operation_Kind, nodes ...string) *cellindexv1.StartOperationRequest {
-	id := fmt.Sprint("operation-", r.lastOperationNumber.Add(1))
+	id := status.NewOperationID(kind)
 	return &cellindexv1.StartOperationRequest{Id: id, Kind: kind, Selector: &cellindexv1.NodeSelector{Nodes: nodes}}
 }
 

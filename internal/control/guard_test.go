@@ -161,17 +161,22 @@ func TestEveryPlannedWaveIsAccepted(t *testing.T) {
 func TestNoOperatorReleasesTheReservationOfAnother(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
 		first := r.newRequest(maintenance, "node-05")
+		first.Id = "OPS-1"
 		_, err := r.controller.StartOperation(t.Context(), first)
 		require.NoError(t, err)
 		message, _ := r.requireRefused(maintenance, r.ListNodeNames("rack-1")...)
 		require.Equal(t, first.Id+" has already reserved node-05", message)
 
-		r.releaseNodes(maintenance, "node-05")
+		release := &cellindexv1.ReleaseNodesRequest{Kind: maintenance, Selector: first.Selector}
+		_, err = r.controller.ReleaseNodes(t.Context(), release)
+		require.ErrorContains(t, err, "node-05 is reserved by OPS-1; if that is yours")
+		release.OperationId = first.Id
+		_, err = r.controller.ReleaseNodes(t.Context(), release)
+		require.NoError(t, err)
 		_, err = r.controller.StartOperation(t.Context(), first)
 		require.ErrorContains(t, err, "has ended")
 
 		second := r.requireAccepted(maintenance, "node-05")
-		release := &cellindexv1.ReleaseNodesRequest{Kind: maintenance, Selector: first.Selector, OperationId: first.Id}
 		_, err = r.controller.ReleaseNodes(t.Context(), release)
 		require.ErrorContains(t, err, "node-05 is reserved by "+second.Id)
 		r.cancelOperation(second)

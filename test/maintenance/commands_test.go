@@ -28,7 +28,10 @@ func TestRolloutStopsAtAWaveThatDoesNotReturn(t *testing.T) {
 	s.RequireCLI("maintenance", "begin", "--rack", "rack-1", "--id", "first")
 	require.Contains(t, s.requireRefusal("maintenance", "begin", "--rack", "rack-1"), "first has already reserved")
 	s.requireRefusal("maintenance", "end", "--rack", "rack-1", "--id", "second")
-	s.RequireCLI("maintenance", "end", "--rack", "rack-1")
+	require.Contains(t, s.requireRefusal("maintenance", "end", "--rack", "rack-1"), "is reserved by first")
+	s.requireRefusal("maintenance", "begin", "--rack", "rack-2")
+	s.RequireCLI("maintenance", "end", "--rack", "rack-1", "--id", "first")
+	require.Equal(t, 2, s.RunCLI("maintenance", "begin", "node-2", "--id", "maintenance-networking").ExitCode)
 
 	s.RequireCLI("maintenance", "begin", "node-2")
 	s.killNodes("node-2")

@@ -32,7 +32,7 @@ func TestStoppingEveryReservedNodeStopsNoCell(t *testing.T) {
 			impair(impaired)
 			i.sleepUpTo(100 * time.Millisecond)
 
-			granted := i.requestMaintenance()
+			granted, reservations := i.requestMaintenance()
 			grantedCount += len(granted)
 			i.sleepUpTo(time.Second)
 			i.logger.Info("stopping the reserved nodes", "nodes", ListHosts(granted...), "impaired", impaired.Name)
@@ -45,7 +45,7 @@ func TestStoppingEveryReservedNodeStopsNoCell(t *testing.T) {
 			stopRequestingChange()
 			impaired.Kill()
 			i.StartAll()
-			i.endMaintenance(granted)
+			i.endMaintenance(reservations)
 			i.WaitUntilHealthy()
 		}
 		load.RequireValidHistory()
@@ -58,9 +58,10 @@ func restartWiped(machine *Machine) {
 }
 
 // requestMaintenance makes concurrent requests for one or two nodes each.
-func (i *injector) requestMaintenance() (granted []*Machine) {
+func (i *injector) requestMaintenance() (granted []*Machine, reservations []*cellindexv1.StartOperationRequest) {
 	admin := cellindexv1.NewAdminServiceClient(i.ConnectToControl())
 	grants := make([][]*Machine, 5)
+	reservations = make([]*cellindexv1.StartOperationRequest, len(grants))
 	var requests sync.WaitGroup
 	for index := range grants {
 		candidates := []*Machine{
@@ -77,21 +78,22 @@ func (i *injector) requestMaintenance() (granted []*Machine) {
 			ctx, cancel := context.WithTimeout(i.t.Context(), RecoveryTimeout)
 			defer cancel()
 			if _, err := admin.StartOperation(ctx, request); err == nil {
-				grants[index] = selected
+				grants[index], reservations[index] = selected, request
 			}
 		})
 	}
 	requests.Wait()
-	return slices.Concat(grants...)
+	return slices.Concat(grants...), reservations
 }
 
-func (i *injector) endMaintenance(machines []*Machine) {
-	if len(machines) == 0 {
-		return
+// endMaintenance skips the nil entries of refused requests.
+func (i *injector) endMaintenance(reservations []*cellindexv1.StartOperationRequest) {
+	for _, begun := range reservations {
+		if begun == nil {
+			continue
+		}
+		request := &cellindexv1.ReleaseNodesRequest{Kind: begun.Kind, Selector: begun.Selector, OperationId: begun.Id}
+		_, err := cellindexv1.NewAdminServiceClient(i.ConnectToControl()).ReleaseNodes(i.t.Context(), request)
+		require.NoError(i.t, err)
 	}
-	request := &cellindexv1.ReleaseNodesRequest{
-		Kind: cellindexv1.Operation_MAINTENANCE, Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(machines...)},
-	}
-	_, err := cellindexv1.NewAdminServiceClient(i.ConnectToControl()).ReleaseNodes(i.t.Context(), request)
-	require.NoError(i.t, err)
 }
