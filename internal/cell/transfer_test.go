@@ -356,7 +356,7 @@ func TestImportBatchIsRefusedOnceAMoveHasStarted(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		leader, key, move := f.leader.Load(), bucketKey.Next(), testMove
 		move.Span = routing.SingleKeySpan(key)
-		batch, err := leader.NewImportBatch()
+		batch, err := cell.NewImporter(leader).NewBatch()
 		require.NoError(t, err)
 		defer batch.Close()
 		require.NoError(t, batch.AddSegment(t.Context(), key, &cellindexv1.ImportSegment{
