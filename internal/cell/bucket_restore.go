@@ -3,12 +3,14 @@ package cell
 import (
 	"context"
 	"errors"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 const (
@@ -25,44 +27,130 @@ type BucketRestorer struct {
 	newWriteScope func(routing.Key, *ownership.Record) index.Scope
 }
 
-// PlanBucketRestore counts the changes of RestoreBucket.
-func (r BucketRestorer) PlanBucketRestore(
-	ctx context.Context, restore *index.BucketRestore,
-) (*cellindexv1.BucketRestorePlan, error) {
-	return r.scanRestoreChanges(restore, func(index.VersionChange) error { return ctx.Err() })
+// LogSpanTime commits an entry, and returns its time in the span of key.
+func (r BucketRestorer) LogSpanTime(ctx context.Context, key routing.Key) (time.Duration, error) {
+	var spanTime time.Duration
+	proposal := r.proposeWrite(key, func(_ kv.Transaction, _ *entry, scope index.Scope) error {
+		spanTime = scope.Time
+		return nil
+	})
+	if err := waitForRestoreStep(ctx, proposal); err != nil {
+		return 0, err
+	}
+	return spanTime, nil
 }
 
-// RestoreBucket applies restore in many log entries. If it fails with the reason WRONG_CELL
-// or UNAVAILABLE, a repetition on the bucket's current leader completes it.
-func (r BucketRestorer) RestoreBucket(
+// AdmitAttempt calls index.RestoreOrder.AdmitAttempt. arrivalTime is a result of LogSpanTime.
+func (r BucketRestorer) AdmitAttempt(order index.RestoreOrder, arrivalTime time.Duration) (index.RestoreRecord, error) {
+	view, err := r.openView(order.Key)
+	if err != nil {
+		return index.RestoreRecord{}, err
+	}
+	defer view.Close()
+	return order.AdmitAttempt(view, arrivalTime)
+}
+
+// PlanRestore counts the changes of StartRestore.
+func (r BucketRestorer) PlanRestore(
 	ctx context.Context, restore *index.BucketRestore,
 ) (*cellindexv1.BucketRestorePlan, error) {
+	view, err := r.openView(restore.Key)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return countRestoreChanges(ctx, restore, view, func(index.VersionChange) error { return nil })
+}
+
+// StartRestore applies restore in many log entries. If it fails with the reason WRONG_CELL
+// or UNAVAILABLE, another attempt on the bucket's current leader completes it.
+func (r BucketRestorer) StartRestore(
+	ctx context.Context, restore *index.BucketRestore,
+) (*cellindexv1.BucketRestorePlan, error) {
+	if err := waitForRestoreStep(ctx, r.proposeStep(restore, index.RestoreStep{})); err != nil {
+		return nil, err
+	}
+	view, err := r.openView(restore.Key)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return r.ContinueRestore(ctx, restore, view)
+}
+
+// ContinueRestore completes a restore that has started. initial is the bucket at its first step,
+// so the restore keeps the later writes to all versions that it need not change.
+func (r BucketRestorer) ContinueRestore(
+	ctx context.Context, restore *index.BucketRestore, initial kv.Reader,
+) (*cellindexv1.BucketRestorePlan, error) {
 	writer := restoreWriter{restorer: r, restore: restore}
-	plan, err := r.scanRestoreChanges(restore, func(change index.VersionChange) error {
+	plan, err := countRestoreChanges(ctx, restore, initial, func(change index.VersionChange) error {
 		return writer.addChange(ctx, change)
 	})
 	if err != nil {
 		return nil, err
 	}
 	writer.proposeStep()
-	plan.Applied = true
-	return plan, writer.waitForSteps(ctx, 0)
-}
-
-func (r BucketRestorer) scanRestoreChanges(
-	restore *index.BucketRestore, visit func(index.VersionChange) error,
-) (*cellindexv1.BucketRestorePlan, error) {
-	view := r.cell.config.Store.NewBackgroundView()
-	defer view.Close()
-	state, err := readOwnership(view)
-	if err != nil {
+	// A fence can refuse one step and admit the next, so the result must wait for all of them.
+	if err := writer.waitForSteps(ctx, 0); err != nil {
 		return nil, err
 	}
-	if state.FindOwned(restore.Key()) == nil {
-		return nil, r.cell.newRedirect(state, restore.Key()).Error
+	plan.Applied = true
+	return plan, waitForRestoreStep(ctx, r.proposeStep(restore, index.RestoreStep{Result: plan}))
+}
+
+// openView returns a view that holds the data of key, and that the caller closes.
+func (r BucketRestorer) openView(key routing.Key) (*storage.View, error) {
+	view := r.cell.config.Store.NewBackgroundView()
+	state, err := readOwnership(view)
+	if err == nil && state.FindOwned(key) == nil {
+		err = r.cell.newRedirect(state, key).Error
 	}
+	if err != nil {
+		view.Close()
+		return nil, err
+	}
+	return view, nil
+}
+
+// proposeWrite calls write only if the cell accepts writes to key.
+func (r BucketRestorer) proposeWrite(key routing.Key, write func(kv.Transaction, *entry, index.Scope) error) *Proposal {
+	return r.proposeEntry(func(transaction kv.Transaction, e *entry) error {
+		switch record := e.state.FindOwned(key); {
+		case record == nil:
+			return r.cell.newRedirect(e.state, key).Error
+		case e.state.IsFenced(routing.SingleKeySpan(key)):
+			return cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, errFenced.Message)
+		default:
+			return write(e.journal.wrapTransaction(transaction), e, r.newWriteScope(key, record))
+		}
+	})
+}
+
+func (r BucketRestorer) proposeStep(restore *index.BucketRestore, step index.RestoreStep) *Proposal {
+	return r.proposeWrite(restore.Key, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+		if r.cell.config.IsDiskFull() && step.HasInsertion() {
+			return r.cell.newDiskFullError()
+		}
+		e.buckets.Invalidate(index.Revision(e.sequence))
+		return e.evaluator.ApplyRestore(transaction, scope, restore, step)
+	})
+}
+
+// waitForRestoreStep returns nil or a *cellindexv1.Error.
+func waitForRestoreStep(ctx context.Context, proposal *Proposal) error {
+	err := proposal.Wait(ctx)
+	if _, isRejection := errors.AsType[*cellindexv1.Error](err); err == nil || isRejection {
+		return err
+	}
+	return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
+}
+
+func countRestoreChanges(
+	ctx context.Context, restore *index.BucketRestore, view kv.Reader, visit func(index.VersionChange) error,
+) (*cellindexv1.BucketRestorePlan, error) {
 	plan := &cellindexv1.BucketRestorePlan{}
-	return plan, restore.ScanChanges(view, func(change index.VersionChange) error {
+	return plan, restore.ScanChanges(ctx, view, func(change index.VersionChange) error {
 		if change.IsInsertion() {
 			plan.RestoredVersionCount++
 		}
@@ -91,34 +179,14 @@ func (w *restoreWriter) addChange(ctx context.Context, change index.VersionChang
 }
 
 func (w *restoreWriter) proposeStep() {
-	r, key, changes := w.restorer, w.restore.Key(), w.changes
+	w.pending = append(w.pending, w.restorer.proposeStep(w.restore, index.RestoreStep{Changes: w.changes}))
 	w.changes, w.changesSize = nil, 0
-	w.pending = append(w.pending, r.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		record := e.state.FindOwned(key)
-		if record == nil || e.state.IsFenced(routing.SingleKeySpan(key)) {
-			return ownership.ErrRefused
-		}
-		e.buckets.Invalidate(index.Revision(e.sequence))
-		return e.evaluator.ApplyRestore(
-			e.journal.wrapTransaction(transaction),
-			r.newWriteScope(key, record),
-			w.restore,
-			changes,
-		)
-	}))
 }
 
 func (w *restoreWriter) waitForSteps(ctx context.Context, maxPendingCount int) error {
 	for ; len(w.pending) > maxPendingCount; w.pending = w.pending[1:] {
-		err := w.pending[0].Wait(ctx)
-		if errors.Is(err, ownership.ErrRefused) {
-			return cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, errFenced.Message)
-		}
-		if rejection, isRejected := errors.AsType[*cellindexv1.Error](err); isRejected {
-			return rejection
-		}
-		if err != nil {
-			return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
+		if err := waitForRestoreStep(ctx, w.pending[0]); err != nil {
+			return err
 		}
 	}
 	return nil

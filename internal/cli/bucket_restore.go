@@ -59,14 +59,7 @@ exits 3 if the time is not restorable. Ctrl-C does not stop a confirmed restore.
 func restoreBucket(ctx context.Context, env *environment, request *cellindexv1.RestoreBucketRequest) error {
 	subject := fmt.Sprintf("%s to %s", escapeText(request.Account+"/"+request.Bucket), formatRestoreTime(request.Time))
 	stopProgress := showElapsedTime(env, "Comparing the bucket with its backup")
-	call := func(connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
-		return cellindexv1.NewBackupServiceClient(connection).RestoreBucket(ctx, request)
-	}
-	plan, err := callAnyEndpoint(ctx, env, call)
-	for count := 1; count < maxRestoreEndpointCount && status.Code(err) == codes.Unavailable; count++ {
-		request.Interrupted = true
-		plan, err = callAnyEndpoint(ctx, env, call)
-	}
+	plan, err := requestBucketRestore(ctx, env, request)
 	stopProgress()
 	if err != nil {
 		return explainRefusal(env, "restore", err)
@@ -80,6 +73,34 @@ func restoreBucket(ctx context.Context, env *environment, request *cellindexv1.R
 		return err
 	}
 	return newConfirmationError("the restore")
+}
+
+// requestBucketRestore gives all attempts one restore ID, so that at most one of them takes effect.
+func requestBucketRestore(
+	ctx context.Context, env *environment, request *cellindexv1.RestoreBucketRequest,
+) (*cellindexv1.BucketRestorePlan, error) {
+	call := func(connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
+		backups := cellindexv1.NewBackupServiceClient(connection)
+		request.Interrupted = request.RestoreId != 0
+		if request.DryRun || request.Interrupted {
+			return backups.RestoreBucket(ctx, request)
+		}
+		allocated, err := backups.AllocateRestoreID(ctx,
+			&cellindexv1.AllocateRestoreIDRequest{Account: request.Account, Bucket: request.Bucket})
+		if status.Code(err) == codes.Unimplemented {
+			err = status.Error(codes.FailedPrecondition, "a node that is not upgraded could repeat the restore")
+		}
+		if err != nil {
+			return nil, err
+		}
+		request.RestoreId = allocated.RestoreId
+		return backups.RestoreBucket(ctx, request)
+	}
+	plan, err := callAnyEndpoint(ctx, env, call)
+	for count := 1; count < maxRestoreEndpointCount && status.Code(err) == codes.Unavailable; count++ {
+		plan, err = callAnyEndpoint(ctx, env, call)
+	}
+	return plan, err
 }
 
 const elapsedTimeInterval = 5 * time.Second

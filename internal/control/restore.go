@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,11 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	grpcpeer "google.golang.org/grpc/peer"
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -23,58 +20,8 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
-const (
-	// restoreTimeout is many times what the largest cell or bucket takes.
-	restoreTimeout = 2 * time.Hour
-	// maxRestoreAttemptCount outlasts an election, or the fence of a move.
-	maxRestoreAttemptCount = 300
-	restoreRetryDelay      = 100 * time.Millisecond
-)
-
-// RestoreBucket implements cellindexv1.BackupServiceServer. It starts no attempt after its
-// caller is gone, because a late one would undo the writes that follow the caller's repetition.
-func (s BackupService) RestoreBucket(
-	ctx context.Context, request *cellindexv1.RestoreBucketRequest,
-) (*cellindexv1.BucketRestorePlan, error) {
-	config := s.Controller.config
-	routingMap := config.Maps.Current()
-	if routingMap == nil {
-		return nil, newRefusal("node is not part of a region", nil)
-	}
-	if err := request.Time.CheckValid(); err != nil {
-		return nil, grpcstatus.Errorf(codes.InvalidArgument, "time: %v", err)
-	}
-	key := routingMap.Hasher().Key(request.Account, request.Bucket)
-	order := &peerpb.RestoreBucketInCellRequest{
-		RegionId: routingMap.RegionID(), RoutingKey: key[:], Time: request.Time, DryRun: request.DryRun,
-	}
-	wasInterrupted := request.Interrupted
-	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
-		var recipient grpcpeer.Peer
-		plan, err := peerpb.NewCellBackupServiceClient(connection).RestoreBucket(ctx, order, grpc.Peer(&recipient))
-		if grpcstatus.Code(err) == codes.FailedPrecondition && wasInterrupted && !request.DryRun {
-			// A refusal would promise that nothing was changed.
-			return nil, fmt.Errorf("the restore was interrupted and cannot continue: %s",
-				grpcstatus.Convert(err).Message())
-		}
-		if recipient.Addr != nil && cellindexv1.AsError(err).GetReason() != cellindexv1.Error_NOT_LEADER {
-			wasInterrupted = true
-		}
-		return plan, err
-	}
-	order.CellId = uint32(routingMap.Lookup(key).Cell)
-	for attemptCount := 1; ; attemptCount++ {
-		target := peer.TargetIn(config.Maps.Current(), routing.CellID(order.CellId))
-		target.AttemptTimeout, target.MaxAttemptCount = restoreTimeout, maxRestoreAttemptCount
-		plan, err := peer.CallLeader(ctx, peer.NewCaller(config.Pool), target, call)
-		failure := cellindexv1.AsError(err)
-		if failure.GetReason() != cellindexv1.Error_WRONG_CELL || attemptCount == maxRestoreAttemptCount {
-			return plan, err
-		}
-		concurrent.Sleep(ctx, restoreRetryDelay)
-		order.CellId = cmp.Or(failure.Redirect.GetCell(), uint32(config.Maps.Current().Lookup(key).Cell))
-	}
-}
+// restoreTimeout is many times what the largest cell or bucket takes.
+const restoreTimeout = 2 * time.Hour
 
 // cellRestoration is the state of one RestoreCell. Its reads of the backup run between
 // commands, so that they delay no repair.

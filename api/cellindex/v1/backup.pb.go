@@ -36,7 +36,11 @@ type RetentionSettings struct {
 	GarbageGracePeriod  *durationpb.Duration   `protobuf:"bytes,5,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
 	GarbagePaused       bool                   `protobuf:"varint,6,opt,name=garbage_paused,json=garbagePaused,proto3" json:"garbage_paused,omitempty"`
 	// The region from whose backup this one was created, until garbage is resumed.
-	SourceRegionId string `protobuf:"bytes,7,opt,name=source_region_id,json=sourceRegionId,proto3" json:"source_region_id,omitempty"`
+	SourceRegionId  string `protobuf:"bytes,7,opt,name=source_region_id,json=sourceRegionId,proto3" json:"source_region_id,omitempty"`
+	SourceBackupUrl string `protobuf:"bytes,20,opt,name=source_backup_url,json=sourceBackupUrl,proto3" json:"source_backup_url,omitempty"`
+	// Since this time, every cell has withheld the garbage that the end of its backup references.
+	// If it is absent, earliest_restore_time applies.
+	BackupEnableTime *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=backup_enable_time,json=backupEnableTime,proto3" json:"backup_enable_time,omitempty"`
 	// How often a cell uploads its log. Absent for the default of 1 s.
 	UploadInterval *durationpb.Duration `protobuf:"bytes,40,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -122,6 +126,20 @@ func (x *RetentionSettings) GetSourceRegionId() string {
 	return ""
 }
 
+func (x *RetentionSettings) GetSourceBackupUrl() string {
+	if x != nil {
+		return x.SourceBackupUrl
+	}
+	return ""
+}
+
+func (x *RetentionSettings) GetBackupEnableTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BackupEnableTime
+	}
+	return nil
+}
+
 func (x *RetentionSettings) GetUploadInterval() *durationpb.Duration {
 	if x != nil {
 		return x.UploadInterval
@@ -139,8 +157,12 @@ type UpdateRetentionRequest struct {
 	UploadInterval     *durationpb.Duration   `protobuf:"bytes,40,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
 	// Required to resume garbage while source_region_id is set.
 	SourceRegionRetired bool `protobuf:"varint,5,opt,name=source_region_retired,json=sourceRegionRetired,proto3" json:"source_region_retired,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Required if the update has losses. The refusal has a RetentionPlan as its detail.
+	Confirmed bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Proceed even if a backup that the update retires cannot be marked as retired.
+	AbandonStore  bool `protobuf:"varint,21,opt,name=abandon_store,json=abandonStore,proto3" json:"abandon_store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRetentionRequest) Reset() {
@@ -215,6 +237,82 @@ func (x *UpdateRetentionRequest) GetSourceRegionRetired() bool {
 	return false
 }
 
+func (x *UpdateRetentionRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *UpdateRetentionRequest) GetAbandonStore() bool {
+	if x != nil {
+		return x.AbandonStore
+	}
+	return false
+}
+
+// RetentionPlan describes an update that removes protection.
+type RetentionPlan struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Current  *RetentionSettings     `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`
+	Proposed *RetentionSettings     `protobuf:"bytes,2,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	// One sentence for each irreversible effect.
+	Losses        []string `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionPlan) Reset() {
+	*x = RetentionPlan{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionPlan) ProtoMessage() {}
+
+func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionPlan.ProtoReflect.Descriptor instead.
+func (*RetentionPlan) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetentionPlan) GetCurrent() *RetentionSettings {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *RetentionPlan) GetProposed() *RetentionSettings {
+	if x != nil {
+		return x.Proposed
+	}
+	return nil
+}
+
+func (x *RetentionPlan) GetLosses() []string {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 type UpdateRetentionResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *RetentionSettings     `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -226,7 +324,7 @@ type UpdateRetentionResponse struct {
 
 func (x *UpdateRetentionResponse) Reset() {
 	*x = UpdateRetentionResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +336,7 @@ func (x *UpdateRetentionResponse) String() string {
 func (*UpdateRetentionResponse) ProtoMessage() {}
 
 func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +349,7 @@ func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionResponse.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UpdateRetentionResponse) GetSettings() *RetentionSettings {
@@ -276,7 +374,7 @@ type GetBackupStatusRequest struct {
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +386,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +399,7 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 type BackupStatus struct {
@@ -318,7 +416,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +428,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +441,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupStatus) GetRegionId() string {
@@ -394,7 +492,7 @@ type CellBackupStatus struct {
 
 func (x *CellBackupStatus) Reset() {
 	*x = CellBackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +504,7 @@ func (x *CellBackupStatus) String() string {
 func (*CellBackupStatus) ProtoMessage() {}
 
 func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +517,7 @@ func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellBackupStatus.ProtoReflect.Descriptor instead.
 func (*CellBackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CellBackupStatus) GetCell() string {
@@ -476,6 +574,8 @@ type RestoreCellRequest struct {
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Return the plan without applying it.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Restore even a state whose garbage has since been released.
+	AcceptFreedLocations bool `protobuf:"varint,20,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
 	// See InitializeRegionRequest.
 	AcceptedLosses []string `protobuf:"bytes,40,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -484,7 +584,7 @@ type RestoreCellRequest struct {
 
 func (x *RestoreCellRequest) Reset() {
 	*x = RestoreCellRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +596,7 @@ func (x *RestoreCellRequest) String() string {
 func (*RestoreCellRequest) ProtoMessage() {}
 
 func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +609,7 @@ func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreCellRequest) GetCell() string {
@@ -526,11 +626,114 @@ func (x *RestoreCellRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *RestoreCellRequest) GetAcceptFreedLocations() bool {
+	if x != nil {
+		return x.AcceptFreedLocations
+	}
+	return false
+}
+
 func (x *RestoreCellRequest) GetAcceptedLosses() []string {
 	if x != nil {
 		return x.AcceptedLosses
 	}
 	return nil
+}
+
+type AllocateRestoreIDRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllocateRestoreIDRequest) Reset() {
+	*x = AllocateRestoreIDRequest{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllocateRestoreIDRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllocateRestoreIDRequest) ProtoMessage() {}
+
+func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllocateRestoreIDRequest.ProtoReflect.Descriptor instead.
+func (*AllocateRestoreIDRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AllocateRestoreIDRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *AllocateRestoreIDRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+type AllocateRestoreIDResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId     int64                  `protobuf:"varint,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllocateRestoreIDResponse) Reset() {
+	*x = AllocateRestoreIDResponse{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllocateRestoreIDResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllocateRestoreIDResponse) ProtoMessage() {}
+
+func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllocateRestoreIDResponse.ProtoReflect.Descriptor instead.
+func (*AllocateRestoreIDResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AllocateRestoreIDResponse) GetRestoreId() int64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
 }
 
 type RestoreBucketRequest struct {
@@ -541,14 +744,16 @@ type RestoreBucketRequest struct {
 	// Return the plan without applying it.
 	DryRun bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// An earlier call may have changed the bucket, so a refusal is an ordinary error.
-	Interrupted   bool `protobuf:"varint,5,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	Interrupted bool `protobuf:"varint,5,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// If it is 0, each delivery of the request is a new restore.
+	RestoreId     int64 `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreBucketRequest) Reset() {
 	*x = RestoreBucketRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +765,7 @@ func (x *RestoreBucketRequest) String() string {
 func (*RestoreBucketRequest) ProtoMessage() {}
 
 func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +778,7 @@ func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreBucketRequest) GetAccount() string {
@@ -611,6 +816,13 @@ func (x *RestoreBucketRequest) GetInterrupted() bool {
 	return false
 }
 
+func (x *RestoreBucketRequest) GetRestoreId() int64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
 // BucketRestorePlan counts versions and delete markers. One that differs counts as both.
 type BucketRestorePlan struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -623,7 +835,7 @@ type BucketRestorePlan struct {
 
 func (x *BucketRestorePlan) Reset() {
 	*x = BucketRestorePlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +847,7 @@ func (x *BucketRestorePlan) String() string {
 func (*BucketRestorePlan) ProtoMessage() {}
 
 func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +860,7 @@ func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRestorePlan.ProtoReflect.Descriptor instead.
 func (*BucketRestorePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BucketRestorePlan) GetRestoredVersionCount() int64 {
@@ -676,7 +888,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x03\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x04\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -685,8 +897,10 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x15earliest_restore_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x13earliestRestoreTime\x12K\n" +
 	"\x14garbage_grace_period\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x12garbageGracePeriod\x12%\n" +
 	"\x0egarbage_paused\x18\x06 \x01(\bR\rgarbagePaused\x12(\n" +
-	"\x10source_region_id\x18\a \x01(\tR\x0esourceRegionId\x12B\n" +
-	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\"\x91\x03\n" +
+	"\x10source_region_id\x18\a \x01(\tR\x0esourceRegionId\x12*\n" +
+	"\x11source_backup_url\x18\x14 \x01(\tR\x0fsourceBackupUrl\x12H\n" +
+	"\x12backup_enable_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x10backupEnableTime\x12B\n" +
+	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\"\xd4\x03\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +
@@ -694,9 +908,15 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x14garbage_grace_period\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x12garbageGracePeriod\x12*\n" +
 	"\x0egarbage_paused\x18\x04 \x01(\bH\x01R\rgarbagePaused\x88\x01\x01\x12B\n" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x122\n" +
-	"\x15source_region_retired\x18\x05 \x01(\bR\x13sourceRegionRetiredB\r\n" +
+	"\x15source_region_retired\x18\x05 \x01(\bR\x13sourceRegionRetired\x12\x1c\n" +
+	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12#\n" +
+	"\rabandon_store\x18\x15 \x01(\bR\fabandonStoreB\r\n" +
 	"\v_backup_urlB\x11\n" +
-	"\x0f_garbage_paused\"{\n" +
+	"\x0f_garbage_paused\"\x9f\x01\n" +
+	"\rRetentionPlan\x129\n" +
+	"\acurrent\x18\x01 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\acurrent\x12;\n" +
+	"\bproposed\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bproposed\x12\x16\n" +
+	"\x06losses\x18\x03 \x03(\tR\x06losses\"{\n" +
 	"\x17UpdateRetentionResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x12#\n" +
 	"\rpending_cells\x18\x02 \x03(\tR\fpendingCells\"\x18\n" +
@@ -713,25 +933,35 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x03lag\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06damage\x18\x14 \x01(\tR\x06damage\x12\x1a\n" +
-	"\bdiverged\x18\x15 \x01(\bR\bdiverged\"j\n" +
+	"\bdiverged\x18\x15 \x01(\bR\bdiverged\"\xa0\x01\n" +
 	"\x12RestoreCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
-	"\x0faccepted_losses\x18( \x03(\tR\x0eacceptedLosses\"\xb3\x01\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x124\n" +
+	"\x16accept_freed_locations\x18\x14 \x01(\bR\x14acceptFreedLocations\x12'\n" +
+	"\x0faccepted_losses\x18( \x03(\tR\x0eacceptedLosses\"L\n" +
+	"\x18AllocateRestoreIDRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\":\n" +
+	"\x19AllocateRestoreIDResponse\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\x03R\trestoreId\"\xd2\x01\n" +
 	"\x14RestoreBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12 \n" +
-	"\vinterrupted\x18\x05 \x01(\bR\vinterrupted\"\x97\x01\n" +
+	"\vinterrupted\x18\x05 \x01(\bR\vinterrupted\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x06 \x01(\x03R\trestoreId\"\x97\x01\n" +
 	"\x11BucketRestorePlan\x124\n" +
 	"\x16restored_version_count\x18\x01 \x01(\x03R\x14restoredVersionCount\x122\n" +
 	"\x15removed_version_count\x18\x02 \x01(\x03R\x13removedVersionCount\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\bR\aapplied2\xeb\x02\n" +
+	"\aapplied\x18\x03 \x01(\bR\aapplied2\xd1\x03\n" +
 	"\rBackupService\x12S\n" +
 	"\x0fGetBackupStatus\x12$.cellindex.v1.GetBackupStatusRequest\x1a\x1a.cellindex.v1.BackupStatus\x12^\n" +
 	"\x0fUpdateRetention\x12$.cellindex.v1.UpdateRetentionRequest\x1a%.cellindex.v1.UpdateRetentionResponse\x12O\n" +
-	"\vRestoreCell\x12 .cellindex.v1.RestoreCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlan\x12T\n" +
+	"\vRestoreCell\x12 .cellindex.v1.RestoreCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlan\x12d\n" +
+	"\x11AllocateRestoreID\x12&.cellindex.v1.AllocateRestoreIDRequest\x1a'.cellindex.v1.AllocateRestoreIDResponse\x12T\n" +
 	"\rRestoreBucket\x12\".cellindex.v1.RestoreBucketRequest\x1a\x1f.cellindex.v1.BucketRestorePlanB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
@@ -746,49 +976,57 @@ func file_api_cellindex_v1_backup_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_backup_proto_rawDescData
 }
 
-var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_cellindex_v1_backup_proto_goTypes = []any{
-	(*RetentionSettings)(nil),       // 0: cellindex.v1.RetentionSettings
-	(*UpdateRetentionRequest)(nil),  // 1: cellindex.v1.UpdateRetentionRequest
-	(*UpdateRetentionResponse)(nil), // 2: cellindex.v1.UpdateRetentionResponse
-	(*GetBackupStatusRequest)(nil),  // 3: cellindex.v1.GetBackupStatusRequest
-	(*BackupStatus)(nil),            // 4: cellindex.v1.BackupStatus
-	(*CellBackupStatus)(nil),        // 5: cellindex.v1.CellBackupStatus
-	(*RestoreCellRequest)(nil),      // 6: cellindex.v1.RestoreCellRequest
-	(*RestoreBucketRequest)(nil),    // 7: cellindex.v1.RestoreBucketRequest
-	(*BucketRestorePlan)(nil),       // 8: cellindex.v1.BucketRestorePlan
-	(*durationpb.Duration)(nil),     // 9: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 10: google.protobuf.Timestamp
-	(*CellRecoveryPlan)(nil),        // 11: cellindex.v1.CellRecoveryPlan
+	(*RetentionSettings)(nil),         // 0: cellindex.v1.RetentionSettings
+	(*UpdateRetentionRequest)(nil),    // 1: cellindex.v1.UpdateRetentionRequest
+	(*RetentionPlan)(nil),             // 2: cellindex.v1.RetentionPlan
+	(*UpdateRetentionResponse)(nil),   // 3: cellindex.v1.UpdateRetentionResponse
+	(*GetBackupStatusRequest)(nil),    // 4: cellindex.v1.GetBackupStatusRequest
+	(*BackupStatus)(nil),              // 5: cellindex.v1.BackupStatus
+	(*CellBackupStatus)(nil),          // 6: cellindex.v1.CellBackupStatus
+	(*RestoreCellRequest)(nil),        // 7: cellindex.v1.RestoreCellRequest
+	(*AllocateRestoreIDRequest)(nil),  // 8: cellindex.v1.AllocateRestoreIDRequest
+	(*AllocateRestoreIDResponse)(nil), // 9: cellindex.v1.AllocateRestoreIDResponse
+	(*RestoreBucketRequest)(nil),      // 10: cellindex.v1.RestoreBucketRequest
+	(*BucketRestorePlan)(nil),         // 11: cellindex.v1.BucketRestorePlan
+	(*durationpb.Duration)(nil),       // 12: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 13: google.protobuf.Timestamp
+	(*CellRecoveryPlan)(nil),          // 14: cellindex.v1.CellRecoveryPlan
 }
 var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
-	9,  // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
-	10, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
-	9,  // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	9,  // 3: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
-	9,  // 4: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	9,  // 5: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	9,  // 6: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
-	0,  // 7: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 8: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	5,  // 9: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	10, // 10: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	10, // 11: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	9,  // 12: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	10, // 13: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	3,  // 14: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	1,  // 15: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	6,  // 16: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	7,  // 17: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	4,  // 18: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	2,  // 19: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	11, // 20: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	8,  // 21: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
+	13, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
+	12, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
+	13, // 3: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
+	12, // 4: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	12, // 5: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	12, // 6: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	12, // 7: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	0,  // 8: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
+	0,  // 9: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
+	0,  // 10: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 11: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	6,  // 12: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	13, // 13: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	13, // 14: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	12, // 15: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	13, // 16: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	4,  // 17: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	1,  // 18: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	7,  // 19: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	8,  // 20: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	10, // 21: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	5,  // 22: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	3,  // 23: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	14, // 24: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	9,  // 25: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	11, // 26: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }
@@ -804,7 +1042,7 @@ func file_api_cellindex_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_backup_proto_rawDesc), len(file_api_cellindex_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	BackupService_GetBackupStatus_FullMethodName = "/cellindex.v1.BackupService/GetBackupStatus"
-	BackupService_UpdateRetention_FullMethodName = "/cellindex.v1.BackupService/UpdateRetention"
-	BackupService_RestoreCell_FullMethodName     = "/cellindex.v1.BackupService/RestoreCell"
-	BackupService_RestoreBucket_FullMethodName   = "/cellindex.v1.BackupService/RestoreBucket"
+	BackupService_GetBackupStatus_FullMethodName   = "/cellindex.v1.BackupService/GetBackupStatus"
+	BackupService_UpdateRetention_FullMethodName   = "/cellindex.v1.BackupService/UpdateRetention"
+	BackupService_RestoreCell_FullMethodName       = "/cellindex.v1.BackupService/RestoreCell"
+	BackupService_AllocateRestoreID_FullMethodName = "/cellindex.v1.BackupService/AllocateRestoreID"
+	BackupService_RestoreBucket_FullMethodName     = "/cellindex.v1.BackupService/RestoreBucket"
 )
 
 // BackupServiceClient is the client API for BackupService service.
@@ -39,8 +40,11 @@ type BackupServiceClient interface {
 	// RestoreCell starts a new incarnation of a cell that has no readable replica, from
 	// the end of its backup. Only the leader of the control cell accepts it.
 	RestoreCell(ctx context.Context, in *RestoreCellRequest, opts ...grpc.CallOption) (*CellRecoveryPlan, error)
-	// RestoreBucket gives a bucket the versions that it had at an earlier time. It is
-	// idempotent, and continues if the caller cancels it.
+	// AllocateRestoreID returns the restore_id for one restore of a bucket, which must start within a minute.
+	AllocateRestoreID(ctx context.Context, in *AllocateRestoreIDRequest, opts ...grpc.CallOption) (*AllocateRestoreIDResponse, error)
+	// RestoreBucket gives a bucket the versions that it had at an earlier time. It continues if the
+	// caller cancels it. Another call with its restore_id resumes it, or returns its result. That
+	// call is refused once a restore with a later restore_id has started.
 	RestoreBucket(ctx context.Context, in *RestoreBucketRequest, opts ...grpc.CallOption) (*BucketRestorePlan, error)
 }
 
@@ -82,6 +86,16 @@ func (c *backupServiceClient) RestoreCell(ctx context.Context, in *RestoreCellRe
 	return out, nil
 }
 
+func (c *backupServiceClient) AllocateRestoreID(ctx context.Context, in *AllocateRestoreIDRequest, opts ...grpc.CallOption) (*AllocateRestoreIDResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AllocateRestoreIDResponse)
+	err := c.cc.Invoke(ctx, BackupService_AllocateRestoreID_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupServiceClient) RestoreBucket(ctx context.Context, in *RestoreBucketRequest, opts ...grpc.CallOption) (*BucketRestorePlan, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BucketRestorePlan)
@@ -106,8 +120,11 @@ type BackupServiceServer interface {
 	// RestoreCell starts a new incarnation of a cell that has no readable replica, from
 	// the end of its backup. Only the leader of the control cell accepts it.
 	RestoreCell(context.Context, *RestoreCellRequest) (*CellRecoveryPlan, error)
-	// RestoreBucket gives a bucket the versions that it had at an earlier time. It is
-	// idempotent, and continues if the caller cancels it.
+	// AllocateRestoreID returns the restore_id for one restore of a bucket, which must start within a minute.
+	AllocateRestoreID(context.Context, *AllocateRestoreIDRequest) (*AllocateRestoreIDResponse, error)
+	// RestoreBucket gives a bucket the versions that it had at an earlier time. It continues if the
+	// caller cancels it. Another call with its restore_id resumes it, or returns its result. That
+	// call is refused once a restore with a later restore_id has started.
 	RestoreBucket(context.Context, *RestoreBucketRequest) (*BucketRestorePlan, error)
 	mustEmbedUnimplementedBackupServiceServer()
 }
@@ -127,6 +144,9 @@ func (UnimplementedBackupServiceServer) UpdateRetention(context.Context, *Update
 }
 func (UnimplementedBackupServiceServer) RestoreCell(context.Context, *RestoreCellRequest) (*CellRecoveryPlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreCell not implemented")
+}
+func (UnimplementedBackupServiceServer) AllocateRestoreID(context.Context, *AllocateRestoreIDRequest) (*AllocateRestoreIDResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AllocateRestoreID not implemented")
 }
 func (UnimplementedBackupServiceServer) RestoreBucket(context.Context, *RestoreBucketRequest) (*BucketRestorePlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreBucket not implemented")
@@ -206,6 +226,24 @@ func _BackupService_RestoreCell_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BackupService_AllocateRestoreID_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AllocateRestoreIDRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServiceServer).AllocateRestoreID(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupService_AllocateRestoreID_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServiceServer).AllocateRestoreID(ctx, req.(*AllocateRestoreIDRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _BackupService_RestoreBucket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RestoreBucketRequest)
 	if err := dec(in); err != nil {
@@ -242,6 +280,10 @@ var BackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestoreCell",
 			Handler:    _BackupService_RestoreCell_Handler,
+		},
+		{
+			MethodName: "AllocateRestoreID",
+			Handler:    _BackupService_AllocateRestoreID_Handler,
 		},
 		{
 			MethodName: "RestoreBucket",

@@ -459,6 +459,7 @@ type RestoreBucketInCellRequest struct {
 	RoutingKey    []byte                 `protobuf:"bytes,3,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
 	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	DryRun        bool                   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	RestoreId     int64                  `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +527,13 @@ func (x *RestoreBucketInCellRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *RestoreBucketInCellRequest) GetRestoreId() int64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
 }
 
 // BackupSnapshot is the stored list of the files of a storage.Checkpoint.
@@ -800,14 +808,16 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\",\n" +
 	"\x14StageRestoreResponse\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\fR\x05state\"\xbc\x01\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\"\xdb\x01\n" +
 	"\x1aRestoreBucketInCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1f\n" +
 	"\vrouting_key\x18\x03 \x01(\fR\n" +
 	"routingKey\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xae\x01\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x06 \x01(\x03R\trestoreId\"\xae\x01\n" +
 	"\x0eBackupSnapshot\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.cellindex.peer.v1.BackupSnapshot.FileR\x05files\x1a^\n" +
 	"\x04File\x12\x12\n" +
@@ -818,12 +828,13 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\rBackupSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries2\x8d\x03\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries2\xfa\x03\n" +
 	"\x11CellBackupService\x12_\n" +
 	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12\\\n" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
-	"\rRestoreBucket\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a\x1f.cellindex.v1.BucketRestorePlanB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\rRestoreBucket\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a\x1f.cellindex.v1.BucketRestorePlan\x12k\n" +
+	"\x11AllocateRestoreID\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a'.cellindex.v1.AllocateRestoreIDResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_backup_proto_rawDescOnce sync.Once
@@ -839,21 +850,22 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 
 var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
-	(*SetRetentionRequest)(nil),        // 0: cellindex.peer.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),       // 1: cellindex.peer.v1.SetRetentionResponse
-	(*ShipSegmentRequest)(nil),         // 2: cellindex.peer.v1.ShipSegmentRequest
-	(*ShipSegmentResponse)(nil),        // 3: cellindex.peer.v1.ShipSegmentResponse
-	(*BackupWriters)(nil),              // 4: cellindex.peer.v1.BackupWriters
-	(*RestorePoint)(nil),               // 5: cellindex.peer.v1.RestorePoint
-	(*StageRestoreResponse)(nil),       // 6: cellindex.peer.v1.StageRestoreResponse
-	(*RestoreBucketInCellRequest)(nil), // 7: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),             // 8: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),              // 9: cellindex.peer.v1.BackupSegment
-	(*BackupWriters_Writer)(nil),       // 10: cellindex.peer.v1.BackupWriters.Writer
-	(*BackupSnapshot_File)(nil),        // 11: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),       // 12: cellindex.v1.RetentionSettings
-	(*timestamppb.Timestamp)(nil),      // 13: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),       // 14: cellindex.v1.BucketRestorePlan
+	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
+	(*ShipSegmentRequest)(nil),           // 2: cellindex.peer.v1.ShipSegmentRequest
+	(*ShipSegmentResponse)(nil),          // 3: cellindex.peer.v1.ShipSegmentResponse
+	(*BackupWriters)(nil),                // 4: cellindex.peer.v1.BackupWriters
+	(*RestorePoint)(nil),                 // 5: cellindex.peer.v1.RestorePoint
+	(*StageRestoreResponse)(nil),         // 6: cellindex.peer.v1.StageRestoreResponse
+	(*RestoreBucketInCellRequest)(nil),   // 7: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),               // 8: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),                // 9: cellindex.peer.v1.BackupSegment
+	(*BackupWriters_Writer)(nil),         // 10: cellindex.peer.v1.BackupWriters.Writer
+	(*BackupSnapshot_File)(nil),          // 11: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),         // 12: cellindex.v1.RetentionSettings
+	(*timestamppb.Timestamp)(nil),        // 13: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 14: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 15: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
 	12, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
@@ -864,12 +876,14 @@ var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
 	2,  // 5: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
 	5,  // 6: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
 	7,  // 7: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 8: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	3,  // 9: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	6,  // 10: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	14, // 11: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
+	7,  // 8: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 9: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	3,  // 10: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	6,  // 11: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	14, // 12: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	15, // 13: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

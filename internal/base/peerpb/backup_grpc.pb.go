@@ -20,10 +20,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	CellBackupService_SetRetention_FullMethodName  = "/cellindex.peer.v1.CellBackupService/SetRetention"
-	CellBackupService_ShipSegment_FullMethodName   = "/cellindex.peer.v1.CellBackupService/ShipSegment"
-	CellBackupService_StageRestore_FullMethodName  = "/cellindex.peer.v1.CellBackupService/StageRestore"
-	CellBackupService_RestoreBucket_FullMethodName = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
+	CellBackupService_SetRetention_FullMethodName      = "/cellindex.peer.v1.CellBackupService/SetRetention"
+	CellBackupService_ShipSegment_FullMethodName       = "/cellindex.peer.v1.CellBackupService/ShipSegment"
+	CellBackupService_StageRestore_FullMethodName      = "/cellindex.peer.v1.CellBackupService/StageRestore"
+	CellBackupService_RestoreBucket_FullMethodName     = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
+	CellBackupService_AllocateRestoreID_FullMethodName = "/cellindex.peer.v1.CellBackupService/AllocateRestoreID"
 )
 
 // CellBackupServiceClient is the client API for CellBackupService service.
@@ -41,6 +42,8 @@ type CellBackupServiceClient interface {
 	// RestoreBucket is accepted only by the leader. It fails with the reason WRONG_CELL if
 	// the cell does not own the bucket, or stops accepting its writes.
 	RestoreBucket(ctx context.Context, in *RestoreBucketInCellRequest, opts ...grpc.CallOption) (*v1.BucketRestorePlan, error)
+	// AllocateRestoreID fails like RestoreBucket, and reads only the first three fields of its request.
+	AllocateRestoreID(ctx context.Context, in *RestoreBucketInCellRequest, opts ...grpc.CallOption) (*v1.AllocateRestoreIDResponse, error)
 }
 
 type cellBackupServiceClient struct {
@@ -91,6 +94,16 @@ func (c *cellBackupServiceClient) RestoreBucket(ctx context.Context, in *Restore
 	return out, nil
 }
 
+func (c *cellBackupServiceClient) AllocateRestoreID(ctx context.Context, in *RestoreBucketInCellRequest, opts ...grpc.CallOption) (*v1.AllocateRestoreIDResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.AllocateRestoreIDResponse)
+	err := c.cc.Invoke(ctx, CellBackupService_AllocateRestoreID_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CellBackupServiceServer is the server API for CellBackupService service.
 // All implementations must embed UnimplementedCellBackupServiceServer
 // for forward compatibility.
@@ -106,6 +119,8 @@ type CellBackupServiceServer interface {
 	// RestoreBucket is accepted only by the leader. It fails with the reason WRONG_CELL if
 	// the cell does not own the bucket, or stops accepting its writes.
 	RestoreBucket(context.Context, *RestoreBucketInCellRequest) (*v1.BucketRestorePlan, error)
+	// AllocateRestoreID fails like RestoreBucket, and reads only the first three fields of its request.
+	AllocateRestoreID(context.Context, *RestoreBucketInCellRequest) (*v1.AllocateRestoreIDResponse, error)
 	mustEmbedUnimplementedCellBackupServiceServer()
 }
 
@@ -127,6 +142,9 @@ func (UnimplementedCellBackupServiceServer) StageRestore(context.Context, *Resto
 }
 func (UnimplementedCellBackupServiceServer) RestoreBucket(context.Context, *RestoreBucketInCellRequest) (*v1.BucketRestorePlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreBucket not implemented")
+}
+func (UnimplementedCellBackupServiceServer) AllocateRestoreID(context.Context, *RestoreBucketInCellRequest) (*v1.AllocateRestoreIDResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AllocateRestoreID not implemented")
 }
 func (UnimplementedCellBackupServiceServer) mustEmbedUnimplementedCellBackupServiceServer() {}
 func (UnimplementedCellBackupServiceServer) testEmbeddedByValue()                           {}
@@ -221,6 +239,24 @@ func _CellBackupService_RestoreBucket_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CellBackupService_AllocateRestoreID_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreBucketInCellRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellBackupServiceServer).AllocateRestoreID(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CellBackupService_AllocateRestoreID_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellBackupServiceServer).AllocateRestoreID(ctx, req.(*RestoreBucketInCellRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // CellBackupService_ServiceDesc is the grpc.ServiceDesc for CellBackupService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -243,6 +279,10 @@ var CellBackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestoreBucket",
 			Handler:    _CellBackupService_RestoreBucket_Handler,
+		},
+		{
+			MethodName: "AllocateRestoreID",
+			Handler:    _CellBackupService_AllocateRestoreID_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -200,6 +200,7 @@ func (m *RestoreBucketInCellRequest) CloneVT() *RestoreBucketInCellRequest {
 	r.CellId = m.CellId
 	r.Time = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Time).CloneVT())
 	r.DryRun = m.DryRun
+	r.RestoreId = m.RestoreId
 	if rhs := m.RoutingKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -524,6 +525,9 @@ func (this *RestoreBucketInCellRequest) EqualVT(that *RestoreBucketInCellRequest
 		return false
 	}
 	if this.DryRun != that.DryRun {
+		return false
+	}
+	if this.RestoreId != that.RestoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1088,6 +1092,11 @@ func (m *RestoreBucketInCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.DryRun {
 		i--
 		if m.DryRun {
@@ -1474,6 +1483,9 @@ func (m *RestoreBucketInCellRequest) SizeVT() (n int) {
 	}
 	if m.DryRun {
 		n += 2
+	}
+	if m.RestoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2714,6 +2726,25 @@ func (m *RestoreBucketInCellRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

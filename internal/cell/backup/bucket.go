@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,27 +26,73 @@ const (
 	shippingPollInterval = 200 * time.Millisecond
 )
 
-// RestoreBucket implements peerpb.CellBackupServiceServer.
-func (s *Service) RestoreBucket(
-	ctx context.Context, order *peerpb.RestoreBucketInCellRequest,
-) (*cellindexv1.BucketRestorePlan, error) {
-	key, err := routing.ParseKey(order.RoutingKey)
-	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
-	}
-	t, err := s.acquireTerm(order.RegionId, order.CellId)
+// AllocateRestoreID implements peerpb.CellBackupServiceServer.
+func (s *Service) AllocateRestoreID(
+	ctx context.Context, request *peerpb.RestoreBucketInCellRequest,
+) (*cellindexv1.AllocateRestoreIDResponse, error) {
+	t, key, err := s.acquireBucketTerm(request)
 	if err != nil {
 		return nil, err
 	}
 	defer t.calls.Done()
+	spanTime, err := t.leader.Restorer.LogSpanTime(ctx, key)
+	return &cellindexv1.AllocateRestoreIDResponse{RestoreId: int64(spanTime)}, err
+}
+
+// acquireBucketTerm is acquireTerm for a request with a routing key.
+func (s *Service) acquireBucketTerm(request *peerpb.RestoreBucketInCellRequest) (*term, routing.Key, error) {
+	key, err := routing.ParseKey(request.RoutingKey)
+	if err != nil {
+		return nil, key, status.Error(codes.InvalidArgument, err.Error())
+	}
+	t, err := s.acquireTerm(request.RegionId, request.CellId)
+	return t, key, err
+}
+
+// restoreAttempt is one call of RestoreBucket.
+type restoreAttempt struct {
+	*term
+	service  *Service
+	order    index.RestoreOrder
+	isDryRun bool
+	// arrivalTime is a span time.
+	arrivalTime time.Duration
+}
+
+// RestoreBucket implements peerpb.CellBackupServiceServer.
+func (s *Service) RestoreBucket(
+	ctx context.Context, request *peerpb.RestoreBucketInCellRequest,
+) (*cellindexv1.BucketRestorePlan, error) {
+	t, key, err := s.acquireBucketTerm(request)
+	if err != nil {
+		return nil, err
+	}
+	defer t.calls.Done()
+	// The entry also lets the backup of an idle cell pass a recent request.Time.
+	arrivalTime, err := t.leader.Restorer.LogSpanTime(ctx, key)
+	if err != nil {
+		return nil, err
+	}
 	if err := t.restoreSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer t.restoreSlot.Release(1)
 
-	// The restore does not end with the caller, which would leave a mix of two states.
-	plan, err := s.restoreBucket(t, key, order.Time.AsTime(), order.DryRun)
-	switch {
+	// Only a plan ends with its caller. A restore would leave a mix of two states.
+	attemptContext, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	if request.DryRun {
+		defer context.AfterFunc(ctx, cancel)()
+	}
+	id := index.RestoreID(cmp.Or(request.RestoreId, int64(arrivalTime)))
+	attempt := restoreAttempt{
+		term:        t,
+		service:     s,
+		order:       index.RestoreOrder{Key: key, ID: id, TargetTime: request.Time.AsTime()},
+		isDryRun:    request.DryRun,
+		arrivalTime: arrivalTime,
+	}
+	switch plan, err := attempt.run(attemptContext); {
 	case err != nil && t.ctx.Err() != nil:
 		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the node no longer leads %v", t.cell)
 	case errors.Is(err, ErrNotRestorable):
@@ -58,40 +105,60 @@ func (s *Service) RestoreBucket(
 	}
 }
 
-func (s *Service) restoreBucket(
-	t *term, key routing.Key, instant time.Time, isDryRun bool,
-) (_ *cellindexv1.BucketRestorePlan, err error) {
+func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePlan, err error) {
 	defer containPanic(&err)
+	progress, err := a.leader.Restorer.AdmitAttempt(a.order, a.arrivalTime)
+	if err != nil || progress.Result != nil {
+		return progress.Result, err
+	}
 	// The hold precedes the check, so that the window cannot pass instant afterwards.
-	defer t.leader.Retention.HoldGarbage()()
-	settings := t.leader.Retention.Settings()
-	if err := checkRestoreTime(settings, instant, s.config.WallClock()); err != nil {
+	defer a.leader.Retention.HoldGarbage()()
+	settings, instant := a.leader.Retention.Settings(), a.order.TargetTime
+	if err := checkRestoreTime(settings, instant, a.service.config.WallClock()); err != nil {
 		return nil, err
 	}
-	if err := t.leader.LogTime(t.ctx); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	region, err := OpenRegion(settings.BackupUrl, s.config.GetRegionID())
+	region, err := OpenRegion(settings.BackupUrl, a.service.config.GetRegionID())
 	if err != nil {
 		return nil, err
 	}
 	defer region.Close()
-	earlier, err := s.readBucket(t.ctx, region, key, instant)
+	earlier, err := a.service.readBucket(ctx, region, a.order.Key, instant)
 	if err != nil {
 		return nil, err
 	}
 	defer earlier.Close()
-	restore, found, err := index.NewBucketRestore(earlier, key)
-	switch {
+	switch restore, found, err := index.NewBucketRestore(earlier, a.order); {
 	case err != nil:
 		return nil, err
 	case !found:
 		return nil, fmt.Errorf("%s is %w: the bucket did not exist then", formatTime(instant), ErrNotRestorable)
-	case isDryRun:
-		return t.leader.Restorer.PlanBucketRestore(t.ctx, restore)
+	case a.isDryRun:
+		return a.leader.Restorer.PlanRestore(ctx, restore)
+	case progress.StartTime.IsZero():
+		return a.leader.Restorer.StartRestore(ctx, restore)
 	default:
-		return t.leader.Restorer.RestoreBucket(t.ctx, restore)
+		return a.resumeRestore(ctx, region, restore, progress.StartTime)
 	}
+}
+
+// resumeRestore reads from the backup the state with which an earlier attempt compared the bucket.
+func (a restoreAttempt) resumeRestore(
+	ctx context.Context, region *Region, restore *index.BucketRestore, startTime time.Time,
+) (*cellindexv1.BucketRestorePlan, error) {
+	initial, err := a.service.readBucket(ctx, region, a.order.Key, startTime)
+	if err != nil {
+		return nil, err
+	}
+	defer initial.Close()
+	progress, err := a.order.ReadRecord(initial)
+	if err != nil {
+		return nil, err
+	}
+	if progress.StartTime.IsZero() {
+		return nil, fmt.Errorf("the start of the restore, at %s, is %w: an earlier entry has a later time",
+			formatTime(startTime), ErrNotRestorable)
+	}
+	return a.leader.Restorer.ContinueRestore(ctx, restore, initial)
 }
 
 // checkRestoreTime refuses a state whose locations may have been delivered as garbage.

@@ -213,6 +213,7 @@ func (e *Evaluator) DeliverGarbage(
 		return nil, err
 	}
 	response := &cellindexv1.FetchGarbageResponse{NextCursor: page.NextCursor}
+	var deliveredIDs []recordID
 	for _, record := range page.records {
 		if record.isObsolete || record.isOffered {
 			continue
@@ -228,8 +229,9 @@ func (e *Evaluator) DeliverGarbage(
 		if err := e.deliveries.addRecord(bucket, record); err != nil {
 			return nil, err
 		}
+		deliveredIDs = append(deliveredIDs, record.id)
 	}
-	return response.Envelope(), nil
+	return response.Envelope(), recordDeliveredChunks(transaction, deliveredIDs)
 }
 
 // InvalidateDeliveries must follow each change of garbage records that e has not evaluated.

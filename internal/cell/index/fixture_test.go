@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"crypto/md5"
 	"fmt"
 	"slices"
@@ -199,7 +200,10 @@ func (f *fixture) moveToNewStore() (keyCount int) {
 	for _, space := range Keyspaces() {
 		require.NoError(f.t, kv.Scan(f.store, encodeSpanRange(space, routing.FullSpan), func(key, value []byte) error {
 			destination.Set(key, value)
-			keyCount++
+			// The delivered chunk has the lifetime of the bucket record, so it counts as a part of that.
+			if !bytes.Equal(key, encodeGuardKey(routing.Key(key[1:]), deliveredChunkSuffix)) {
+				keyCount++
+			}
 			return nil
 		}))
 	}

@@ -109,6 +109,10 @@ func (f *garbageFetch) markObsoleteRecords(scope Scope, isOverdue func() bool) e
 			if err := bucket.load(f.view, address.routingKey); err != nil {
 				return err
 			}
+			// DeliverGarbage, for which the cell's writes wait, then finds the row in the cache.
+			if _, err := bucket.readDeliveredChunk(); err != nil {
+				return err
+			}
 		}
 		var err error
 		isComplete := true

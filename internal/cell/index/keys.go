@@ -20,6 +20,7 @@ import (
 //	completion  upload sequence                 completionRecord
 //	garbage     sequence                        garbageChunk
 //	release     see release.go                  none
+//	release     one byte                        see restore_record.go
 //	import      none                            importRecord
 //	import      shifted key, 0x00, version ID   alias: a sequence
 //

@@ -3,7 +3,9 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -16,6 +18,8 @@ import (
 // It changes one version at a time, through the same functions as requests. Usage and
 // garbage records are therefore right after each step, and other writes can interleave.
 type BucketRestore struct {
+	RestoreOrder
+
 	earlier bucketReader
 }
 
@@ -24,7 +28,7 @@ type VersionChange struct {
 	key, versionID string
 	// restored is nil if the earlier state has no such version.
 	restored *version
-	// parts holds the manifest and the parts of restored.
+	// parts is the result of readPartRows for restored.
 	parts kv.Batch
 	// IsRemoval means that the bucket had a version with the ID when the change was found.
 	IsRemoval bool
@@ -50,28 +54,35 @@ func ListRestoredRanges(key routing.Key) (ranges []kv.Range) {
 	for _, space := range []keyspace{bucketKeyspace, currentKeyspace, historyKeyspace, partKeyspace, importKeyspace} {
 		ranges = append(ranges, encodeSpanRange(space, routing.SingleKeySpan(key)))
 	}
-	return ranges
+	recordKey := encodeGuardKey(key, restoreRecordSuffix)
+	return append(ranges, kv.Range{Start: recordKey, End: append(bytes.Clone(recordKey), 0)})
 }
 
-// NewBucketRestore reports whether the bucket at key exists in earlier.
-func NewBucketRestore(earlier kv.Reader, key routing.Key) (_ *BucketRestore, found bool, _ error) {
-	restore := &BucketRestore{}
-	err := restore.earlier.load(earlier, key)
+// NewBucketRestore reports whether the bucket of order exists in earlier.
+func NewBucketRestore(earlier kv.Reader, order RestoreOrder) (_ *BucketRestore, found bool, _ error) {
+	restore := &BucketRestore{RestoreOrder: order}
+	err := restore.earlier.load(earlier, order.Key)
 	return restore, restore.earlier.exists, err
 }
 
-// Key returns the bucket's routing key.
-func (r *BucketRestore) Key() routing.Key { return r.earlier.routingKey }
+// checkBucket rejects a restore of the bucket in its current state.
+func (r *BucketRestore) checkBucket(current *bucketReader) error {
+	return cmp.Or(current.checkNoIncompleteImport(), current.checkNothingDeliveredSince(&r.earlier.bucketRecord))
+}
 
 // ScanChanges visits one change for each version in which view differs from the earlier state.
-func (r *BucketRestore) ScanChanges(view kv.Reader, visit func(VersionChange) error) error {
+func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit func(VersionChange) error) error {
 	var current bucketReader
-	if err := cmp.Or(current.load(view, r.Key()), current.checkNoIncompleteImport()); err != nil {
+	if err := cmp.Or(current.load(view, r.Key), r.checkBucket(&current)); err != nil {
 		return err
 	}
 	for _, space := range []keyspace{currentKeyspace, historyKeyspace} {
-		bounds := encodeSpanRange(space, routing.SingleKeySpan(r.Key()))
-		err := scanDifferences(r.earlier.reader, view, bounds, func(storageKey, before, after []byte) error {
+		bounds := encodeSpanRange(space, routing.SingleKeySpan(r.Key))
+		err := scanPairs(r.earlier.reader, view, bounds, func(storageKey, before, after []byte) error {
+			// Equal multipart versions can have different parts.
+			if ctx.Err() != nil || (bytes.Equal(before, after) && !isMultipart(before)) {
+				return ctx.Err()
+			}
 			key := storageKey[keyPrefixSize:]
 			var err error
 			if space == historyKeyspace {
@@ -92,8 +103,12 @@ func (r *BucketRestore) ScanChanges(view kv.Reader, visit func(VersionChange) er
 	return nil
 }
 
-// scanDifferences visits each key in bounds whose values differ. An absent value is nil.
-func scanDifferences(a, b kv.Reader, bounds kv.Range, visit func(key, aValue, bValue []byte) error) error {
+func isMultipart(encodedVersion []byte) bool {
+	return len(encodedVersion) > 0 && encodedVersion[0]&multipartFlag != 0
+}
+
+// scanPairs visits each key in bounds that a or b has. An absent value is nil.
+func scanPairs(a, b kv.Reader, bounds kv.Range, visit func(key, aValue, bValue []byte) error) error {
 	left, err := a.NewIterator(bounds)
 	if err != nil {
 		return err
@@ -120,16 +135,14 @@ func scanDifferences(a, b kv.Reader, bounds kv.Range, visit func(key, aValue, bV
 			err = visit(right.Key(), nil, right.Value())
 			hasRight = right.Next()
 		default:
-			if !bytes.Equal(left.Value(), right.Value()) {
-				err = visit(left.Key(), left.Value(), right.Value())
-			}
+			err = visit(left.Key(), left.Value(), right.Value())
 			hasLeft, hasRight = left.Next(), right.Next()
 		}
 	}
 	return cmp.Or(closeLeft(), closeRight(), err)
 }
 
-// visitInsertion skips an earlier version that only has another storage key now.
+// visitInsertion skips an earlier version that the bucket still has, under any storage key.
 func (r *BucketRestore) visitInsertion(
 	current *bucketReader, key string, encoded []byte, isStorageKeyUsed bool, visit func(VersionChange) error,
 ) error {
@@ -138,24 +151,47 @@ func (r *BucketRestore) visitInsertion(
 		return err
 	}
 	change := VersionChange{key: key, versionID: restored.formatID(), restored: restored}
+	var err error
+	if change.parts, err = r.earlier.readPartRows(restored); err != nil {
+		return err
+	}
 	if isStorageKeyUsed || current.hasHistory() || r.earlier.hasHistory() {
-		existing, err := current.findStoredID(key, change.versionID)
-		if err != nil || (existing.found && bytes.Equal(existing.encode(nil), encoded)) {
+		existing, isRestored, err := current.findChangedEntry(&change)
+		if err != nil || isRestored {
 			return err
 		}
 		change.IsRemoval = existing.found
 	}
-	if restored.partCount > 0 {
-		parts := kv.PrefixRange(encodeSequenceKey(partKeyspace, r.Key(), restored.upload))
-		err := kv.Scan(r.earlier.reader, parts, func(storageKey, value []byte) error {
-			change.parts.Set(storageKey, value)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
 	return visit(change)
+}
+
+// readPartRows returns the manifest and the parts of v. Their keys lack the prefix that identifies the upload.
+func (b *bucketReader) readPartRows(v *version) (rows kv.Batch, err error) {
+	if v.partCount == 0 {
+		return nil, nil
+	}
+	prefix := encodeSequenceKey(partKeyspace, b.routingKey, v.upload)
+	err = kv.Scan(b.reader, kv.PrefixRange(prefix), func(storageKey, value []byte) error {
+		rows.Set(storageKey[len(prefix):], value)
+		return nil
+	})
+	return rows, err
+}
+
+// findChangedEntry returns the entry that change replaces, and whether it equals the restored version.
+// The sequences of their uploads may differ, as after an earlier restore.
+func (b *bucketReader) findChangedEntry(change *VersionChange) (existing entry, isRestored bool, err error) {
+	existing, err = b.findStoredID(change.key, change.versionID)
+	if err != nil || !existing.found || change.restored == nil {
+		return existing, false, err
+	}
+	expected := *change.restored
+	expected.upload = existing.upload
+	if !bytes.Equal(existing.encode(nil), expected.encode(nil)) {
+		return existing, false, nil
+	}
+	parts, err := b.readPartRows(&existing.version)
+	return existing, bytes.Equal(parts, change.parts), err
 }
 
 // findStoredID is findEntry for an ID that another state of the bucket has stored.
@@ -183,23 +219,37 @@ func (r *BucketRestore) visitRemoval(key string, encoded []byte, visit func(Vers
 	return visit(change)
 }
 
-// ApplyRestore creates the bucket if it is deleted, and performs changes. Like those of
+// RestoreStep is one command of a restore. The first has no changes, and only the last has a Result.
+type RestoreStep struct {
+	Changes []VersionChange
+	Result  *cellindexv1.BucketRestorePlan
+}
+
+// HasInsertion reports whether the step adds data.
+func (s RestoreStep) HasInsertion() bool {
+	return slices.ContainsFunc(s.Changes, func(change VersionChange) bool { return change.IsInsertion() })
+}
+
+// ApplyRestore creates the bucket if it is deleted, and performs step. Like those of
 // Evaluate, its effects are complete only after Flush. It does not read the earlier state.
 func (e *Evaluator) ApplyRestore(
-	transaction kv.Transaction, scope Scope, restore *BucketRestore, changes []VersionChange,
+	transaction kv.Transaction, scope Scope, restore *BucketRestore, step RestoreStep,
 ) error {
 	bucket, err := e.loadBucket(transaction, scope.Key)
 	if err != nil {
 		return err
 	}
-	if err := bucket.checkNoIncompleteImport(); err != nil {
+	if err := restore.checkBucket(&bucket.bucketReader); err != nil {
+		return err
+	}
+	if err := bucket.recordRestoreStep(scope, restore.RestoreOrder, step.Result); err != nil {
 		return err
 	}
 	bucket.setScope(scope)
 	bucket.restoreRecord(&restore.earlier.bucketRecord)
 	previousGarbageSize := len(bucket.pendingGarbage)
-	for i := 0; err == nil && i < len(changes); i++ {
-		err = bucket.applyChange(&changes[i])
+	for i := 0; err == nil && i < len(step.Changes); i++ {
+		err = bucket.applyChange(&step.Changes[i])
 	}
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
 	return err
@@ -218,8 +268,11 @@ func (b *bucketWriter) restoreRecord(earlier *bucketRecord) {
 }
 
 func (b *bucketWriter) applyChange(change *VersionChange) error {
-	existing, err := b.findStoredID(change.key, change.versionID)
-	if err == nil && existing.found {
+	existing, isRestored, err := b.findChangedEntry(change)
+	if err != nil || isRestored {
+		return err
+	}
+	if existing.found {
 		err = b.removeVersion(change.key, &existing)
 	}
 	if err != nil || change.restored == nil {
@@ -244,12 +297,11 @@ func (b *bucketWriter) applyChange(change *VersionChange) error {
 }
 
 func (b *bucketWriter) copyParts(parts kv.Batch, upload sequence) error {
-	for part, batchErr := range parts.All() {
-		number, err := decodePartKey(part.Key)
-		if err := cmp.Or(batchErr, err); err != nil {
+	for part, err := range parts.All() {
+		if err != nil {
 			return err
 		}
-		b.writer.Set(encodePartKey(b.routingKey, upload, number), part.Value)
+		b.writer.Set(append(encodeSequenceKey(partKeyspace, b.routingKey, upload), part.Key...), part.Value)
 	}
 	return nil
 }

@@ -1,0 +1,161 @@
+package index
+
+import (
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// maxRestoreDelay is how long after its allocation, or after its last step, a RestoreID is accepted.
+const maxRestoreDelay = time.Minute
+
+// Two records of a bucket guard its restores. They outlive its deletion. Their keys are in the release
+// keyspace, which builds that do not know them move with the bucket, and scan only by longer prefixes.
+const (
+	restoreRecordSuffix  = 'r'
+	deliveredChunkSuffix = 'd'
+)
+
+func encodeGuardKey(routingKey routing.Key, suffix byte) []byte {
+	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), suffix)
+}
+
+// RestoreID is the span time of a committed entry, so it orders the restores of a bucket.
+type RestoreID time.Duration
+
+// RestoreOrder is the same in all attempts of one restore.
+type RestoreOrder struct {
+	Key routing.Key
+	ID  RestoreID
+	// TargetTime is that of the earlier state.
+	TargetTime time.Time
+}
+
+// RestoreRecord is the progress of the last restore that has started in a bucket.
+type RestoreRecord struct {
+	id         RestoreID
+	targetTime time.Time
+	// StartTime is the wall time of the entry with the first step, or zero if there is no record.
+	StartTime time.Time
+	// lastStepTime is a span time.
+	lastStepTime time.Duration
+	// Result is nil until the restore has finished.
+	Result *cellindexv1.BucketRestorePlan
+}
+
+func (r *RestoreRecord) encode(buffer []byte) []byte {
+	buffer = appendInteger(appendInteger(buffer, r.id), r.targetTime.UnixNano())
+	buffer = appendInteger(appendInteger(buffer, r.StartTime.UnixNano()), r.lastStepTime)
+	if r.Result == nil {
+		return buffer
+	}
+	return appendInteger(appendInteger(buffer, r.Result.RestoredVersionCount), r.Result.RemovedVersionCount)
+}
+
+func readRestoreRecord(reader kv.Reader, routingKey routing.Key) (RestoreRecord, error) {
+	encoded, found, err := reader.Get(encodeGuardKey(routingKey, restoreRecordSuffix))
+	if !found {
+		return RestoreRecord{}, err
+	}
+	d := decoder{remaining: encoded}
+	record := RestoreRecord{
+		id:           RestoreID(d.readInteger()),
+		targetTime:   time.Unix(0, d.readInteger()),
+		StartTime:    time.Unix(0, d.readInteger()),
+		lastStepTime: time.Duration(d.readInteger()),
+	}
+	if d.hasMore() {
+		record.Result = &cellindexv1.BucketRestorePlan{
+			RestoredVersionCount: d.readInteger(), RemovedVersionCount: d.readInteger(), Applied: true,
+		}
+	}
+	return record, d.finish("restore record", encoded)
+}
+
+// ReadRecord returns the zero RestoreRecord if o has not started. It rejects o once a later restore has.
+func (o RestoreOrder) ReadRecord(reader kv.Reader) (RestoreRecord, error) {
+	switch record, err := readRestoreRecord(reader, o.Key); {
+	case err != nil || record.id < o.ID:
+		return RestoreRecord{}, err
+	case record.id == o.ID && record.targetTime.Equal(o.TargetTime):
+		return record, nil
+	default:
+		return RestoreRecord{}, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"a later restore of the bucket, to %s, has superseded this one",
+			record.targetTime.UTC().Format(time.RFC3339Nano))
+	}
+}
+
+// AdmitAttempt returns the progress of o, unless it rejects an attempt that arrived at the span time arrivalTime.
+func (o RestoreOrder) AdmitAttempt(reader kv.Reader, arrivalTime time.Duration) (RestoreRecord, error) {
+	if time.Duration(o.ID) > arrivalTime {
+		return RestoreRecord{}, newInvalidArgument("restore_id is %d, expected a result of AllocateRestoreID", o.ID)
+	}
+	record, err := o.ReadRecord(reader)
+	delay := arrivalTime - max(time.Duration(o.ID), record.lastStepTime)
+	if err == nil && record.Result == nil && delay > maxRestoreDelay {
+		err = cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"the request was delayed by %v, expected at most %v; repeat the command",
+			delay.Round(time.Second), maxRestoreDelay)
+	}
+	return record, err
+}
+
+// recordRestoreStep rejects a step of order, or stores that it has happened. Only the last step has a result.
+func (b *bucketWriter) recordRestoreStep(scope Scope, order RestoreOrder, result *cellindexv1.BucketRestorePlan) error {
+	record, err := order.ReadRecord(b.reader)
+	switch {
+	case err != nil:
+		return err
+	case record.Result != nil:
+		return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "another attempt has finished the restore")
+	case record.StartTime.IsZero():
+		record = RestoreRecord{id: order.ID, targetTime: order.TargetTime, StartTime: scope.WallTime}
+	}
+	record.lastStepTime, record.Result = scope.Time, result
+	b.set(encodeGuardKey(b.routingKey, restoreRecordSuffix), record.encode(b.valueBuffer))
+	return nil
+}
+
+// readDeliveredChunk returns the newest garbage chunk of which a record was ever delivered, or 0.
+func (b *bucketReader) readDeliveredChunk() (sequence, error) {
+	encoded, found, err := b.reader.Get(encodeGuardKey(b.routingKey, deliveredChunkSuffix))
+	if !found {
+		return 0, err
+	}
+	d := decoder{remaining: encoded}
+	chunk := d.readSequence()
+	return chunk, d.finish("delivered chunk", encoded)
+}
+
+// recordDeliveredChunks raises the delivered chunk of each bucket in the sorted deliveredIDs.
+func recordDeliveredChunks(transaction kv.Transaction, deliveredIDs []recordID) error {
+	for i, id := range deliveredIDs {
+		if i+1 < len(deliveredIDs) && deliveredIDs[i+1].routingKey == id.routingKey {
+			continue
+		}
+		bucket := bucketReader{reader: transaction, routingKey: id.routingKey}
+		stored, err := bucket.readDeliveredChunk()
+		if err != nil {
+			return err
+		}
+		if id.chunk > stored {
+			transaction.Set(encodeGuardKey(id.routingKey, deliveredChunkSuffix), appendInteger(nil, id.chunk))
+		}
+	}
+	return nil
+}
+
+// checkNothingDeliveredSince rejects an earlier state that can reference a freed location. It depends on
+// no clock or setting, so it also holds if a cell that once owned the bucket had a shorter restore window.
+func (b *bucketReader) checkNothingDeliveredSince(earlier *bucketRecord) error {
+	delivered, err := b.readDeliveredChunk()
+	if err != nil || delivered <= earlier.lastSequence {
+		return err
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+		"the state of bucket %q at that time can reference freed locations, because later garbage was delivered",
+		earlier.name)
+}

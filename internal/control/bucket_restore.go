@@ -1,0 +1,101 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcpeer "google.golang.org/grpc/peer"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+)
+
+const (
+	// maxRestoreAttemptCount outlasts an election, or the fence of a move.
+	maxRestoreAttemptCount = 300
+	restoreRetryDelay      = 100 * time.Millisecond
+)
+
+// AllocateRestoreID implements cellindexv1.BackupServiceServer.
+func (s BackupService) AllocateRestoreID(
+	ctx context.Context, request *cellindexv1.AllocateRestoreIDRequest,
+) (*cellindexv1.AllocateRestoreIDResponse, error) {
+	order, err := newRestoreOrder(s.Controller.config.Maps.Current(), request.Account, request.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.AllocateRestoreIDResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+		defer cancel()
+		return peerpb.NewCellBackupServiceClient(connection).AllocateRestoreID(ctx, order)
+	}
+	return callBucketLeader(ctx, s.Controller.config, order, call)
+}
+
+// RestoreBucket implements cellindexv1.BackupServiceServer.
+func (s BackupService) RestoreBucket(
+	ctx context.Context, request *cellindexv1.RestoreBucketRequest,
+) (*cellindexv1.BucketRestorePlan, error) {
+	order, err := newRestoreOrder(s.Controller.config.Maps.Current(), request.Account, request.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	if err := request.Time.CheckValid(); err != nil {
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "time: %v", err)
+	}
+	order.Time, order.DryRun, order.RestoreId = request.Time, request.DryRun, request.RestoreId
+	wasInterrupted := request.Interrupted
+	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
+		var recipient grpcpeer.Peer
+		plan, err := peerpb.NewCellBackupServiceClient(connection).RestoreBucket(ctx, order, grpc.Peer(&recipient))
+		if grpcstatus.Code(err) == codes.FailedPrecondition && wasInterrupted && !request.DryRun {
+			// A refusal would promise that nothing was changed.
+			return nil, fmt.Errorf("the restore was interrupted and cannot continue: %s",
+				grpcstatus.Convert(err).Message())
+		}
+		if recipient.Addr != nil && cellindexv1.AsError(err).GetReason() != cellindexv1.Error_NOT_LEADER {
+			wasInterrupted = true
+		}
+		return plan, err
+	}
+	return callBucketLeader(ctx, s.Controller.config, order, call)
+}
+
+func newRestoreOrder(routingMap *routing.Map, account, bucket string) (*peerpb.RestoreBucketInCellRequest, error) {
+	if routingMap == nil {
+		return nil, newRefusal("node is not part of a region", nil)
+	}
+	key := routingMap.Hasher().Key(account, bucket)
+	return &peerpb.RestoreBucketInCellRequest{
+		RegionId: routingMap.RegionID(), CellId: uint32(routingMap.Lookup(key).Cell), RoutingKey: key[:],
+	}, nil
+}
+
+// callBucketLeader follows redirects by changing order.CellId. call must send order.
+func callBucketLeader[Response any](
+	ctx context.Context,
+	config Config,
+	order *peerpb.RestoreBucketInCellRequest,
+	call func(context.Context, *grpc.ClientConn) (Response, error),
+) (Response, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		target := peer.TargetIn(config.Maps.Current(), routing.CellID(order.CellId))
+		target.AttemptTimeout, target.MaxAttemptCount = restoreTimeout, maxRestoreAttemptCount
+		response, err := peer.CallLeader(ctx, peer.NewCaller(config.Pool), target, call)
+		failure := cellindexv1.AsError(err)
+		if failure.GetReason() != cellindexv1.Error_WRONG_CELL || attemptCount == maxRestoreAttemptCount {
+			return response, err
+		}
+		concurrent.Sleep(ctx, restoreRetryDelay)
+		route := config.Maps.Current().Lookup(routing.Key(order.RoutingKey))
+		order.CellId = cmp.Or(failure.Redirect.GetCell(), uint32(route.Cell))
+	}
+}
