@@ -18,9 +18,9 @@ const maxAffectedBucketCount = 30_000
 // ContentKeyspaces hold the keys that DescribeContent needs.
 var ContentKeyspaces = []byte{headKeyspace, index.BucketRecordRange().Start[0]}
 
-// DescribeContent returns the buckets that a replica stores, and the time of its last entry.
+// DescribeContent returns the buckets that a replica stores in span, and the time of its last entry.
 // It returns nil for a store without a head: the control cell's, or one that awaits its first snapshot.
-func DescribeContent(reader kv.Reader) (*cellindexv1.AffectedBuckets, error) {
+func DescribeContent(reader kv.Reader, span routing.Span) (*cellindexv1.AffectedBuckets, error) {
 	if _, hasHead, err := reader.Get(headKey); !hasHead {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func DescribeContent(reader kv.Reader) (*cellindexv1.AffectedBuckets, error) {
 		affected.Since = timestamppb.New(latest.wallTime)
 	}
 	bucketsByAccount := map[string][]string{}
-	err = index.ScanBuckets(reader, routing.FullSpan, func(bucket index.BucketSummary) {
+	err = index.ScanBuckets(reader, span, func(bucket index.BucketSummary) {
 		if !bucket.Exists {
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -18,11 +19,11 @@ func TestDescribeContentDistinguishesAnAbsentHeadFromADamagedOne(t *testing.T) {
 	transaction := store.NewOverlay().Begin()
 	defer transaction.Discard()
 
-	content, err := DescribeContent(transaction)
+	content, err := DescribeContent(transaction, routing.FullSpan)
 	require.NoError(t, err)
 	require.Nil(t, content)
 
 	transaction.Set(headKey, []byte("short"))
-	_, err = DescribeContent(transaction)
+	_, err = DescribeContent(transaction, routing.FullSpan)
 	require.ErrorContains(t, err, "the head record has 5 bytes")
 }

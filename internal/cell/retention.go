@@ -116,11 +116,10 @@ func WriteRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings) e
 	return writeMessage(writer, settingsKey, newCellSettings(settings))
 }
 
-// ParseGarbageGracePeriod decodes writes that reproduce the OwnershipKeyspaces of a replica.
-func ParseGarbageGracePeriod(writes kv.Batch) (time.Duration, error) {
+// ParseSettings decodes writes that reproduce the OwnershipKeyspaces of a replica.
+func ParseSettings(writes kv.Batch) (*peerpb.CellSettings, error) {
 	values, settings := valueMap{}, &peerpb.CellSettings{}
-	err := errors.Join(writes.ApplyTo(values), readMessage(values, settingsKey, settings))
-	return time.Duration(settings.GarbageGracePeriod), err
+	return settings, errors.Join(writes.ApplyTo(values), readMessage(values, settingsKey, settings))
 }
 
 // Settings returns the committed settings, or nil if they were never changed. The

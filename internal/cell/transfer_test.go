@@ -374,11 +374,12 @@ func TestRestoreDuringAMoveReachesTheDestination(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		earlier := m.source.WaitForLeader().Store().NewBackgroundView()
 		defer earlier.Close()
-		restore, _, err := index.NewBucketRestore(earlier, bucketKey)
+		order := index.RestoreOrder{Key: bucketKey, ID: 1, TargetTime: time.Now()}
+		restore, _, err := index.NewBucketRestore(earlier, order)
 		require.NoError(t, err)
 		m.source.requireSuccess(m.source.newPut(bucketKey, "a"))
 		m.copyAll()
-		plan, err := m.source.leader.Load().Restorer.RestoreBucket(t.Context(), restore)
+		plan, err := m.source.leader.Load().Restorer.StartRestore(t.Context(), restore)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, plan.RemovedVersionCount)
 		m.fenceSource()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +15,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
 const backupPollInterval = 500 * time.Millisecond
@@ -32,12 +30,16 @@ func newBackupCommand(env *environment) *cobra.Command {
 
 func newBackupEnableCommand(env *environment) *cobra.Command {
 	var window, waitTimeout time.Duration
+	request := &cellindexv1.UpdateRetentionRequest{}
 	command := &cobra.Command{
 		Use:   "enable URL",
 		Short: "Back up every cell continuously",
 		Long: `Make every cell copy its snapshots and its log to URL, and wait until each is
 restorable. Garbage is then withheld for the restore window. Ctrl-C and
 --wait-timeout end only the wait. Repeat the command to change the window.
+
+A shorter window or another URL gives up earlier states. Without --confirm, the
+command then prints its plan, changes nothing and exits 3.
 
 URL is file:///DIRECTORY on a file system that all nodes share, or
 s3://BUCKET/PREFIX with the optional parameters endpoint and region. Each node takes
@@ -49,11 +51,12 @@ its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/cred
 			if arguments[0] == "" {
 				return newUsageError("URL", "", "file:///DIRECTORY or s3://BUCKET/PREFIX")
 			}
-			request := &cellindexv1.UpdateRetentionRequest{BackupUrl: &arguments[0]}
+			request.BackupUrl = &arguments[0]
 			if command.Flags().Changed("restore-window") {
 				request.RestoreWindow = durationpb.New(window)
 			}
-			if _, err := updateRetention(command.Context(), env, request); err != nil {
+			response, err := updateRetention(command.Context(), env, request)
+			if err := cmp.Or(err, checkNoPendingCells(response)); err != nil {
 				return err
 			}
 			return waitUntilRestorable(command.Context(), env, waitTimeout)
@@ -62,6 +65,8 @@ its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/cred
 	command.Flags().DurationVar(&window, "restore-window", 0,
 		"How far back a bucket can be restored (default: unchanged, initially 24h)")
 	command.Flags().DurationVar(&waitTimeout, "wait-timeout", time.Hour, "Maximum time to wait for the first snapshots")
+	addRetentionConfirmFlag(command, request)
+	addAbandonStoreFlag(command, request)
 	return command
 }
 
@@ -94,23 +99,21 @@ func waitUntilRestorable(ctx context.Context, env *environment, timeout time.Dur
 }
 
 func newBackupDisableCommand(env *environment) *cobra.Command {
-	var isConfirmed bool
+	request := &cellindexv1.UpdateRetentionRequest{BackupUrl: new("")}
 	command := &cobra.Command{
 		Use:   "disable",
 		Short: "Stop the backup, and release the garbage that it withholds",
 		Long: `Stop the backup. Its files stay, but the locations that they reference can then be
-freed, so do not restore from them. Without --confirm, the command exits 3.`,
+freed, so restores refuse them. Without --confirm, the command prints its plan,
+changes nothing and exits 3.`,
 		Example: "  cellindex backup disable --confirm",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if !isConfirmed {
-				return newConfirmationError("disabling the backup, which makes every earlier state unrestorable,")
-			}
-			request := &cellindexv1.UpdateRetentionRequest{BackupUrl: new("")}
 			return updateAndPrintRetention(command.Context(), env, request)
 		},
 	}
-	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Give up every earlier state")
+	addRetentionConfirmFlag(command, request)
+	addAbandonStoreFlag(command, request)
 	return command
 }
 
@@ -173,30 +176,4 @@ func describeRetention(settings *cellindexv1.RetentionSettings) table {
 		return table{{backupLine}, {"Garbage is paused."}}
 	}
 	return table{{backupLine}, {fmt.Sprintf("Garbage is delivered after %v.", delay)}}
-}
-
-func updateRetention(
-	ctx context.Context, env *environment, request *cellindexv1.UpdateRetentionRequest,
-) (*cellindexv1.UpdateRetentionResponse, error) {
-	if err := backup.ValidateUpdate(request); err != nil {
-		return nil, withExitCode(exitUsage, err)
-	}
-	update := func(connection *grpc.ClientConn) (*cellindexv1.UpdateRetentionResponse, error) {
-		return cellindexv1.NewBackupServiceClient(connection).UpdateRetention(ctx, request)
-	}
-	response, err := callAnyEndpoint(ctx, env, update)
-	return response, explainRefusal(env, "change", err)
-}
-
-func updateAndPrintRetention(ctx context.Context, env *environment, request *cellindexv1.UpdateRetentionRequest) error {
-	response, err := updateRetention(ctx, env, request)
-	if err != nil {
-		return err
-	}
-	err = printResult(env, response, describeRetention(response.Settings).print)
-	if err != nil || len(response.PendingCells) == 0 {
-		return err
-	}
-	return fmt.Errorf("%s did not answer, and get the change from the control cell shortly after they serve again",
-		strings.Join(response.PendingCells, ", "))
 }

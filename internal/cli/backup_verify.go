@@ -15,6 +15,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 type backupVerifier struct {
@@ -44,6 +45,9 @@ It exits 1 if any cell fails.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 {
 				verifier.url = arguments[0]
+				if err := blob.ValidateURL(verifier.url); err != nil {
+					return withExitCode(exitUsage, err)
+				}
 				return verifier.run(command.Context())
 			}
 			status, err := fetchBackupStatus(command.Context(), env)

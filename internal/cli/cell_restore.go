@@ -18,6 +18,7 @@ const cellRestoreTimeout = 2 * time.Hour
 
 func newCellRestoreCommand(env *environment) *cobra.Command {
 	var isConfirmed bool
+	request := &cellindexv1.RestoreCellRequest{}
 	command := &cobra.Command{
 		Use:   "restore CELL",
 		Short: "Restart a cell that has lost every replica, from its backup",
@@ -31,7 +32,7 @@ refused in the same cases as 'cellindex cell recreate'.`,
   cellindex cell restore cell-017 --confirm`,
 		Args: requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			request := &cellindexv1.RestoreCellRequest{Cell: arguments[0], DryRun: !isConfirmed}
+			request.Cell, request.DryRun = arguments[0], !isConfirmed
 			return env.withControl(command.Context(), func(control *controlConnection) error {
 				control.callTimeout = cellRestoreTimeout
 				return restoreCell(command.Context(), env, control, request)
@@ -39,6 +40,7 @@ refused in the same cases as 'cellindex cell recreate'.`,
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Accept the loss that the plan describes")
+	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	return command
 }
 

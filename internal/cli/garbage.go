@@ -38,7 +38,8 @@ func newGarbageResumeCommand(env *environment) *cobra.Command {
 		Use:   "resume",
 		Short: "Undo a pause",
 		Long: `Deliver garbage records again. A region that 'init --from-backup' created shares
-locations with its source, so there the command exits 3 without --confirm.`,
+locations with its source, so there the command exits 3 without --confirm. With it,
+the command retires the backup of the source.`,
 		Example: "  cellindex garbage resume",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -47,13 +48,17 @@ locations with its source, so there the command exits 3 without --confirm.`,
 	}
 	command.Flags().BoolVar(&request.SourceRegionRetired, "confirm", false,
 		"State that the region from whose backup this one was created will never serve again")
+	addAbandonStoreFlag(command, request)
 	return command
 }
 
 func newGarbageGracePeriodCommand(env *environment) *cobra.Command {
-	return &cobra.Command{
-		Use:     "grace-period DURATION",
-		Short:   "Set how long a garbage record is withheld, in addition to the restore window",
+	request := &cellindexv1.UpdateRetentionRequest{}
+	command := &cobra.Command{
+		Use:   "grace-period DURATION",
+		Short: "Set how long a garbage record is withheld, in addition to the restore window",
+		Long: `The period also applies to existing records. To shorten it, pass --confirm. Without
+that, the command prints its plan, changes nothing and exits 3.`,
 		Example: "  cellindex garbage grace-period 6h",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -61,8 +66,10 @@ func newGarbageGracePeriodCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return newUsageError("DURATION", arguments[0], "a value such as 30m or 6h")
 			}
-			request := &cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(period)}
+			request.GarbageGracePeriod = durationpb.New(period)
 			return updateAndPrintRetention(command.Context(), env, request)
 		},
 	}
+	addRetentionConfirmFlag(command, request)
+	return command
 }

@@ -27,12 +27,15 @@ func newInitCommand(env *environment) *cobra.Command {
 and wait until every cell serves. The nodes must span at least three racks.
 Repeating the command resumes it, and does not change an existing region.
 
-With --from-backup, the region gets the cells and data of a backup under a new
-region ID. Its backup is disabled and its garbage is paused.`,
+With --from-backup, the region gets the cells, data and settings of a backup under a
+new region ID. Its backup is disabled and its garbage is paused.`,
 		Example: "  cellindex init --endpoints 10.0.1.1:7001,10.0.2.1:7001,10.0.3.1:7001 --cells 16",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			request.Addresses = env.endpoints
+			if request.BackupUrl != "" && !command.Flags().Changed("replicas") {
+				request.ReplicaCount = 0
+			}
 			if err := bootstrap.ValidateRequest(request); err != nil {
 				return withExitCode(exitUsage, err)
 			}
@@ -73,7 +76,7 @@ region ID. Its backup is disabled and its garbage is paused.`,
 	}
 	flags := command.Flags()
 	flags.Uint32Var(&request.CellCount, "cells", 0, "Number of data cells")
-	flags.Uint32Var(&request.ReplicaCount, "replicas", 3, "Replicas per cell: 3 or 5")
+	flags.Uint32Var(&request.ReplicaCount, "replicas", 3, "Replicas per cell: 3 or 5; unchanged with --from-backup")
 	flags.Uint32Var(&request.ShardsPerAccount, "shards-per-account", 2,
 		"Number of cells over which an account's buckets are spread; permanent")
 	flags.DurationVar((*time.Duration)(&request.GarbageGracePeriodNanoseconds), "garbage-grace-period", time.Hour,
@@ -82,6 +85,7 @@ region ID. Its backup is disabled and its garbage is paused.`,
 		"Maximum time to wait for the nodes and cells; 2h with --from-backup")
 	flags.StringVar(&request.BackupUrl, "from-backup", "", "Start from the end of the backup at `URL`")
 	addBackupRegionFlag(command, &request.BackupRegionId)
+	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	command.MarkFlagsOneRequired("cells", "from-backup")
 	for _, restored := range []string{"cells", "shards-per-account", "garbage-grace-period"} {
 		command.MarkFlagsMutuallyExclusive("from-backup", restored)

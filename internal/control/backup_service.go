@@ -73,7 +73,9 @@ func (s BackupService) GetBackupStatus(
 	if err != nil {
 		return nil, err
 	}
-	response := &cellindexv1.BackupStatus{RegionId: r.routingMap.RegionID(), Settings: r.describeRetention()}
+	response := &cellindexv1.BackupStatus{
+		RegionId: r.routingMap.RegionID(), Settings: backup.RedactSettings(r.describeRetention()),
+	}
 	if response.Settings.BackupUrl == "" {
 		return response, nil
 	}
@@ -131,10 +133,16 @@ func (s BackupService) attemptUpdate(
 	if err != nil {
 		return nil, newRefusal(err.Error(), nil)
 	}
+	if losses := backup.ListLosses(previous, settings, s.WallClock()); len(losses) > 0 && !request.Confirmed {
+		return nil, newConfirmationRefusal(previous, settings, losses)
+	}
 	if request.GetBackupUrl() != "" {
-		if err := s.initializeStore(ctx, settings.BackupUrl, r.routingMap); err != nil {
+		if err := s.initializeStore(ctx, settings, r.routingMap); err != nil {
 			return nil, grpcstatus.Errorf(codes.Unknown, "the backup store is not writable: %v", err)
 		}
+	}
+	if err := retireBackups(ctx, r.routingMap.RegionID(), previous, settings); err != nil && !request.AbandonStore {
+		return nil, newRefusal(err.Error()+"; repair the store, or pass --abandon-store and never restore from it", nil)
 	}
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 	defer cancel()
@@ -143,7 +151,7 @@ func (s BackupService) attemptUpdate(
 		return nil, err
 	}
 	pending := r.pushRetention(ctx, r.cells, settings)
-	return &cellindexv1.UpdateRetentionResponse{Settings: settings, PendingCells: pending}, nil
+	return &cellindexv1.UpdateRetentionResponse{Settings: backup.RedactSettings(settings), PendingCells: pending}, nil
 }
 
 // findFirstServingCell refuses a region in which some cell would ignore its settings.
@@ -160,15 +168,16 @@ func (r *region) findFirstServingCell() (routing.CellID, error) {
 	return r.cells[index].ID, nil
 }
 
-func (s BackupService) initializeStore(ctx context.Context, url string, routingMap *routing.Map) error {
-	stored, err := backup.OpenRegion(url, routingMap.RegionID())
-	if err != nil {
-		return err
+func (s BackupService) initializeStore(
+	ctx context.Context, settings *cellindexv1.RetentionSettings, routingMap *routing.Map,
+) error {
+	initialize := func(ctx context.Context, stored *backup.Region) error {
+		if err := stored.Initialize(ctx, routingMap, s.WallClock()); err != nil {
+			return err
+		}
+		return stored.RecordActivation(ctx, settings)
 	}
-	defer stored.Close()
-	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
-	defer cancel()
-	return stored.Initialize(ctx, routingMap, s.WallClock())
+	return updateStore(ctx, settings.BackupUrl, routingMap.RegionID(), initialize)
 }
 
 // BackUpMaps adds each routing map to the backup while the node leads the control cell, until ctx ends.

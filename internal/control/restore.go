@@ -91,9 +91,10 @@ func (c *cellRestoration) openBackup(_ context.Context, l *leader) (*backup.Regi
 }
 
 func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
-	if earliest := c.settings.EarliestRestoreTime.AsTime(); c.source.Time.Before(earliest) {
-		return nil, newRefusal(fmt.Sprintf("the backup of %v ends before %s, and can reference freed locations",
-			c.id, earliest.Format(time.RFC3339)), nil)
+	enableTime := backup.GetEnableTime(c.settings).AsTime()
+	if c.source.Time.Before(enableTime) && !c.request.AcceptFreedLocations {
+		return nil, newRefusal(fmt.Sprintf("the backup of %v ends before it was last enabled, at %s, and %v",
+			c.id, enableTime.Format(time.RFC3339), backup.ErrRetired), nil)
 	}
 	plan, _, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRestoration(ctx, c.source)
 	if err != nil {

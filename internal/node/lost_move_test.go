@@ -94,7 +94,7 @@ func TestSourceThatLostItsHandoffDoesNotServeTheBucket(t *testing.T) {
 
 		disk := r.c.disk.copySyncedData()
 		require.NoError(t, replicahost.ReadArchive(disk, "/data/archive/cell-001.1", func(reader kv.Reader) error {
-			content, err := cell.DescribeContent(reader)
+			content, err := cell.DescribeContent(reader, routing.FullSpan)
 			require.EqualValues(t, 1, content.GetBucketCount(), "the relinquished copy must be archived")
 			return err
 		}))

@@ -30,6 +30,18 @@ func (f fixture) fetchGarbage() (locations []string) {
 	}
 }
 
+// resolveOrphan asks for a location that no write has offered, and whose write deadline has passed.
+func (f fixture) resolveOrphan(bucket string) cellindexv1.ResolveLocationResponse_State {
+	described, err := f.client.GetBucket(f.t.Context(), &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
+	require.NoError(f.t, err)
+	response, err := f.client.ResolveLocation(f.t.Context(), &cellindexv1.ResolveLocationRequest{
+		Account: account, Bucket: bucket, BucketId: described.Bucket.BucketId,
+		Key: "key", Location: []byte("orphan"), WriteDeadline: 1,
+	})
+	require.NoError(f.t, err)
+	return response.State
+}
+
 func TestBucketIsRestoredAfterItWasMovedAndDeleted(t *testing.T) {
 	t.Parallel()
 	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
@@ -72,7 +84,7 @@ func TestBucketIsRestoredAfterItWasMovedAndDeleted(t *testing.T) {
 	require.JSONEq(t, expected, f.RequireCLI("object", "get", "acme/photos/overwritten", "--output", "json"))
 	require.Contains(t, f.RequireCLI("bucket", "list", account), "photos")
 
-	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1s")
+	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1s", "--confirm")
 	f.waitUntil(func() bool { return len(f.fetchGarbage()) >= 2 })
 	require.ElementsMatch(t, []string{"added-1", "overwritten-2"}, f.fetchGarbage())
 	f.requireFailure(3, "before the restore window", restoreArguments(secondTime)...)
@@ -121,24 +133,16 @@ func TestGarbageOutlivesAStalledBackup(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	require.Empty(t, f.fetchGarbage())
 
-	bucket, err := f.client.GetBucket(t.Context(), &cellindexv1.GetBucketRequest{Account: account, Bucket: "photos"})
-	require.NoError(t, err)
-	resolveOrphan := func() cellindexv1.ResolveLocationResponse_State {
-		response, err := f.client.ResolveLocation(t.Context(), &cellindexv1.ResolveLocationRequest{
-			Account: account, Bucket: "photos", BucketId: bucket.Bucket.BucketId,
-			Key: "key", Location: []byte("orphan"), WriteDeadline: 1,
-		})
-		require.NoError(t, err)
-		return response.State
-	}
-	f.RequireCLI("backup", "enable", newDirectoryStore(t).url, "--restore-window", "1h")
+	replaceStore := []string{"backup", "enable", newDirectoryStore(t).url, "--restore-window", "1h", "--confirm"}
+	f.requireFailure(3, "cannot be marked as retired", replaceStore...)
+	f.RequireCLI(append(replaceStore, "--abandon-store")...)
 	f.RequireCLI("backup", "verify")
-	require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveOrphan())
+	require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, f.resolveOrphan("photos"))
 
 	f.requireFailure(3, "requires --confirm", "backup", "disable")
 	f.RequireCLI("backup", "disable", "--confirm")
 	require.Equal(t, []string{"backed-up"}, f.fetchGarbage())
-	require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolveOrphan())
+	require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, f.resolveOrphan("photos"))
 }
 
 func TestGarbageSettingsApplyAtOnceAndReachNewCells(t *testing.T) {
@@ -163,7 +167,7 @@ func TestGarbageSettingsApplyAtOnceAndReachNewCells(t *testing.T) {
 	f.RequireCLI("garbage", "resume")
 	require.Empty(t, f.fetchGarbage())
 	f.requireFailure(2, "grace period is -1s", "garbage", "grace-period", "--", "-1s")
-	f.RequireCLI("garbage", "grace-period", "0s")
+	f.RequireCLI("garbage", "grace-period", "0s", "--confirm")
 	require.Equal(t, []string{"first"}, f.fetchGarbage())
 }
 

@@ -155,10 +155,12 @@ func TestSourceKeepsAMovedBucketUntilTheDestinationHasBackedItUp(t *testing.T) {
 		return strings.Contains(f.RequireCLI("bucket", "locate", account+"/"+bucket), "cell-001")
 	})
 	require.Equal(t, []string{"old"}, f.listKeys(bucket))
+	f.putObject(bucket, "lost", "lost")
 
 	f.destroyDisks(f.WaitForCell(lostCell).Voters...)
 	store.restart()
-	f.restoreCell(lostCell)
+	require.Contains(t, f.requireFailure(3, "requires --confirm", "cell", "restore", lostCell.String()).Stdout, bucket)
+	require.EqualValues(t, 1, f.restoreCell(lostCell).AffectedBuckets.BucketCount)
 	f.requireOneOwnerOfEachSpan()
 	require.Equal(t, []string{"old"}, f.listKeys(bucket))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
@@ -35,6 +36,7 @@ func TestRestoredRegionHasANewIdentityAndWithholdsGarbage(t *testing.T) {
 	restoreTarget.RequireCLI("object", "delete", account+"/"+stationary+"/key")
 	restoreTarget.requireFailure(3, "is a restored copy", "garbage", "resume")
 	require.Empty(t, restoreTarget.fetchGarbage())
+	require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, restoreTarget.resolveOrphan(stationary))
 	require.Equal(t, []string{"key"}, production.listKeys(stationary))
 
 	restoreTarget.RequireCLI("backup", "enable", store.url)
@@ -42,6 +44,8 @@ func TestRestoredRegionHasANewIdentityAndWithholdsGarbage(t *testing.T) {
 	restoreTarget.RequireCLI("backup", "verify")
 	production.RequireCLI("backup", "verify")
 	require.NotContains(t, restoreTarget.RequireCLI("garbage", "resume", "--confirm"), "paused")
+	sourceID := production.fetchBackupStatus().RegionId
+	require.ErrorContains(t, tryRegionRestore(t, store.url, "--backup-region", sourceID), "has retired its backup")
 }
 
 func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
@@ -68,13 +72,7 @@ func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 	restored.requireOneOwnerOfEachSpan()
 	require.Equal(t, []string{"after", "before"}, restored.listKeys(bucket))
 
-	_, err := devcluster.Start(t.Context(), devcluster.Config{
-		Layout:        devcluster.Layout{NodeCount: 3, RackCount: 3, CellCount: 2},
-		Binary:        devtest.GetBinary(t),
-		DataDirectory: t.TempDir(),
-		BackupURL:     earlier.url,
-	})
-	require.ErrorContains(t, err, "no cell has a complete copy of span")
+	require.ErrorContains(t, tryRegionRestore(t, earlier.url), "no cell has a complete copy of span")
 }
 
 func listBlobs(t *testing.T, store backupStore, kind string) []string {

@@ -24,16 +24,19 @@ const (
 type InitializeRegionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The address of every node.
-	Addresses                     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	CellCount                     uint32   `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
-	ReplicaCount                  uint32   `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	ShardsPerAccount              uint32   `protobuf:"varint,4,opt,name=shards_per_account,json=shardsPerAccount,proto3" json:"shards_per_account,omitempty"`
-	GarbageGracePeriodNanoseconds int64    `protobuf:"varint,5,opt,name=garbage_grace_period_nanoseconds,json=garbageGracePeriodNanoseconds,proto3" json:"garbage_grace_period_nanoseconds,omitempty"`
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	CellCount uint32   `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// With backup_url, 0 selects that of the backup.
+	ReplicaCount                  uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ShardsPerAccount              uint32 `protobuf:"varint,4,opt,name=shards_per_account,json=shardsPerAccount,proto3" json:"shards_per_account,omitempty"`
+	GarbageGracePeriodNanoseconds int64  `protobuf:"varint,5,opt,name=garbage_grace_period_nanoseconds,json=garbageGracePeriodNanoseconds,proto3" json:"garbage_grace_period_nanoseconds,omitempty"`
 	// If set, the region starts with the cells, data and settings of this backup, and the
 	// request's cell count, shard count and grace period are ignored.
 	BackupUrl string `protobuf:"bytes,20,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
 	// Required if backup_url holds the backups of several regions.
 	BackupRegionId string `protobuf:"bytes,21,opt,name=backup_region_id,json=backupRegionId,proto3" json:"backup_region_id,omitempty"`
+	// Restore even a backup whose garbage has since been released.
+	AcceptFreedLocations bool `protobuf:"varint,25,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
 	// CELL:INDEX for each cell whose backup has a gap after that entry. A refusal names them.
 	AcceptedLosses []string `protobuf:"bytes,30,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -117,6 +120,13 @@ func (x *InitializeRegionRequest) GetBackupRegionId() string {
 		return x.BackupRegionId
 	}
 	return ""
+}
+
+func (x *InitializeRegionRequest) GetAcceptFreedLocations() bool {
+	if x != nil {
+		return x.AcceptFreedLocations
+	}
+	return false
 }
 
 func (x *InitializeRegionRequest) GetAcceptedLosses() []string {
@@ -208,7 +218,7 @@ var File_api_cellindex_v1_bootstrap_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\"\xe4\x02\n" +
+	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\"\x9a\x03\n" +
 	"\x17InitializeRegionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
@@ -218,7 +228,8 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	" garbage_grace_period_nanoseconds\x18\x05 \x01(\x03R\x1dgarbageGracePeriodNanoseconds\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x14 \x01(\tR\tbackupUrl\x12(\n" +
-	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\x12'\n" +
+	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\x124\n" +
+	"\x16accept_freed_locations\x18\x19 \x01(\bR\x14acceptFreedLocations\x12'\n" +
 	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xbc\x01\n" +
 	"\x18InitializeRegionResponse\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x18\n" +

@@ -30,6 +30,7 @@ func (m *InitializeRegionRequest) CloneVT() *InitializeRegionRequest {
 	r.GarbageGracePeriodNanoseconds = m.GarbageGracePeriodNanoseconds
 	r.BackupUrl = m.BackupUrl
 	r.BackupRegionId = m.BackupRegionId
+	r.AcceptFreedLocations = m.AcceptFreedLocations
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -107,6 +108,9 @@ func (this *InitializeRegionRequest) EqualVT(that *InitializeRegionRequest) bool
 		return false
 	}
 	if this.BackupRegionId != that.BackupRegionId {
+		return false
+	}
+	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
 	}
 	if len(this.AcceptedLosses) != len(that.AcceptedLosses) {
@@ -205,6 +209,18 @@ func (m *InitializeRegionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.AcceptFreedLocations {
+		i--
+		if m.AcceptFreedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.BackupRegionId) > 0 {
 		i -= len(m.BackupRegionId)
@@ -358,6 +374,9 @@ func (m *InitializeRegionRequest) SizeVT() (n int) {
 	l = len(m.BackupRegionId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptFreedLocations {
+		n += 3
 	}
 	if len(m.AcceptedLosses) > 0 {
 		for _, s := range m.AcceptedLosses {
@@ -599,6 +618,26 @@ func (m *InitializeRegionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BackupRegionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptFreedLocations = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLosses", wireType)

@@ -404,14 +404,15 @@ func (x *CellRecoveryPlan) GetBackupTime() *timestamppb.Timestamp {
 	return nil
 }
 
-// AffectedBuckets lists the buckets in the data from which a cell would restart.
+// AffectedBuckets lists the buckets in the data from which a cell would restart, and those that
+// have since moved into the cell.
 type AffectedBuckets struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Later writes and buckets can be lost. Absent if unknown.
 	Since        *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
 	AccountCount uint64                 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
 	BucketCount  uint64                 `protobuf:"varint,3,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
-	// Sorted by name, with at most 30,000 buckets in total.
+	// Sorted by name, with at most 30,000 buckets of the cell and of each moved span.
 	Accounts      []*AffectedBuckets_Account `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

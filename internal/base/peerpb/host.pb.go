@@ -24,10 +24,12 @@ const (
 
 // HostTarget names a cell on a node. Any other node refuses the call.
 type HostTarget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	CellId        uint32                 `protobuf:"varint,3,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Node     string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	CellId   uint32                 `protobuf:"varint,3,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// If it is set, InspectReplicas lists only the buckets in it.
+	ContentSpan   *v1.Span `protobuf:"bytes,20,opt,name=content_span,json=contentSpan,proto3" json:"content_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *HostTarget) GetCellId() uint32 {
 		return x.CellId
 	}
 	return 0
+}
+
+func (x *HostTarget) GetContentSpan() *v1.Span {
+	if x != nil {
+		return x.ContentSpan
+	}
+	return nil
 }
 
 type ProbeReplicaResponse struct {
@@ -1099,12 +1108,13 @@ var File_internal_base_peerpb_host_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/host.proto\x12\x11cellindex.peer.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/node.proto\x1a\"internal/base/peerpb/replica.proto\"V\n" +
+	"\x1finternal/base/peerpb/host.proto\x12\x11cellindex.peer.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/node.proto\x1a\"internal/base/peerpb/replica.proto\"\x8d\x01\n" +
 	"\n" +
 	"HostTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
-	"\acell_id\x18\x03 \x01(\rR\x06cellId\"\x96\x01\n" +
+	"\acell_id\x18\x03 \x01(\rR\x06cellId\x125\n" +
+	"\fcontent_span\x18\x14 \x01(\v2\x12.cellindex.v1.SpanR\vcontentSpan\"\x96\x01\n" +
 	"\x14ProbeReplicaResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12:\n" +
 	"\areplica\x18\x02 \x01(\v2 .cellindex.peer.v1.ReplicaReportR\areplica\x12)\n" +
@@ -1216,53 +1226,55 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*ReplicaManifest)(nil),          // 16: cellindex.peer.v1.ReplicaManifest
 	(*Suspicion)(nil),                // 17: cellindex.peer.v1.Suspicion
 	(*SnapshotFiles_File)(nil),       // 18: cellindex.peer.v1.SnapshotFiles.File
-	(*ReplicaReport)(nil),            // 19: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 20: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 21: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 22: cellindex.v1.AffectedBuckets
-	(*v1.RoutingNode)(nil),           // 23: cellindex.v1.RoutingNode
+	(*v1.Span)(nil),                  // 19: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 20: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 21: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 22: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 23: cellindex.v1.AffectedBuckets
+	(*v1.RoutingNode)(nil),           // 24: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	19, // 0: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
-	0,  // 1: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	20, // 2: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	0,  // 3: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	21, // 4: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
-	5,  // 5: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	18, // 6: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
-	0,  // 7: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	10, // 8: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
-	16, // 9: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	22, // 10: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	23, // 11: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	0,  // 12: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	20, // 13: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	20, // 14: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	17, // 15: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 16: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	0,  // 17: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	2,  // 18: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	4,  // 19: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
-	7,  // 20: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 21: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 22: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 23: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
-	12, // 24: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	14, // 25: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 26: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	3,  // 27: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	6,  // 28: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	8,  // 29: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	9,  // 30: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	9,  // 31: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	11, // 32: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	13, // 33: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	15, // 34: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	20, // 1: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 2: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	21, // 3: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	0,  // 4: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
+	22, // 5: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	5,  // 6: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
+	18, // 7: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	0,  // 8: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	10, // 9: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	16, // 10: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	23, // 11: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	24, // 12: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	0,  // 13: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	21, // 14: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	21, // 15: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	17, // 16: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 17: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	0,  // 18: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	2,  // 19: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	4,  // 20: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
+	7,  // 21: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 22: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 23: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 24: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
+	12, // 25: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	14, // 26: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 27: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	3,  // 28: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	6,  // 29: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	8,  // 30: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	9,  // 31: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	9,  // 32: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	11, // 33: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	13, // 34: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	15, // 35: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }

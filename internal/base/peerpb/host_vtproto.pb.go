@@ -29,6 +29,13 @@ func (m *HostTarget) CloneVT() *HostTarget {
 	r.RegionId = m.RegionId
 	r.Node = m.Node
 	r.CellId = m.CellId
+	if rhs := m.ContentSpan; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
+			r.ContentSpan = vtpb.CloneVT()
+		} else {
+			r.ContentSpan = proto.Clone(rhs).(*v1.Span)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -420,6 +427,13 @@ func (this *HostTarget) EqualVT(that *HostTarget) bool {
 		return false
 	}
 	if this.CellId != that.CellId {
+		return false
+	}
+	if equal, ok := interface{}(this.ContentSpan).(interface{ EqualVT(*v1.Span) bool }); ok {
+		if !equal.EqualVT(that.ContentSpan) {
+			return false
+		}
+	} else if !proto.Equal(this.ContentSpan, that.ContentSpan) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -930,6 +944,30 @@ func (m *HostTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContentSpan != nil {
+		if vtmsg, ok := interface{}(m.ContentSpan).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ContentSpan)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.CellId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellId))
@@ -1929,6 +1967,16 @@ func (m *HostTarget) SizeVT() (n int) {
 	if m.CellId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellId))
 	}
+	if m.ContentSpan != nil {
+		if size, ok := interface{}(m.ContentSpan).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ContentSpan)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2398,6 +2446,50 @@ func (m *HostTarget) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentSpan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ContentSpan == nil {
+				m.ContentSpan = &v1.Span{}
+			}
+			if unmarshal, ok := interface{}(m.ContentSpan).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ContentSpan); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,7 +56,7 @@ func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.Ce
 		return nil, err
 	}
 	state.Point = region.describeEnd(newest)
-	state.Buckets, err = cell.DescribeContent(state)
+	state.Buckets, err = cell.DescribeContent(state, routing.FullSpan)
 	if err != nil {
 		return nil, errors.Join(err, state.Close())
 	}

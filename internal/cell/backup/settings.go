@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/redact"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
@@ -21,11 +22,9 @@ const (
 // ValidateUpdate checks the parameters that do not depend on the region.
 func ValidateUpdate(request *cellindexv1.UpdateRetentionRequest) error {
 	if request.GetBackupUrl() != "" {
-		store, err := blob.Open(*request.BackupUrl)
-		if err != nil {
+		if err := blob.ValidateURL(*request.BackupUrl); err != nil {
 			return err
 		}
-		store.Close()
 	}
 	return cmp.Or(
 		validatePeriod("restore window", request.RestoreWindow, minRestoreWindow),
@@ -49,13 +48,14 @@ func UpdateSettings(
 	next.Revision = max(previous.Revision+1, uint64(now.UnixMicro()))
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
-	if request.BackupUrl != nil {
+	next.BackupEnableTime = GetEnableTime(previous)
+	if request.BackupUrl != nil && !blob.IsSameURL(*request.BackupUrl, previous.BackupUrl) {
 		next.BackupUrl = *request.BackupUrl
 	}
 	previousWindow := previous.RestoreWindow.AsDuration()
 	switch windowStart := now.Add(-previousWindow); {
 	case next.BackupUrl != previous.BackupUrl:
-		next.EarliestRestoreTime = timestamppb.New(now)
+		next.EarliestRestoreTime, next.BackupEnableTime = timestamppb.New(now), timestamppb.New(now)
 	case next.RestoreWindow.AsDuration() > previousWindow && windowStart.After(previous.EarliestRestoreTime.AsTime()):
 		next.EarliestRestoreTime = timestamppb.New(windowStart)
 	}
@@ -68,7 +68,37 @@ func UpdateSettings(
 			return nil, fmt.Errorf("this region is a restored copy of region %s, which may still reference "+
 				"its garbage; pass --confirm once that region and its backup are retired", next.SourceRegionId)
 		}
-		next.SourceRegionId = ""
+		next.SourceRegionId, next.SourceBackupUrl = "", ""
 	}
 	return next, nil
+}
+
+// GetEnableTime returns the earliest time at which a cell's backup may end to be restorable.
+func GetEnableTime(settings *cellindexv1.RetentionSettings) *timestamppb.Timestamp {
+	return cmp.Or(settings.BackupEnableTime, settings.EarliestRestoreTime)
+}
+
+// ListLosses describes each protection of current that proposed removes irreversibly.
+func ListLosses(current, proposed *cellindexv1.RetentionSettings, now time.Time) (losses []string) {
+	switch window := proposed.RestoreWindow.AsDuration(); {
+	case current.BackupUrl == "":
+	case proposed.BackupUrl != current.BackupUrl:
+		losses = append(losses, fmt.Sprintf("The backup at %s would be retired: no earlier state could be restored.",
+			redact.URL(current.BackupUrl)))
+	case window < current.RestoreWindow.AsDuration():
+		losses = append(losses, fmt.Sprintf("No state before %s could be restored, even with a longer window later.",
+			formatTime(now.Add(-window).Truncate(time.Second))))
+	}
+	if reduction := current.GarbageGracePeriod.AsDuration() - proposed.GarbageGracePeriod.AsDuration(); reduction > 0 {
+		losses = append(losses, fmt.Sprintf(
+			"Garbage would be delivered %v sooner, including locations that running reads still use.", reduction))
+	}
+	return losses
+}
+
+// RedactSettings returns a copy for display. An earlier release accepted a password in the endpoint of a URL.
+func RedactSettings(settings *cellindexv1.RetentionSettings) *cellindexv1.RetentionSettings {
+	redacted := settings.CloneVT()
+	redacted.BackupUrl = redact.URL(settings.BackupUrl)
+	return redacted
 }

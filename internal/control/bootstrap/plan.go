@@ -15,16 +15,17 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 // ValidateRequest checks the parameters that do not depend on the nodes.
 func ValidateRequest(request *cellindexv1.InitializeRegionRequest) error {
-	switch {
+	switch keepsReplicaCount := request.BackupUrl != "" && request.ReplicaCount == 0; {
 	case len(request.Addresses) == 0:
 		return errors.New("the list of node addresses is empty")
 	case request.BackupUrl == "" && (request.CellCount < 1 || request.CellCount > control.MaxCellCount):
 		return fmt.Errorf("cell count is %d, expected 1 to %d", request.CellCount, control.MaxCellCount)
-	case request.ReplicaCount != 3 && request.ReplicaCount != 5:
+	case request.ReplicaCount != 3 && request.ReplicaCount != 5 && !keepsReplicaCount:
 		return fmt.Errorf("replica count is %d, expected 3 or 5", request.ReplicaCount)
 	case request.ShardsPerAccount < 1 || request.ShardsPerAccount > routing.MaxShardsPerAccount:
 		return fmt.Errorf("shards per account is %d, expected 1 to %d",
@@ -32,6 +33,8 @@ func ValidateRequest(request *cellindexv1.InitializeRegionRequest) error {
 	case request.GarbageGracePeriodNanoseconds < 0:
 		return fmt.Errorf("garbage grace period is %s, expected at least 0s",
 			time.Duration(request.GarbageGracePeriodNanoseconds))
+	case request.BackupUrl != "":
+		return blob.ValidateURL(request.BackupUrl)
 	}
 	return nil
 }

@@ -1,14 +1,13 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -39,6 +38,9 @@ func planRestoredRegion(
 	if err != nil {
 		return nil, err
 	}
+	request = request.CloneVT()
+	request.ReplicaCount = cmp.Or(
+		request.ReplicaCount, peerpb.ReadSettings(sourceMap.ControlBackup()).ReplicaCount, control.MinReplicaCount)
 	routingMap, err := newRestoredMap(request, listReports(nodes), sourceMap, cells)
 	if err != nil {
 		return nil, err
@@ -50,11 +52,21 @@ func planRestoredRegion(
 	if err := concurrent.ForEach(ctx, maxConcurrentNodes, nodes, stage); err != nil {
 		return nil, err
 	}
-	effectsByCell, gracePeriod, err := newRestoredEffects(sourceMap, cells)
+	if !request.AcceptFreedLocations {
+		if err := checkNotRetired(ctx, request.BackupUrl, sourceMap, cells); err != nil {
+			return nil, err
+		}
+	}
+	retention, err := newRestoredRetention(request.BackupUrl, sourceMap, cells)
 	if err != nil {
 		return nil, err
 	}
-	effectsByCell[routing.ControlCell], err = control.InitialEffects(routingMap, int(request.ReplicaCount), gracePeriod)
+	effectsByCell, err := newRestoredEffects(sourceMap, cells, retention)
+	if err != nil {
+		return nil, err
+	}
+	effectsByCell[routing.ControlCell], err = control.RestoredEffects(
+		routingMap, sourceMap, int(request.ReplicaCount), retention)
 	if err != nil {
 		return nil, err
 	}
@@ -140,38 +152,30 @@ func stageStores(ctx context.Context, node initialNode, cells []restoredCell) er
 	return nil
 }
 
-// newRestoredEffects ends the moves of cells, disables their backup and pauses their garbage,
-// whose locations the source region may still reference.
+// newRestoredEffects ends the moves of cells, and gives them settings.
 func newRestoredEffects(
-	source *routing.Map, cells []restoredCell,
-) (_ map[routing.CellID]kv.Batch, gracePeriod time.Duration, _ error) {
+	source *routing.Map, cells []restoredCell, settings *cellindexv1.RetentionSettings,
+) (map[routing.CellID]kv.Batch, error) {
 	var states []ownership.ReplicaState
 	for _, restored := range cells {
 		incarnation := ownership.Incarnation(restored.point.GetIncarnation())
-		state, stateErr := cell.ParseReplicaState(restored.state, incarnation)
-		period, err := cell.ParseGarbageGracePeriod(restored.state)
-		if err := errors.Join(stateErr, err); err != nil {
-			return nil, 0, err
+		state, err := cell.ParseReplicaState(restored.state, incarnation)
+		if err != nil {
+			return nil, err
 		}
-		states, gracePeriod = append(states, state), max(gracePeriod, period)
+		states = append(states, state)
 	}
 	recoveries, err := ownership.RecoverAll(states, slices.Collect(source.Routes()))
 	if err != nil {
-		return nil, 0, fmt.Errorf("the backup is incomplete: %w", err)
-	}
-	settings := &cellindexv1.RetentionSettings{
-		Revision:           1,
-		GarbageGracePeriod: durationpb.New(gracePeriod),
-		GarbagePaused:      true,
-		SourceRegionId:     source.RegionID(),
+		return nil, fmt.Errorf("the backup is incomplete: %w", err)
 	}
 	effectsByCell := map[routing.CellID]kv.Batch{}
 	for i, restored := range cells {
 		effects, err := cell.RecoveryEffects(recoveries[i])
 		if err := errors.Join(err, cell.WriteRetention(&effects, settings)); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		effectsByCell[restored.ID] = slices.Concat(restored.state, effects)
 	}
-	return effectsByCell, gracePeriod, nil
+	return effectsByCell, nil
 }

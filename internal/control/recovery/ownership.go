@@ -48,6 +48,9 @@ func (r Region) correctOwnership(
 		return nil, err
 	}
 	summary.Spans = recovery.Spans
+	if err := r.addMovedBuckets(ctx, summary, evidence.Serving); err != nil {
+		return nil, err
+	}
 	return cell.RecoveryEffects(recovery)
 }
 

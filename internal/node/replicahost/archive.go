@@ -39,7 +39,7 @@ func (h *Host) InspectArchives(
 			}
 			inspection := &peerpb.ReplicaInspection{Sequence: name.Sequence, Archive: name.String(), Manifest: manifest}
 			response.Replicas = append(response.Replicas, inspection)
-			if err := h.inspectDirectory(path, inspection); err != nil {
+			if err := h.inspectDirectory(path, routing.FullSpan, inspection); err != nil {
 				inspection.OpenError = err.Error()
 			}
 		}

@@ -77,7 +77,7 @@ type Config struct {
 	// InspectedKeyspaces hold the state of an Application that a recovery must correct.
 	InspectedKeyspaces []byte
 	// DescribeContent tells an operator what a recovery affects. It reads only ContentKeyspaces.
-	DescribeContent  func(kv.Reader) (*cellindexv1.AffectedBuckets, error)
+	DescribeContent  func(kv.Reader, routing.Span) (*cellindexv1.AffectedBuckets, error)
 	ContentKeyspaces []byte
 
 	// Zero selects a default for each of the following.

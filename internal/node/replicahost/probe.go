@@ -109,6 +109,7 @@ func newTarget(directory *datadir.Directory, node string, cell routing.CellID) *
 func (h *Host) checkTarget(target *peerpb.HostTarget) (routing.CellID, error) {
 	cell := routing.CellID(target.GetCellId())
 	expected := newTarget(h.config.Directory, h.config.Self.Name, cell)
+	expected.ContentSpan = target.GetContentSpan()
 	if expected.RegionId == "" || !target.EqualVT(expected) {
 		return 0, status.Errorf(
 			codes.FailedPrecondition,

@@ -27,11 +27,15 @@ func (h *Host) InspectReplicas(
 	if h.config.Directory.RegionID() == "" && target.Node == h.config.Self.Name {
 		return response, nil // The node has an empty data directory.
 	}
+	span, err := routing.ParseSpan(cmp.Or(target.ContentSpan, routing.FullSpan.Proto()))
+	if err != nil {
+		return nil, err
+	}
 	return response, h.withDirectories(ctx, target, func(cell routing.CellID) error {
 		for _, r := range h.listCellReplicas(cell) {
 			inspection := &peerpb.ReplicaInspection{Sequence: r.name.Sequence, Manifest: r.getManifest()}
 			response.Replicas = append(response.Replicas, inspection)
-			if err := r.inspectReplica(ctx, inspection); err != nil {
+			if err := r.inspectReplica(ctx, span, inspection); err != nil {
 				inspection.OpenError = err.Error()
 			}
 		}
@@ -53,18 +57,20 @@ func (h *Host) withDirectories(ctx context.Context, target *peerpb.HostTarget, t
 }
 
 // inspectReplica requires directorySlot, because it opens the files of a suspect replica.
-func (r *hostedReplica) inspectReplica(ctx context.Context, inspection *peerpb.ReplicaInspection) error {
+func (r *hostedReplica) inspectReplica(
+	ctx context.Context, span routing.Span, inspection *peerpb.ReplicaInspection,
+) error {
 	if r.isSuspect() {
 		if err := r.stop(ctx); err != nil {
 			return err
 		}
-		return r.host.inspectDirectory(r.host.config.Directory.ReplicaPath(r.name), inspection)
+		return r.host.inspectDirectory(r.host.config.Directory.ReplicaPath(r.name), span, inspection)
 	}
 	err, done := errors.New(cmp.Or(r.describe().Detail, "the replica is stopping")), make(chan struct{})
 	inspect := func(started *replica.Replica) {
 		defer close(done)
 		log, store := started.Files()
-		err = r.host.inspectFiles(&replicaFiles{log, store}, inspection)
+		err = r.host.inspectFiles(&replicaFiles{log, store}, span, inspection)
 	}
 	select {
 	case r.waitingTasks <- inspect:
@@ -77,23 +83,23 @@ func (r *hostedReplica) inspectReplica(ctx context.Context, inspection *peerpb.R
 	return err
 }
 
-func (h *Host) inspectDirectory(replicaPath string, inspection *peerpb.ReplicaInspection) error {
+func (h *Host) inspectDirectory(replicaPath string, span routing.Span, inspection *peerpb.ReplicaInspection) error {
 	files, err := h.openFiles(replicaPath)
 	if err != nil {
 		return err
 	}
 	defer files.closeOrLog(h.config.Logger)
-	return h.inspectFiles(files, inspection)
+	return h.inspectFiles(files, span, inspection)
 }
 
-func (h *Host) inspectFiles(files *replicaFiles, inspection *peerpb.ReplicaInspection) error {
+func (h *Host) inspectFiles(files *replicaFiles, span routing.Span, inspection *peerpb.ReplicaInspection) error {
 	result, err := replica.Inspect(files.log, files.store, h.config.InspectedKeyspaces)
 	if err != nil {
 		return err
 	}
 	inspection.LastTerm, inspection.LastIndex, inspection.State = result.LastTerm, result.LastIndex, result.State
 	err = replica.ReadWithLog(files.log, files.store, h.config.ContentKeyspaces, func(reader kv.Reader) (err error) {
-		inspection.Content, err = h.config.DescribeContent(reader)
+		inspection.Content, err = h.config.DescribeContent(reader, span)
 		return err
 	})
 	if err != nil {

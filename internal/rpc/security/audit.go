@@ -5,11 +5,15 @@ import (
 	"crypto/rand"
 	"io"
 	"log/slog"
+	"strings"
 
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/vokara/cellindex/internal/base/redact"
 )
 
 // maxAuditedRequestBytes bounds what one call, even an unauthorized one, adds
@@ -40,10 +44,26 @@ func (a *AuditLog) recordRequest(
 	if size := proto.Size(request); size > maxAuditedRequestBytes {
 		logger.Info("request", "request_bytes", size)
 	} else {
-		logger.Info("request", "request", protojson.MarshalOptions{}.Format(request))
+		logger.Info("request", "request", protojson.MarshalOptions{}.Format(redactURLs(request)))
 	}
 	return func(err error) {
 		result := status.Convert(err)
 		logger.Info("result", "code", result.Code().String(), "error", result.Message())
 	}
+}
+
+// redactURLs returns a copy of request without credentials in the fields whose names end in _url.
+// A request is recorded before its validation, which would reject them.
+func redactURLs(request proto.Message) proto.Message {
+	if request == nil {
+		return nil
+	}
+	redacted := proto.Clone(request)
+	request.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if text, isText := value.Interface().(string); isText && strings.HasSuffix(string(field.Name()), "_url") {
+			redacted.ProtoReflect().Set(field, protoreflect.ValueOfString(redact.URL(text)))
+		}
+		return true
+	})
+	return redacted
 }

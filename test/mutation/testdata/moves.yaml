@@ -179,6 +179,6 @@ ImportCommitsDuringAMove:
 
 RestoreBypassesTheJournal:
   package: internal/cell
-  original: e.evaluator.ApplyRestore( e.journal.wrapTransaction(transaction),
-  replacement: e.evaluator.ApplyRestore(transaction,
+  original: return write(e.journal.wrapTransaction(transaction),
+  replacement: return write(transaction,
   tests: TestRestoreDuringAMoveReachesTheDestination

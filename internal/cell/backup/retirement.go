@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// A region that stops withholding the garbage of a backup retires that backup first, because
+// a restore of the whole region can ask only the store. Each blob holds RetentionSettings.
+const (
+	activationsDirectory = "activations"
+	retirementsDirectory = "retirements"
+)
+
+// ErrRetired is wrapped by the error for a state whose garbage was released.
+var ErrRetired = errors.New("can reference freed locations; to restore it anyway, pass --accept-freed-locations")
+
+// revisionName is a revision of the RetentionSettings.
+type revisionName uint64
+
+func (n revisionName) String() string { return fmt.Sprintf("%020d", uint64(n)) }
+
+func parseRevisionName(text string) (revisionName, error) {
+	revision, err := strconv.ParseUint(text, 10, 64)
+	return revisionName(revision), err
+}
+
+// RecordActivation states that the backup is in use from the revision of settings on.
+func (r *Region) RecordActivation(ctx context.Context, settings *cellindexv1.RetentionSettings) error {
+	return r.writeRevision(ctx, activationsDirectory, settings)
+}
+
+// RecordRetirement states that settings release the garbage of the backup.
+func (r *Region) RecordRetirement(ctx context.Context, settings *cellindexv1.RetentionSettings) error {
+	return r.writeRevision(ctx, retirementsDirectory, settings)
+}
+
+func (r *Region) writeRevision(ctx context.Context, kind string, settings *cellindexv1.RetentionSettings) error {
+	name := revisionName(settings.Revision).String()
+	return r.root.openSubdirectory(kind).writeMessage(ctx, name, RedactSettings(settings))
+}
+
+// findNewestRevision returns 0 if the directory kind is empty.
+func (r *Region) findNewestRevision(ctx context.Context, kind string) (revisionName, error) {
+	names, err := listParsedNames(ctx, r.root.openSubdirectory(kind), "", parseRevisionName)
+	if len(names) == 0 {
+		return 0, err
+	}
+	return names[len(names)-1], err
+}
+
+// FindFirstRestorableRevision returns the lowest revision of the settings that a restored state of a
+// cell may have. It returns an error that wraps ErrRetired if no state may be restored.
+func (r *Region) FindFirstRestorableRevision(ctx context.Context) (uint64, error) {
+	retirement, retirementErr := r.findNewestRevision(ctx, retirementsDirectory)
+	activation, activationErr := r.findNewestRevision(ctx, activationsDirectory)
+	if err := errors.Join(retirementErr, activationErr); err != nil {
+		return 0, err
+	}
+	// The revisions are equal after a change between two URLs of one store.
+	if activation < retirement {
+		return 0, fmt.Errorf("region %s has retired its backup at %s, which %w", r.id, r.url, ErrRetired)
+	}
+	return uint64(retirement), nil
+}

@@ -1,0 +1,25 @@
+package cell
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
+	const url, now = "file:///backup", 10 * time.Hour
+	settings := &cellindexv1.RetentionSettings{BackupUrl: url, RestoreWindow: durationpb.New(time.Hour)}
+	var retention Retention
+	retention.initialize(newCellSettings(settings), now)
+	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
+
+	retention.SetBackupProgress(BackupProgress{URL: url, CellTime: now - 2*time.Hour})
+	release := retention.HoldGarbage()
+	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
+	release()
+	require.Equal(t, 3*time.Hour, retention.getOrphanDelay(now))
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/backup"
+)
+
+func addRetentionConfirmFlag(command *cobra.Command, request *cellindexv1.UpdateRetentionRequest) {
+	command.Flags().BoolVar(&request.Confirmed, "confirm", false, "Accept the loss that the plan describes")
+}
+
+func addAbandonStoreFlag(command *cobra.Command, request *cellindexv1.UpdateRetentionRequest) {
+	command.Flags().BoolVar(&request.AbandonStore, "abandon-store", false,
+		"Proceed if the previous backup store is not writable, and so cannot refuse later restores")
+}
+
+func addFreedLocationsFlag(command *cobra.Command, isAccepted *bool) {
+	command.Flags().BoolVar(isAccepted, "accept-freed-locations", false,
+		"Restore a retired backup, whose objects can reference bytes that were freed or reused")
+}
+
+// updateRetention prints the plan of an update that lacks its confirmation.
+func updateRetention(
+	ctx context.Context, env *environment, request *cellindexv1.UpdateRetentionRequest,
+) (*cellindexv1.UpdateRetentionResponse, error) {
+	if err := backup.ValidateUpdate(request); err != nil {
+		return nil, withExitCode(exitUsage, err)
+	}
+	update := func(connection *grpc.ClientConn) (*cellindexv1.UpdateRetentionResponse, error) {
+		return cellindexv1.NewBackupServiceClient(connection).UpdateRetention(ctx, request)
+	}
+	response, err := callAnyEndpoint(ctx, env, update)
+	for _, detail := range status.Convert(err).Details() {
+		if plan, isPlan := detail.(*cellindexv1.RetentionPlan); isPlan {
+			printPlan := func(output io.Writer) error { return printRetentionPlan(output, plan) }
+			err = cmp.Or(printResult(env, plan, printPlan), err)
+		}
+	}
+	return response, explainRefusal(env, "change", err)
+}
+
+func printRetentionPlan(output io.Writer, plan *cellindexv1.RetentionPlan) error {
+	settings := table{{"SETTINGS", "BACKUP URL", "RESTORE WINDOW", "GRACE PERIOD"}}
+	addSettings := func(label string, added *cellindexv1.RetentionSettings) {
+		settings.addRow(label, cmp.Or(added.BackupUrl, "-"),
+			formatRestoreWindow(added), added.GarbageGracePeriod.AsDuration().String())
+	}
+	addSettings("current", plan.Current)
+	addSettings("proposed", plan.Proposed)
+	var losses table
+	for _, loss := range plan.Losses {
+		losses.addRow(loss)
+	}
+	return printSections(output, []table{settings, losses})
+}
+
+func formatRestoreWindow(settings *cellindexv1.RetentionSettings) string {
+	if settings.BackupUrl == "" {
+		return "-"
+	}
+	return settings.RestoreWindow.AsDuration().String()
+}
+
+func updateAndPrintRetention(ctx context.Context, env *environment, request *cellindexv1.UpdateRetentionRequest) error {
+	response, err := updateRetention(ctx, env, request)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(printResult(env, response, describeRetention(response.Settings).print), checkNoPendingCells(response))
+}
+
+func checkNoPendingCells(response *cellindexv1.UpdateRetentionResponse) error {
+	if len(response.GetPendingCells()) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s did not answer, and get the change from the control cell shortly after they serve again",
+		strings.Join(response.PendingCells, ", "))
+}

@@ -1,0 +1,59 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/redact"
+	"github.com/vokara/cellindex/internal/cell/backup"
+)
+
+func newConfirmationRefusal(current, proposed *cellindexv1.RetentionSettings, losses []string) error {
+	plan := &cellindexv1.RetentionPlan{
+		Current: backup.RedactSettings(current), Proposed: backup.RedactSettings(proposed), Losses: losses,
+	}
+	refusal := grpcstatus.New(codes.FailedPrecondition, "it removes protection, and requires --confirm")
+	refusal, err := refusal.WithDetails(plan)
+	if err != nil {
+		return err
+	}
+	return refusal.Err()
+}
+
+// retireBackups marks each backup whose garbage current withholds and proposed does not.
+func retireBackups(ctx context.Context, regionID string, current, proposed *cellindexv1.RetentionSettings) (err error) {
+	if current.BackupUrl != "" && proposed.BackupUrl != current.BackupUrl {
+		err = retireBackup(ctx, current.BackupUrl, regionID, proposed)
+	}
+	if current.SourceBackupUrl != proposed.SourceBackupUrl {
+		err = errors.Join(err, retireBackup(ctx, current.SourceBackupUrl, current.SourceRegionId, proposed))
+	}
+	return err
+}
+
+func retireBackup(ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings) error {
+	err := updateStore(ctx, url, regionID, func(ctx context.Context, stored *backup.Region) error {
+		return stored.RecordRetirement(ctx, settings)
+	})
+	if err != nil {
+		return fmt.Errorf("the backup at %s cannot be marked as retired: %w", redact.URL(url), err)
+	}
+	return nil
+}
+
+// updateStore gives update at most storeCheckTimeout.
+func updateStore(ctx context.Context, url, regionID string, update func(context.Context, *backup.Region) error) error {
+	stored, err := backup.OpenRegion(url, regionID)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
+	defer cancel()
+	return update(ctx, stored)
+}
