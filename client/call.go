@@ -108,12 +108,12 @@ func NewRequestID() string {
 // call is one request with all its attempts. It belongs to at most one session
 // at a time, whose mutex guards its fields.
 type call struct {
-	request    *cellindexv1.Request
-	callback   Callback
-	key        routing.Key
-	account    string
-	method     string
-	isMutation bool
+	request                  *cellindexv1.Request
+	callback                 Callback
+	key                      routing.Key
+	account                  string
+	method                   string
+	isMutation, isObjectRead bool
 	// These and the other times are values of Client.now.
 	startTime, expiryTime time.Duration
 
@@ -137,11 +137,12 @@ type call struct {
 	// trialOrigin is the cell whose ownerSearch made the call a trial, or routing.ControlCell.
 	trialOrigin CellID
 
-	attemptCount     int
-	hasTriedFollower bool
+	attemptCount, followerFailureCount int
 	// stateTime is when the call was last queued or sent; retryTime is when its
 	// backoff ends; arrivalTime is when it entered its session.
 	stateTime, retryTime, arrivalTime time.Duration
+	// hedgeTime is when a read that is queued or in flight tries a further replica, or 0.
+	hedgeTime time.Duration
 	attempt
 	isQueued   bool
 	tableIndex int
@@ -157,24 +158,17 @@ type call struct {
 	next *call
 }
 
-// attempt is the state of a call that is in flight, and zero otherwise.
-type attempt struct {
-	id   uint64
-	flow *accountFlow
-	// follower is nil if the call was sent to the leader.
-	follower *member
-}
-
 func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {
 	now := c.now()
 	started := &call{
-		request:    request,
-		callback:   callback,
-		account:    request.Account(),
-		method:     request.Method(),
-		isMutation: request.IsMutation(),
-		startTime:  now,
-		expiryTime: now + min(timeout, maxCallTimeout),
+		request:      request,
+		callback:     callback,
+		account:      request.Account(),
+		method:       request.Method(),
+		isMutation:   request.IsMutation(),
+		isObjectRead: request.IsObjectRead(),
+		startTime:    now,
+		expiryTime:   now + min(timeout, maxCallTimeout),
 	}
 	if key, spanScoped := request.StartKey(); spanScoped {
 		started.key = key

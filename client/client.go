@@ -28,6 +28,7 @@ type Client struct {
 	pings     pingTable
 	counters  counters
 	latency   recentLatency
+	hedges    hedgePolicy
 
 	closed               atomic.Bool
 	stopBackground       context.CancelFunc

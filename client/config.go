@@ -43,11 +43,10 @@ type Config struct {
 	// queued calls may fill seven eighths of it. Further calls fail at once.
 	MaxCallsPerCell int
 
-	// FollowerReads sends object reads and listings to the followers of a
-	// three-replica cell at all times. By default that happens only while the leader
-	// reports that it is busy, because such a read takes a second round trip and fills
-	// three caches with the same data. Set it for bursts that are shorter than the
-	// 250 ms which that report takes. See journal/follower-reads.md.
+	// FollowerReads spreads object reads and listings over all replicas at all times. By default
+	// that happens only while the leader reports that it is hot, because it fills every replica's
+	// cache with the same data. Set it for bursts that are shorter than the 250 ms which that
+	// report takes. See journal/quorum-reads.md.
 	FollowerReads bool
 	// DisableReadLease makes a leader confirm every read, even if it runs with --read-lease. Set it
 	// in a process that shares its machine with a node, because a freeze stops both of their clocks.

@@ -20,9 +20,9 @@ const (
 	probeTimeout = callpb.MaxProbeHoldDuration + maxProbeInterval
 	// refreshInterval separates the probe rounds that look for a further member or route.
 	refreshInterval = time.Second
-	// A session probes the leader through its followers after relayTimeout without a
+	// A session probes the leader through its followers after forwardTimeout without a
 	// route, or once the stream to the leader has left a ping unanswered.
-	relayTimeout = 600 * time.Millisecond
+	forwardTimeout = 600 * time.Millisecond
 
 	// maxMembers bounds the nodes that a session remembers beyond those in the map.
 	maxMembers = 8
@@ -43,16 +43,15 @@ type member struct {
 	// hostsReplica is the node's latest answer about the cell. It outlasts the stream,
 	// so that the session can find the node again if the map is wrong.
 	hostsReplica bool
-	// readCount counts the follower reads in flight. lastResultTime is when one last
-	// succeeded, and queueDelay how long the member had queued it.
-	readCount                  int
-	lastResultTime, queueDelay time.Duration
+	load         replicaLoad
+	proxy        proxyRoute
 }
 
 // leaderRoute is the way to a replica that has claimed the leadership.
 type leaderRoute struct {
-	stream *transport.Stream
-	// state.Relayed means that stream ends at a follower, which forwards the calls.
+	// Invariant: member.stream is not nil.
+	member *member
+	// state.Forwarded means that member is a follower, which forwards the calls.
 	state *callpb.ReplicaState
 }
 
@@ -60,20 +59,29 @@ type leaderRoute struct {
 type leaderSearch struct {
 	client *Client
 	cell   CellID
-	// members is in random order, which spreads relayed calls and follower reads over the nodes.
+	// members is in random order, which spreads forwarded calls over the nodes.
 	members []*member
 	// leader is nil while none is known.
 	leader *leaderRoute
+	// incarnation is the highest that a member has reported.
+	incarnation uint64
 	// successor is nil unless the answer to probeSuccessor is pending.
 	successor *member
 	// failure is the latest reason for having no leader.
-	failure                           error
-	nextProbeTime, nextRelayProbeTime time.Duration
+	failure                               error
+	nextProbeTime, nextForwardedProbeTime time.Duration
+}
+
+func (l *leaderSearch) isLeader(m *member) bool { return l.leader != nil && l.leader.member == m }
+
+// mayRead excludes the replicas that a recovery has replaced, which may still confirm each other's reads.
+func (l *leaderSearch) mayRead(m *member) bool {
+	return l.isLeader(m) || m.state != nil && m.state.Incarnation == l.incarnation
 }
 
 // hasContact reports whether the leader's node answers.
 func (l *leaderSearch) hasContact() bool {
-	return l.leader != nil && l.leader.stream.SilentDuration() < rerouteTimeout
+	return l.leader != nil && l.leader.member.stream.SilentDuration() < rerouteTimeout
 }
 
 // probeMembers probes every node that may host a replica, unless it did so recently.
@@ -84,7 +92,7 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 	l.nextProbeTime = now + min(max(outageDuration/probeIntervalDivisor, tickInterval/2), maxProbeInterval)
 
 	for _, m := range l.members {
-		if m.stream != nil && m.stream.Err() != nil {
+		if m.stream != nil && m.stream.Err() != nil && !l.isLeader(m) {
 			l.disconnectMember(m, m.stream.Err())
 		}
 	}
@@ -97,11 +105,11 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 	}
 	for _, m := range l.members {
 		// A probe would only add to the load of a slow leader. The followers report a new one.
-		if l.leader == nil || l.leader.state.Relayed || m.stream != l.leader.stream {
+		if !l.isLeader(m) || l.leader.state.Forwarded && m.stream.Err() == nil {
 			l.probeMember(m, now)
 		}
 	}
-	if l.isUnreachable(outageDuration) && now >= l.nextRelayProbeTime {
+	if l.isUnreachable(outageDuration) && now >= l.nextForwardedProbeTime {
 		l.probeThroughFollowers(now)
 	}
 }
@@ -128,9 +136,9 @@ func (l *leaderSearch) resumeRounds(m *member) {
 
 func (l *leaderSearch) isUnreachable(outageDuration time.Duration) bool {
 	if l.leader != nil {
-		return l.leader.stream.SilentDuration() > transport.MaxPingDelay+silenceTimeout
+		return hasMissedPing(l.leader.member.stream)
 	}
-	return outageDuration >= relayTimeout
+	return outageDuration >= forwardTimeout
 }
 
 // awaitsNamedLeader reports whether m has named a leader too recently for an overloaded node to have
@@ -143,9 +151,9 @@ func (l *leaderSearch) awaitsNamedLeader(m *member, now time.Duration) bool {
 
 func (l *leaderSearch) probeThroughFollowers(now time.Duration) {
 	for _, m := range l.members {
-		if m.state.GetCanRelay() && m.state.LeaderAddress != "" && !l.awaitsNamedLeader(m, now) {
-			l.nextRelayProbeTime = now + refreshInterval
-			l.sendProbe(m, &callpb.Call{Relay: true})
+		if m.state.GetLeaderAddress() != "" && !l.awaitsNamedLeader(m, now) {
+			l.nextForwardedProbeTime = now + refreshInterval
+			l.sendProbe(m, &callpb.Call{Forward: true})
 		}
 	}
 }
@@ -177,7 +185,10 @@ func (l *leaderSearch) findMember(stream *transport.Stream) *member {
 }
 
 func (l *leaderSearch) probeMember(m *member, now time.Duration) {
-	stream := l.client.streams.Stream(m.address)
+	stream := m.stream
+	if !l.isLeader(m) {
+		stream = l.client.streams.Stream(m.address)
+	}
 	if stream != m.stream {
 		m.stream, m.state = stream, nil
 	} else if now < m.probeExpiryTime || l.awaitsNamedLeader(m, now) {
@@ -189,7 +200,7 @@ func (l *leaderSearch) probeMember(m *member, now time.Duration) {
 
 func (l *leaderSearch) sendProbe(m *member, probe *callpb.Call) {
 	probe.Kind, probe.Cell, probe.RegionId = callpb.Call_PROBE, uint32(l.cell), l.client.getMap().RegionID()
-	if err := m.stream.Send(probe); err != nil {
+	if err := m.stream.Send(probe); err != nil && !l.isLeader(m) {
 		l.disconnectMember(m, err)
 	}
 }
@@ -209,18 +220,22 @@ func (l *leaderSearch) handleProbeReply(
 	m, state := l.findMember(stream), reply.Replica
 	l.resumeRounds(m)
 	switch {
-	case m == nil, reply.Error != nil && state.Relayed:
+	case m == nil, reply.Error != nil && state.Forwarded:
 		return nil
 	case reply.Error != nil:
-		*m, l.failure = member{address: m.address, readCount: m.readCount}, reply.Error
+		m.hostsReplica, m.probeExpiryTime = false, 0
+		if !l.isLeader(m) {
+			l.disconnectMember(m, reply.Error)
+		}
 		return nil
-	case !state.Relayed:
+	case !state.Forwarded:
 		if !state.EqualVT(m.state) {
 			m.stateTime = now
 		}
 		m.state, m.hostsReplica, m.probeExpiryTime = state, true, 0
 	}
 
+	l.incarnation = max(l.incarnation, state.Incarnation)
 	order := 1
 	if l.leader != nil {
 		order = cmp.Or(
@@ -229,10 +244,10 @@ func (l *leaderSearch) handleProbeReply(
 	}
 	isUnreachable := l.isUnreachable(outageDuration)
 	switch {
-	case order < 0, order == 0 && stream == l.leader.stream:
-	case state.IsLeader && (order > 0 || isUnreachable || l.leader.state.Relayed && !state.Relayed):
-		return &leaderRoute{stream: stream, state: state}
-	case state.LeaderAddress != "" && !state.Relayed:
+	case order < 0, order == 0 && l.isLeader(m):
+	case state.IsLeader && (order > 0 || isUnreachable || l.leader.state.Forwarded && !state.Forwarded):
+		return &leaderRoute{member: m, state: state}
+	case state.LeaderAddress != "" && !state.Forwarded:
 		added := l.addMember(state.LeaderAddress)
 		if added != nil {
 			l.probeMember(added, now)

@@ -30,8 +30,10 @@ func (l *recentLatency) add(latency time.Duration) {
 	l.mean.Store(mean + (int64(latency)-mean)/latencyWindow)
 }
 
+func (l *recentLatency) getMean() time.Duration { return time.Duration(l.mean.Load()) }
+
 func (l *recentLatency) getSilenceTimeout() time.Duration {
-	return min(max(latencyToSilenceRatio*time.Duration(l.mean.Load()), silenceTimeout), maxSilenceTimeout)
+	return min(max(latencyToSilenceRatio*l.getMean(), silenceTimeout), maxSilenceTimeout)
 }
 
 var errLeaderReplaced = errors.New("a replica reported a later term or a better route")
@@ -83,9 +85,6 @@ func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb
 	if route != nil {
 		s.dropLeaderLocked(errLeaderReplaced)
 		s.search.leader, s.search.failure = route, nil
-		if s.calls.len() >= busyBacklogCount {
-			s.reads.busyReportExpiryTime = s.now + busyReportLifetime
-		}
 	}
 }
 
@@ -96,26 +95,21 @@ func (s *session) dropLeaderLocked(cause error) {
 	}
 	s.client.counters.leadersLost.Add(1)
 	s.search.leader, s.search.failure = nil, cause
-	for _, c := range s.inFlight {
-		s.withdrawLocked(c)
-		s.enqueueLocked(c)
-	}
+	s.repeatAttemptsLocked(func(first delivery) bool { return first.isLeader })
 }
 
 func (s *session) handleClosedStream(stream *transport.Stream, cause error) {
 	s.lock()
 	defer s.dispatchAndUnlock()
-	if s.search.leader != nil && s.search.leader.stream == stream {
-		s.dropLeaderLocked(cause)
-	}
-	closed := s.search.findMember(stream)
-	if closed == nil {
-		return
-	}
-	s.search.disconnectMember(closed, cause)
-	for _, c := range s.inFlight {
-		if c.follower == closed {
-			s.repeatAttemptLocked(c)
+	s.handleClosedStreamLocked(stream, cause)
+}
+
+func (s *session) handleClosedStreamLocked(stream *transport.Stream, cause error) {
+	if closed := s.search.findMember(stream); closed != nil {
+		if s.search.isLeader(closed) {
+			s.dropLeaderLocked(cause)
 		}
+		s.search.disconnectMember(closed, cause)
 	}
+	s.repeatAttemptsLocked(func(first delivery) bool { return first.stream == stream })
 }

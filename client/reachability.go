@@ -22,7 +22,7 @@ const (
 )
 
 // reachabilityCheck finds the nodes that the client cannot reach, and tells those that it can.
-// Calls would not show them: a follower gets none, and a leader is reached through a relay.
+// Calls would not show them: a follower gets none, and a leader is reached through a follower.
 //
 // A round pings the nodes of one random cell, which are in different racks, the suspects
 // of the previous round, and a sample of their racks.

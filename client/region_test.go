@@ -86,12 +86,13 @@ type fakeNode struct {
 	state   *callpb.ReplicaState
 	// silent nodes execute calls and send no replies.
 	silent bool
-	// busy is the value of Reply.busy.
-	busy bool
+	// hot and proxyAddress are the values of Reply.hot and Reply.proxy_address.
+	hot          bool
+	proxyAddress string
 	// staleCounter, if not 0, makes the node a deposed leader that is unaware of it.
 	staleCounter int
-	// followerReadTimeout is the timeout of the latest follower read.
-	followerReadTimeout time.Duration
+	// replyDelay postpones the replies to calls, but not those to pings.
+	replyDelay time.Duration
 }
 
 // runWithRegion runs test on a simulated clock.
@@ -154,6 +155,11 @@ func (r *fakeRegion) addNode(id CellID) *fakeNode {
 	server.Serve()
 	node.server, cell.nodes = server, append(cell.nodes, node)
 	return node
+}
+
+func (r *fakeRegion) findNode(address string) *fakeNode {
+	nodes := slices.Concat(r.cells[1].nodes, r.cells[2].nodes)
+	return nodes[slices.IndexFunc(nodes, func(node *fakeNode) bool { return node.address == address })]
 }
 
 // updateState changes the region after all pending messages have been handled.
@@ -232,9 +238,14 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 		if err := received.UnmarshalVT(message); err != nil {
 			return err
 		}
-		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell, Busy: n.busy}
-		n.handleCall(received, reply)
+		recipient := n.region.findNode(cmp.Or(received.ForwardAddress, n.address))
+		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell, Hot: recipient.hot, ProxyAddress: n.proxyAddress}
+		recipient.handleCall(received, reply)
 		if n.silent {
+			continue
+		}
+		if n.replyDelay > 0 && received.Kind == callpb.Call_EXECUTE {
+			time.AfterFunc(n.replyDelay, func() { _ = stream.Send(reply) })
 			continue
 		}
 		if err := stream.Send(reply); err != nil {
@@ -256,7 +267,6 @@ func (n *fakeNode) handleCall(received *callpb.Call, reply *callpb.Reply) {
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not hosted")
 	case isProbe:
 	case received.AllowFollower:
-		n.followerReadTimeout = time.Duration(received.TimeoutMilliseconds) * time.Millisecond
 		reply.Response, reply.Error = n.executeCall(received, reply)
 	case !n.state.IsLeader, n.staleCounter != 0:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not the leader")

@@ -30,18 +30,43 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 		s.handleProbeReplyLocked(stream, reply)
 		return
 	}
-	c := s.inFlight[reply.Id]
+	c, deliveryIndex := s.findDeliveryLocked(reply)
 	if c == nil {
 		return
 	}
-	s.client.latency.add(s.now - c.stateTime)
-	if c.follower != nil {
-		s.handleFollowerReplyLocked(c, reply)
-		return
+	sent, isResult := c.deliveries[deliveryIndex], isFinal(reply.Error)
+	s.client.latency.add(s.now - sent.sendTime)
+	s.client.updateProxy(sent, reply, s.now)
+	if isResult && c.isObjectRead {
+		s.recordReadLocked(c, deliveryIndex)
 	}
-	c.learnRoute(s.client.routes, reply, s.now)
-	s.reads.recordLeaderReply(reply, s.now)
-	s.handleResultLocked(c, reply)
+	if isResult && sent.isProxied {
+		s.client.counters.proxiedCalls.Add(1)
+	}
+	switch {
+	case !isResult && deliveryIndex > 0:
+	case sent.isProxied && reply.ProxyFailed:
+		s.withdrawLocked(c)
+		s.enqueueLocked(c)
+	case sent.isLeader:
+		c.learnRoute(s.client.routes, reply, s.now)
+		s.reads.recordLeaderReply(reply, s.now)
+		s.handleResultLocked(c, reply)
+	case isResult:
+		// A follower's answer does not show that the session's leader still leads.
+		previous := s.progress
+		s.handleResultLocked(c, reply)
+		if s.calls.len() > 0 {
+			s.progress = previous
+		}
+	default:
+		s.failFollowerReadLocked(c, reply.Error)
+	}
+}
+
+// isFinal reports whether failure, which may be nil, is the result of a call.
+func isFinal(failure *cellindexv1.Error) bool {
+	return failure == nil || failure.Outcome == cellindexv1.Error_REJECTED
 }
 
 // learnRoute records the span and the span time that an owning cell reports.
@@ -60,8 +85,8 @@ func (c *call) learnRoute(routes *routeTable, reply *callpb.Reply, now time.Dura
 // handleResultLocked ends the attempt of c, and finishes or retries the call.
 func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
 	failure := reply.Error
-	if failure == nil || failure.Outcome == cellindexv1.Error_REJECTED {
-		s.throttle.recordAdmission(c.account, getQueueDelay(reply), s.now)
+	if isFinal(failure) {
+		s.throttle.recordAdmission(c.account, time.Duration(reply.QueueDelayMilliseconds)*time.Millisecond, s.now)
 		s.endAttemptLocked(c)
 		if failure == nil {
 			s.succeedLocked(c, reply.Response)
@@ -89,8 +114,8 @@ func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
 func (s *session) retryLocked(c *call) bool {
 	switch c.failure.Reason {
 	case cellindexv1.Error_NOT_LEADER:
-		s.enqueueLocked(c)
 		s.dropLeaderLocked(c.failure)
+		s.enqueueLocked(c)
 		s.search.probeSuccessor(c.failure.Leader, s.now)
 	case cellindexv1.Error_WRONG_CELL:
 		s.redirectLocked(c, c.failure.Redirect)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -10,7 +9,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/fairqueue"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
-	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 type accountFlow = fairqueue.Flow[*call]
@@ -40,11 +38,11 @@ type session struct {
 	// message is reused to encode outgoing calls.
 	message callpb.Call
 
-	// Invariant: every call in flight was sent on search.leader.stream, except follower reads.
+	// Invariant: the first delivery of every call in flight is to search.leader, except for object reads.
 	search   leaderSearch
 	progress progress
 	owners   ownerSearch
-	reads    readBalancer
+	reads    readRouting
 	throttle throttle
 	limits   rateLimitCache
 	report   resultReport
@@ -95,9 +93,13 @@ func (c *Client) deliverReleased(next *call, now time.Duration) {
 }
 
 func (s *session) enqueueLocked(c *call) {
-	c.stateTime, c.isQueued = s.now, true
+	c.stateTime, c.hedgeTime, c.isQueued = s.now, 0, true
 	s.queued.Push(c.account, c)
 	s.throttle.restoreLimit(c.account, s.now)
+	if s.search.leader == nil && c.mayUseFollower() {
+		c.hedgeTime = s.now + minHedgeDelay
+		s.scheduleCheckLocked(c)
+	}
 }
 
 // dispatchLocked sends queued calls. Without a leader they stay queued, and only
@@ -114,86 +116,14 @@ func (s *session) dispatchLocked() {
 			s.queued.Release(flow)
 			s.failLocked(c, errQueueTimeout)
 		default:
-			s.sendLocked(c, flow)
+			s.startAttemptLocked(c, flow, s.chooseReplicaLocked(c))
 		}
 	}
 	if s.search.leader == nil && s.queued.Ready() {
 		s.search.probeMembers(s.now, s.progress.getWaitDuration(s.now))
-	} else if s.search.leader != nil && s.search.leader.state.Relayed {
+	} else if s.search.leader != nil && s.search.leader.state.Forwarded {
 		s.search.refreshMembers(s.now)
 	}
-}
-
-func (s *session) sendLocked(c *call, flow *accountFlow) {
-	s.lastID++
-	c.attempt = attempt{id: s.lastID, flow: flow}
-	s.inFlight[c.id] = c
-	c.stateTime = s.now
-	c.attemptCount++
-	if c.attemptCount > 1 {
-		s.client.counters.retries.Add(1)
-	}
-	isSentToFollower := s.sendToFollowerLocked(c)
-	if isSentToFollower {
-		return
-	}
-	c.updateDeadline(s.client.routes, s.now)
-	s.message = callpb.Call{
-		RequestId:         c.generatedID,
-		CommitDeadline:    c.commitDeadline,
-		HandoffProof:      c.handoffProof,
-		ReportSpan:        c.owner == nil || c.owner.cell != s.cell || c.attemptCount > 1,
-		Relay:             s.search.leader.state.Relayed,
-		FollowerReadCount: s.reads.takeUnreportedCount(c.request),
-	}
-	s.report.moveTo(&s.message, s.now)
-	err := s.sendMessageLocked(s.search.leader.stream, c, c.expiryTime)
-	if err == nil {
-		return
-	}
-	s.endAttemptLocked(c)
-	switch {
-	case errors.Is(err, transport.ErrMessageTooLarge):
-		s.failLocked(c, cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, err.Error()))
-	case errors.Is(err, transport.ErrQueueFull):
-		s.backOffLocked(c)
-	default:
-		s.enqueueLocked(c)
-		s.dropLeaderLocked(err)
-	}
-}
-
-// sendMessageLocked adds the attempt of c to s.message and sends that. It refuses
-// a call for which the node would close the stream.
-func (s *session) sendMessageLocked(stream *transport.Stream, c *call, expiryTime time.Duration) error {
-	message := &s.message
-	message.Id, message.Cell, message.Request = c.id, uint32(s.cell), c.request
-	if !s.client.config.DisableReadLease {
-		message.SendTime = int64(max(s.now, c.startTime)) // A call can be submitted after s.now was read.
-	}
-	message.TimeoutMilliseconds = uint32((expiryTime - s.now).Milliseconds()) + 1
-	defer func() { message.Request = nil }()
-	if size := message.SizeVT(); size > callpb.MaxCallSize {
-		return fmt.Errorf("%w: %d bytes, expected at most %d", transport.ErrMessageTooLarge, size, callpb.MaxCallSize)
-	}
-	return stream.Send(message)
-}
-
-// endAttemptLocked removes c from inFlight. The caller must finish, queue or forward it.
-func (s *session) endAttemptLocked(c *call) {
-	delete(s.inFlight, c.id)
-	s.queued.Release(c.flow)
-	if c.follower != nil {
-		c.follower.readCount--
-		s.reads.followerCallCount--
-	}
-	c.attempt = attempt{}
-}
-
-// repeatAttemptLocked sends a read again, to the leader alone.
-func (s *session) repeatAttemptLocked(c *call) {
-	s.endAttemptLocked(c)
-	s.enqueueLocked(c)
 }
 
 // withdrawLocked removes c from the queue or from flight. The caller must finish or forward it.

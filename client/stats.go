@@ -14,10 +14,14 @@ type Stats struct {
 	RefusedCalls uint64
 	// FollowerReads counts the reads that a follower answered.
 	FollowerReads uint64
+	// Hedges counts the copies of slow reads that were sent to a further replica.
+	Hedges uint64
+	// ProxiedCalls counts the attempts that a hot replica answered through a proxy.
+	ProxiedCalls uint64
 }
 
 type counters struct {
-	retries, redirects, leadersLost, refusedCalls, followerReads atomic.Uint64
+	retries, redirects, leadersLost, refusedCalls, followerReads, hedges, proxiedCalls atomic.Uint64
 }
 
 // Stats returns the current counts.
@@ -28,5 +32,7 @@ func (c *Client) Stats() Stats {
 		LeadersLost:   c.counters.leadersLost.Load(),
 		RefusedCalls:  c.counters.refusedCalls.Load(),
 		FollowerReads: c.counters.followerReads.Load(),
+		Hedges:        c.counters.hedges.Load(),
+		ProxiedCalls:  c.counters.proxiedCalls.Load(),
 	}
 }

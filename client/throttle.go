@@ -92,8 +92,11 @@ func (c *Config) getBacklogCallLimit() int { return c.MaxCallsPerCell - c.MaxCal
 // hasQueueTimedOut reports whether a call of a throttled account has spent most of
 // its timeout in the queue. The cell would execute it after its caller has left.
 func (t *throttle) hasQueueTimedOut(c *call, now time.Duration) bool {
-	return c.expiryTime-now < (c.expiryTime-c.startTime)/4 && t.windows[c.account] != nil
+	return c.expiryTime-now < (c.expiryTime-c.startTime)/4 && t.isThrottled(c.account)
 }
+
+// isThrottled reports whether the cell has recently refused a call of account.
+func (t *throttle) isThrottled(account string) bool { return t.windows[account] != nil }
 
 // recordAdmission notes that the cell executed a call after it had queued it for queueDelay.
 func (t *throttle) recordAdmission(account string, queueDelay, now time.Duration) {

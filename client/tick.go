@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // checkIntervalPerCall lengthens the interval between the checks of a waiting call,
 // so that a session makes at most 50,000 checks per second.
@@ -33,11 +36,17 @@ func (s *session) checkCallLocked(c *call) {
 		return
 	}
 	switch {
-	case s.now < c.getStateDeadline(s.now):
+	case c.hasLostProxy():
+		s.withdrawLocked(c)
+		s.enqueueLocked(c)
+	case s.now < c.getStateDeadline():
 	case c.isBackingOff():
 		s.enqueueLocked(c)
 	default:
-		s.failFollowerReadLocked(c)
+		s.hedgeLocked(c)
+	}
+	if c.finished {
+		return
 	}
 	s.scheduleCheckLocked(c)
 }
@@ -45,17 +54,13 @@ func (s *session) checkCallLocked(c *call) {
 // scheduleCheckLocked must follow each change that makes c.getStateDeadline earlier.
 func (s *session) scheduleCheckLocked(c *call) {
 	interval := max(rerouteTimeout, time.Duration(s.calls.len())*checkIntervalPerCall)
-	s.calls.setDueTime(c, min(c.expiryTime, c.getStateDeadline(s.now), s.now+interval))
+	s.calls.setDueTime(c, min(c.expiryTime, c.getStateDeadline(), s.now+interval))
 }
 
-// getStateDeadline returns when c stops backing off or waiting for a follower, and otherwise c.expiryTime.
-func (c *call) getStateDeadline(now time.Duration) time.Duration {
-	switch {
-	case c.isBackingOff():
+// getStateDeadline returns when c stops backing off or is hedged, and otherwise c.expiryTime.
+func (c *call) getStateDeadline() time.Duration {
+	if c.isBackingOff() {
 		return c.retryTime
-	case c.follower != nil:
-		return c.getFollowerReadDeadline(now)
-	default:
-		return c.expiryTime
 	}
+	return cmp.Or(c.hedgeTime, c.expiryTime)
 }

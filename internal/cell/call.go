@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -26,6 +27,8 @@ type Call struct {
 	HandoffProof []byte
 	// EarliestLeaseStart, unless it is zero, lets a lease that began after it confirm a read.
 	EarliestLeaseStart time.Time
+	// AllowsFollower lets any replica answer an object read.
+	AllowsFollower bool
 	// FollowerReadCount is the number of reads on followers that this read represents in the load report.
 	FollowerReadCount int
 	Completer         Completer
@@ -39,8 +42,8 @@ type Call struct {
 	lookahead *lookahead
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
 	garbagePage *index.GarbagePage
-	// currentFollower is the replica whose store was current after the call began.
-	currentFollower *Cell
+	// readSet holds what a read outside of a leadership depends on.
+	readSet *kv.ReadSet
 	// next links the reads that share a confirmation.
 	next *Call
 }
@@ -111,7 +114,10 @@ func (c *Cell) failAsFollower(calls []*Call) {
 	if term := c.TermState(); term.Leader.GetReplicaId() != term.ReplicaID {
 		notLeader.Leader = term.Leader
 	}
-	failure := ConvertError(notLeader)
+	failCalls(calls, ConvertError(notLeader))
+}
+
+func failCalls(calls []*Call, failure *cellindexv1.Error) {
 	for _, call := range calls {
 		call.fail(failure)
 	}

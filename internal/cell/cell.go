@@ -44,6 +44,8 @@ type Cell struct {
 	// storeUsers is read-locked while Submit reads the store. Serve locks it for good.
 	storeUsers sync.RWMutex
 
+	// ownership is the state that a read outside of a leadership has parsed last.
+	ownership  atomic.Pointer[parsedOwnership]
 	reader     index.Reader
 	prefetcher index.Prefetcher
 	scans      *scanQueue
@@ -78,14 +80,6 @@ func (c *Cell) TermState() *replica.TermState {
 		return running.TermState()
 	}
 	return &replica.TermState{}
-}
-
-// ReadDelay returns that of the replica. It does not block.
-func (c *Cell) ReadDelay() time.Duration {
-	if running := c.replica.Load(); running != nil {
-		return running.ReadDelay()
-	}
-	return 0
 }
 
 // ReportLeaderUnreachable passes the report to the replica. It does not block.

@@ -1,94 +1,122 @@
 package cell
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
-// PrepareFollowerReads lets a later Submit answer the object reads among calls
-// although the replica does not lead. It calls submit, on any goroutine, once the
-// store is current or that has failed. Neither it nor submit may block.
-func (c *Cell) PrepareFollowerReads(calls []*Call, submit func()) {
-	running := c.replica.Load()
-	if running == nil {
-		submit()
-		return
-	}
-	running.AwaitReadIndex(func(err error) {
-		for _, call := range calls {
-			if err == nil && call.Request.IsObjectRead() {
-				call.currentFollower = c
-			}
-		}
-		submit()
-	})
-}
-
-// submitAsFollower answers the prepared reads, and refers other calls to the leader.
+// submitAsFollower answers the object reads that allow it, and refers other calls to the leader.
 func (c *Cell) submitAsFollower(calls []*Call) {
 	var reads, refused []*Call
 	for _, call := range calls {
-		if call.currentFollower == c {
+		if call.AllowsFollower && call.Request.IsObjectRead() {
 			reads = append(reads, call)
 		} else {
 			refused = append(refused, call)
 		}
 	}
-	if len(reads) > 0 {
-		isEvaluated := c.evaluateFollowerReads(reads)
-		if !isEvaluated {
-			reads, refused = nil, calls
-		}
-	}
-	for _, call := range reads {
-		if call.result.Error == errNeedsLongScan {
-			refused = append(refused, call)
-		} else {
-			call.complete()
-		}
-	}
 	if len(refused) > 0 {
 		c.failAsFollower(refused)
 	}
+	if len(reads) == 0 {
+		return
+	}
+	c.counters.reads.Add(uint64(len(reads)))
+	evaluated, start := c.evaluateFollowerReads(reads)
+	if evaluated == nil {
+		c.failAsFollower(reads)
+		return
+	}
+	c.replica.Load().ConfirmRead(start, evaluated.completeList)
 }
 
-// evaluateFollowerReads sets the result of each read, unless the replica stops.
-// A follower keeps no state in memory, so ownership comes from the same view as the data.
-func (c *Cell) evaluateFollowerReads(reads []*Call) (succeeded bool) {
+// repeatReadsAfter evaluates and completes reads once the store includes barrier. It does not block.
+func (c *Cell) repeatReadsAfter(barrier *replica.ReadBarrier, reads []*Call) {
+	c.replica.Load().AwaitBarrier(barrier, func(err error) {
+		if err != nil {
+			failCalls(reads, ConvertError(err))
+			return
+		}
+		// The reads are active in the node's admission control, which bounds these goroutines.
+		go func() {
+			evaluated, _ := c.evaluateFollowerReads(reads)
+			if evaluated == nil {
+				c.failAsFollower(reads)
+				return
+			}
+			evaluated.completeList(nil, nil)
+		}()
+	})
+}
+
+// evaluateFollowerReads sets the result of each read from one view, and returns the reads as a
+// linked list. It returns nil if the replica is empty or does not run.
+func (c *Cell) evaluateFollowerReads(reads []*Call) (*Call, replica.ReadStart) {
+	var start replica.ReadStart
 	running := c.replica.Load()
-	if running.Err() != nil {
-		return false
-	}
-	if !c.storeUsers.TryRLock() {
-		return false
+	isStoreLocked := running != nil && running.Err() == nil && c.storeUsers.TryRLock()
+	if !isStoreLocked {
+		return nil, start
 	}
 	defer c.storeUsers.RUnlock()
 	defer running.ContainPanic()
+	start.AppliedIndex, _ = c.config.Store.Applied()
+	if start.AppliedIndex == 0 {
+		return nil, start
+	}
 	view := c.config.Store.NewView()
 	defer view.Close()
-
-	logged, headErr := readHead(view)
-	state, stateErr := readOwnership(view)
-	if err := errors.Join(headErr, stateErr); err != nil {
+	state, err := c.readCachedOwnership(view)
+	if err != nil {
 		running.Fail(err)
-		return false
+		return nil, start
 	}
-	c.counters.reads.Add(uint64(len(reads)))
+	var evaluated *Call
 	for _, call := range reads {
-		record := state.FindOwned(call.Key)
-		if record == nil {
-			call.result = c.newRedirect(state, call.Key)
-			continue
-		}
-		scope := index.Scope{Key: call.Key, Span: record.Span, Time: logged.time + record.TimeOffset}
-		call.result = Result{}
-		err := call.result.setOutcome(c.readInForeground(view, scope, call.Request))
-		if err != nil {
+		call.cell, call.next, evaluated = c, evaluated, call
+		if err := c.evaluateFollowerRead(view, state, call); err != nil {
 			running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
-			return false
+			return nil, start
 		}
 	}
-	return true
+	return evaluated, start
+}
+
+func (c *Cell) evaluateFollowerRead(view *storage.View, state *ownership.State, call *Call) error {
+	call.result, call.readSet = Result{}, kv.NewReadSet(view)
+	call.readSet.AddKey(ownershipKey)
+	record := state.FindOwned(call.Key)
+	if record == nil {
+		call.result = c.newRedirect(state, call.Key)
+		return nil
+	}
+	scope := index.Scope{Key: call.Key, Span: record.Span}
+	return call.result.setOutcome(c.readInForeground(view, call.readSet, scope, call.Request))
+}
+
+// parsedOwnership is a state with the stored value from which it was parsed.
+type parsedOwnership struct {
+	encoded []byte
+	state   *ownership.State
+}
+
+func (c *Cell) readCachedOwnership(view *storage.View) (*ownership.State, error) {
+	encoded, _, err := view.Get(ownershipKey)
+	if err != nil {
+		return nil, fmt.Errorf("read ownership: %w", err)
+	}
+	if cached := c.ownership.Load(); cached != nil && bytes.Equal(cached.encoded, encoded) {
+		return cached.state, nil
+	}
+	state, err := readOwnership(view)
+	if err == nil {
+		c.ownership.Store(&parsedOwnership{encoded, state})
+	}
+	return state, err
 }

@@ -14,18 +14,19 @@ type errorReceiver chan *cellindexv1.Error
 
 func (r errorReceiver) CompleteCall(result *cell.Result) { r <- result.Error }
 
-func TestFollowerReadsOnlyWithTheReadIndexOfItsLeader(t *testing.T) {
+func TestFollowerReadIncludesEveryAcknowledgedWrite(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		node := f.ListOthers(f.WaitForLeader())[0]
 		writeAndReadOnFollower := func(object string) *cellindexv1.Error {
 			f.requireSuccess(f.newPut(bucketKey, object))
 			call, result := f.newGet(bucketKey, object), make(errorReceiver, 1)
-			call.Completer = result
-			f.GetReplica(node).PrepareFollowerReads([]*cell.Call{&call}, func() { f.GetReplica(node).Submit(&call) })
+			call.Completer, call.AllowsFollower = result, true
+			f.GetReplica(node).Submit(&call)
 			return <-result
 		}
 		require.Nil(t, writeAndReadOnFollower("first"))
+		require.Nil(t, writeAndReadOnFollower("second"))
 		f.Isolate(node)
-		require.Equal(t, cellindexv1.Error_NOT_LEADER, writeAndReadOnFollower("second").GetReason())
+		require.Equal(t, cellindexv1.Error_UNAVAILABLE, writeAndReadOnFollower("third").GetReason())
 	})
 }

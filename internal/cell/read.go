@@ -58,7 +58,7 @@ func (l *Leader) confirmReads(term *replica.TermState, reads []*Call) {
 		}
 	}
 	if unconfirmed != nil {
-		l.getReplica().ConfirmRead(term.Term, unconfirmed.completeList)
+		l.getReplica().ConfirmRead(replica.ReadStart{LeaderTerm: term.Term}, unconfirmed.completeList)
 	}
 }
 
@@ -128,18 +128,18 @@ func (l *Leader) answerRead(
 	case isFetch:
 		return fetchGarbage(view, scope, call)
 	case mode == foregroundRead:
-		return l.cell.readInForeground(view, scope, request)
+		return l.cell.readInForeground(view, view, scope, request)
 	default:
 		return l.cell.reader.Read(view, scope, request)
 	}
 }
 
-// readInForeground returns errNeedsLongScan if request reaches foregroundScanLimit.
+// readInForeground returns errNeedsLongScan if request reaches foregroundScanLimit. reader reads from view.
 func (c *Cell) readInForeground(
-	view *storage.View, scope index.Scope, request *cellindexv1.Request,
+	view *storage.View, reader kv.Reader, scope index.Scope, request *cellindexv1.Request,
 ) (*cellindexv1.Response, error) {
 	view.SetScanLimit(foregroundScanLimit)
-	response, err := c.reader.Read(view, scope, request)
+	response, err := c.reader.Read(reader, scope, request)
 	view.SetScanLimit(0)
 	if errors.Is(err, kv.ErrScanLimit) {
 		return nil, errNeedsLongScan
@@ -147,16 +147,24 @@ func (c *Cell) readInForeground(
 	return response, err
 }
 
-// completeList completes the linked reads with the outcome of their confirmation.
-func (call *Call) completeList(err error) {
+// completeList completes the linked reads with the outcome of their confirmation, except
+// that it repeats those which barrier affects.
+func (call *Call) completeList(barrier *replica.ReadBarrier, err error) {
+	var affected []*Call
 	for call != nil {
 		// Completion returns the call to its owner, who may reuse it.
 		next := call.next
-		if err == nil {
-			call.complete()
-		} else {
+		switch {
+		case err != nil:
 			call.fail(ConvertError(err))
+		case barrier.Affects(call.readSet):
+			affected = append(affected, call)
+		default:
+			call.complete()
 		}
 		call = next
+	}
+	if len(affected) > 0 {
+		affected[0].cell.repeatReadsAfter(barrier, affected)
 	}
 }

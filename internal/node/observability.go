@@ -17,6 +17,7 @@ func (n *Node) handleObservability(mux *http.ServeMux) {
 	collector := metrics.NodeCollector{
 		GetReport:         n.Report,
 		GetAdmissionStats: n.calls.Stats,
+		GetProxyStats:     n.calls.ProxyStats,
 		GetStoreStats:     n.host.CollectStoreStats,
 		Calls:             n.callStats,
 	}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"runtime"
+
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
@@ -24,13 +26,15 @@ import (
 // Package security decides who may call what.
 func (n *Node) registerServices() error {
 	n.calls = callserver.New(callserver.Config{
-		Maps:       n.maps,
-		FindCell:   n.findCell,
-		Dialer:     n.dialer,
-		Address:    n.self.Address,
-		UseLeases:  n.config.ReadLease,
-		LeaseClock: n.config.LeaseClock,
-		Statistics: n.callStats,
+		Maps:        n.maps,
+		FindCell:    n.findCell,
+		Dialer:      n.dialer,
+		Address:     n.self.Address,
+		CoreCount:   runtime.GOMAXPROCS(0),
+		ControlOnly: n.config.ControlOnly,
+		UseLeases:   n.config.ReadLease,
+		LeaseClock:  n.config.LeaseClock,
+		Statistics:  n.callStats,
 	})
 	n.runOnExit(n.calls.Close)
 	// Moves have their own connections, so that their bulk data delays no other call.

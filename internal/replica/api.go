@@ -34,33 +34,41 @@ func (r *Replica) StageTables(ctx context.Context, tables ...kv.Table) error {
 	return r.tables.stageTables(ctx, lead, tables)
 }
 
-// ConfirmRead calls complete(nil) once it is certain that the replica was the
-// cell's only serving leader, in term, at some time after this call. A read is
-// linearizable if it sees TermState().Serving, then opens its view of the store,
-// and is confirmed with that state's term.
+// ConfirmRead makes a read linearizable on any replica, by one exchange with a majority. The
+// caller records start, opens a view of the store, reads, and then calls ConfirmRead. Each
+// result that the barrier does not affect is valid. For the others, see AwaitBarrier.
 //
-// Otherwise complete gets a *NotLeaderError. It runs on any goroutine and must not block.
-func (r *Replica) ConfirmRead(term uint64, complete func(error)) { r.role.confirmRead(term, complete) }
+// With start.LeaderTerm, the barrier is nil, and the end of that term is a *NotLeaderError.
+// complete runs on any goroutine and must not block.
+func (r *Replica) ConfirmRead(start ReadStart, complete func(*ReadBarrier, error)) {
+	isQueued := r.executor.runEvent(func() { r.reads.addRead(start, complete) })
+	if !isQueued {
+		complete(nil, r.local.newNotLeaderError())
+	}
+}
 
-// ConfirmLeadership returns nil once the store reflects every write that was
-// acknowledged before the call.
-func (r *Replica) ConfirmLeadership(ctx context.Context) error { return r.role.confirmLeadership(ctx) }
+// ConfirmLeadership returns nil if the replica was the cell's only serving leader at some time
+// during the call. The store then reflects every write that was acknowledged before the call.
+func (r *Replica) ConfirmLeadership(ctx context.Context) error {
+	state := r.TermState()
+	if !state.Serving {
+		return r.local.newNotLeaderError()
+	}
+	result := make(chan error, 1)
+	r.ConfirmRead(ReadStart{LeaderTerm: state.Term}, func(_ *ReadBarrier, err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
-// AwaitReadIndex calls complete(nil) once this follower's store includes every
-// write that any replica exposed before the call. It needs one exchange with the
-// leader, because the two are a majority; in a cell with more than three voters
-// it fails.
-//
-// On failure complete gets a *NotLeaderError. It runs on any goroutine and must not block.
-func (r *Replica) AwaitReadIndex(complete func(error)) {
-	queued := false
-	r.executor.runEvent(func() {
-		queued = r.role.leading == nil && r.raft.hasLeader() && r.local.formsMajorityWithLeader(r.local.id)
-		if queued {
-			r.followerReads.addRead(r.local.tickCount, complete)
-		}
-	})
-	if !queued {
+// AwaitBarrier calls complete(nil) once the store includes barrier. The read is then valid on any
+// new view, without another exchange. complete runs on any goroutine and must not block.
+func (r *Replica) AwaitBarrier(barrier *ReadBarrier, complete func(error)) {
+	isQueued := r.executor.runEvent(func() { r.reads.addBlockedRead(barrier, complete) })
+	if !isQueued {
 		complete(r.local.newNotLeaderError())
 	}
 }
@@ -71,9 +79,6 @@ func (r *Replica) AwaitReadIndex(complete func(error)) {
 func (r *Replica) HasLeaseAfter(term uint64, earliestStart time.Time) bool {
 	return r.lease.startsAfter(earliestStart) && r.TermState().Term == term
 }
-
-// ReadDelay returns how long a leader currently takes to confirm a read. It does not block.
-func (r *Replica) ReadDelay() time.Duration { return time.Duration(r.speed.readDelay.Load()) }
 
 // RetainLog makes every replica keep the entries from firstIndex, within the same limits
 // as for a lagging member. It lasts until the term ends. 0 retains nothing.
@@ -141,7 +146,7 @@ func (r *Replica) ReportDisconnected(address string) {
 			switch {
 			case id == r.local.id || r.outbox.getAddress(id) != address:
 			case r.role.leading != nil:
-				r.role.leading.peers.byID[id].connected = false
+				r.role.leading.peers.byID[id].isDisconnected = true
 				r.raft.ReportUnreachable(id)
 			case id == r.raft.leaderID():
 				r.raft.dropLeader()

@@ -49,7 +49,6 @@ func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Me
 			return
 		}
 		applied = lead.proposals.takeApplied(last.GetIndex())
-		lead.reads.answerReadIndexRequests(a.log.appliedIndex)
 		if slices.ContainsFunc(entries, isSystemEntry) {
 			a.raft.broadcastHeartbeat()
 		}

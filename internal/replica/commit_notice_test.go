@@ -30,15 +30,14 @@ func TestFollowersApplyASystemEntryBeforeTheNextTick(t *testing.T) {
 	})
 }
 
-func TestReadIndexCommitsItsEntryBeforeTheNextTick(t *testing.T) {
+func TestBlockedReadCommitsItsEntryBeforeTheNextTick(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		nextTickTime := sleepPastNextTick()
 		putValues(t, leader, "key", 1)
 		follower := g.ListOthers(leader)[0]
 		require.Less(t, follower.Replica().Status().CommitIndex, leader.Replica().Status().CommitIndex)
 
-		require.NoError(t, <-startFollowerRead(follower))
-		require.Equal(t, "value", readLocalValue(t, follower, "key0"))
+		requireValue(t, follower, "key0", "value")
 		require.Less(t, time.Now(), nextTickTime)
 	})
 }

@@ -17,6 +17,8 @@ type descriptorChanger struct {
 	outbox    *outbox
 	log       *logView
 	snapshots *snapshotReceiver
+
+	confirmLeadership func(context.Context) error
 }
 
 // descriptorEdit modifies a copy of the current descriptor, or refuses to.
@@ -53,7 +55,7 @@ func (d *descriptorChanger) commitEdit(
 	}
 	if next.EqualVT(current) {
 		releaseSlot()
-		return current, d.role.confirmLeadership(ctx)
+		return current, d.confirmLeadership(ctx)
 	}
 	next.Version++
 	// The slot stays taken until the entry completes, even if ctx ends earlier.

@@ -12,16 +12,15 @@
 //
 // # Reads
 //
-// A leader acknowledges a write only after applying it, and tells followers of
-// a commit only after applying it. Its applied state therefore includes
-// everything that anyone has observed, unless a newer leader exists. There are
-// three ways to exclude a newer leader:
+// Any replica reads its store, and then has ConfirmRead exchange a round with a
+// majority. The answers give a barrier: an entry at or after every write that anyone
+// could have observed when the read began. The read is valid unless an entry between
+// its view and the barrier affects it. Only then does it wait for a commit.
 //
-//   - ConfirmRead, on the leader, asks a majority for their term.
-//   - AwaitReadIndex, on a follower of at most three voters, asks the leader for
-//     the entry to wait for. The two are a majority.
-//   - HasLeaseAfter relies on a majority's promise not to vote. Only this way
-//     involves a clock, and it needs NodeConfig.GrantLeases.
+// A leader applies a write before it acknowledges it or tells followers of the commit.
+// Its own store is therefore the barrier, unless a newer leader exists, and its reads
+// wait for no write. HasLeaseAfter excludes a newer leader without an exchange. Only
+// that involves a clock, and it needs NodeConfig.GrantLeases.
 //
 // # Parts
 //
@@ -34,11 +33,12 @@
 //	outbox             peer addresses and unflushed messages
 //	raftNode           the Raft library and its mirrored state
 //	logView            the library's Storage, without I/O
+//	readQuorum         rounds with the other members, and their barriers
 //
 //	role               the beginning and end of a leadership
-//	leadership         one term's proposalQueue, leaderReads, peerSet and appendDeferral
-//	follower           confirmation of the leader's reads
-//	followerReads      the callers of AwaitReadIndex
+//	leadership         one term's proposalQueue and peerSet
+//	follower           answers to the rounds of other members
+//	readQueue          the callers of ConfirmRead and AwaitBarrier
 //	lease              promises not to vote
 //	speedMonitor       the delay that this replica adds to a call
 //	election           campaigns and votes
@@ -122,11 +122,11 @@
 //   - After a system entry, the local message MsgBeat is stepped as if the log writer had
 //     sent it (raftNode.broadcastHeartbeat).
 //     TestFollowersApplyASystemEntryBeforeTheNextTick.
-//   - Reads do not use the library's ReadIndex, but rounds of their own (leaderReads).
+//   - Reads do not use the library's ReadIndex, but rounds of their own (readQuorum).
 //     TestReplayedResponsesDoNotConfirmReadOfDeposedLeader, TestReadNeedsAnAnswerOfItsOwnRoundAndTerm.
-//   - A follower steps its leader's read index as a synthetic empty append
-//     (followerReads.receiveReadIndex).
-//     TestReadIndexCommitsItsEntryBeforeTheNextTick.
+//   - A follower steps its leader's applied index as a synthetic empty append
+//     (readQueue.learnCommit).
+//     TestBlockedReadCommitsItsEntryBeforeTheNextTick.
 //
 // Elections:
 //

@@ -21,40 +21,12 @@ func (r *Replica) advanceLocked() {
 			r.raft.drainReady()
 		}
 	}
-	if lead := r.role.leading; lead != nil {
-		r.advanceLeaderLocked(lead)
-	}
-	r.advanceFollowerReadsLocked()
-	r.machine.wakeIfNeededLocked()
-}
-
-func (r *Replica) advanceLeaderLocked(lead *leadership) {
-	if r.writer.queuedSize <= maxUnsyncedSize {
+	if lead := r.role.leading; lead != nil && r.writer.queuedSize <= maxUnsyncedSize {
 		r.committed.addUnsyncedCommits(lead, r.raft.commitIndex())
 	}
-	r.completeReadsLocked(lead.reads.takeConfirmed(r.log.appliedIndex), nil)
-	if lead.reads.needsRound() {
-		lead.reads.sendTermChecks(time.Now())
-	}
-}
-
-func (r *Replica) advanceFollowerReadsLocked() {
-	reads := &r.followerReads
-	r.completeReadsLocked(reads.takeReady(r.log.appliedIndex), nil)
-	switch {
-	case len(reads.waiting) == 0:
-	case reads.hasExpired() || r.role.leading != nil:
-		r.completeReadsLocked(reads.resetRounds(), r.local.newNotLeaderError())
-	default:
-		reads.requestProgress()
-	}
-}
-
-func (r *Replica) completeReadsLocked(reads []pendingRead, err error) {
-	if len(reads) > 0 {
-		r.local.counters.ReadRounds++
-		r.executor.queueCallbackLocked(func() { completeReads(reads, err) })
-	}
+	r.quorum.trackMembers()
+	r.reads.advanceReads()
+	r.machine.wakeIfNeededLocked()
 }
 
 // failCallsLocked follows a failure. It does not call the Raft library, which may have panicked.
@@ -62,7 +34,7 @@ func (r *Replica) failCallsLocked() {
 	r.raft.softState = raft.SoftState{}
 	r.role.endLeadershipLocked()
 	r.role.publishTermStateLocked()
-	r.completeReadsLocked(r.followerReads.resetRounds(), r.local.newNotLeaderError())
+	r.reads.failReads(r.local.newNotLeaderError())
 }
 
 func (r *Replica) handleReadyLocked(ready raft.Ready) {
@@ -140,6 +112,7 @@ func (r *Replica) runTick(heartbeatDue bool) {
 func (r *Replica) tickLocked(heartbeatDue bool) {
 	r.local.tickCount++
 	r.committed.recordTick()
+	r.reads.recordTick()
 	r.writer.scheduleTruncationLocked()
 	switch {
 	case r.role.leading != nil:
@@ -155,15 +128,9 @@ func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 	r.reconciler.startIfNeededLocked(lead)
 	r.handover.transferIfStalledLocked(lead)
 	r.handover.transferIfSlowLocked(lead)
-	lead.peers.areCongested = r.speed.congestion.GetExcessDelay() >= minBatchingCongestion
-	deferredID := lead.deferral.chooseFollower(&lead.peers, time.Now())
-	if deferredID != lead.deferral.followerID || lead.transferring {
-		r.sendDeferredAppendsLocked(lead)
-		lead.deferral.followerID = deferredID
-	}
 	if heartbeatDue {
 		// A new round makes the heartbeat measure the round trips and renew the lease.
-		lead.reads.startRound(time.Now())
+		r.quorum.requestRound()
 		r.raft.Tick()
 	}
 	r.handover.detectAbortLocked(lead)

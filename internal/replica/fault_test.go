@@ -56,23 +56,11 @@ func (h *counterHistory) incrementCounter(r *replica.Replica) {
 
 func (h *counterHistory) readCounter(n *node, r *replica.Replica) {
 	lowerBound, state := h.getObservedValue(), r.TermState()
-	result := make(chan error, 1)
-	if !state.Serving {
-		r.AwaitReadIndex(func(err error) { result <- err })
-		if err := <-result; err != nil {
-			return
-		}
+	encoded, err := readValue(n, r, "counter")
+	if err != nil {
+		return
 	}
-	view := n.Store().NewView()
-	value, err := readCounter(view, "counter")
-	view.Close()
-	assert.NoError(h.t, err)
-	if state.Serving {
-		r.ConfirmRead(state.Term, func(err error) { result <- err })
-		if err := <-result; err != nil {
-			return
-		}
-	}
+	value, _ := strconv.Atoi(encoded) // An absent counter is 0.
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	assert.GreaterOrEqual(h.t, value, lowerBound, "stale read; leader: %t", state.Serving)
@@ -206,9 +194,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		require.LessOrEqual(t, final, len(history.acknowledged)+history.unknownCount, "a refused increment took effect")
 		require.Greater(t, len(history.acknowledged), 100)
 		require.Greater(t, history.leaderReadCount, 100)
-		if options.VoterCount == 3 {
-			require.Greater(t, history.followerReadCount, 100)
-		}
+		require.Greater(t, history.followerReadCount, 100)
 	})
 }
 

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/vokara/cellindex/internal/base/peerpb"
 
-// follower remembers the messages of the latest leader, and confirms that leader's reads.
+// follower remembers the messages of the latest leader, and answers the read rounds of other members.
 type follower struct {
 	raft   *raftNode
 	outbox *outbox
@@ -12,6 +12,9 @@ type follower struct {
 	readTerm, readRound uint64
 	// replicatedIndex is the last entry that, by the leader's account, no member needs.
 	replicatedIndex uint64
+	// isLogVerified is set once a leader's heartbeat has shown that the log lacks no entry which the
+	// replica has acknowledged. Until then its disk may be an old copy, whose end proves nothing.
+	isLogVerified bool
 }
 
 // observeReadRound takes an append or a heartbeat before raft can answer it.
@@ -32,18 +35,25 @@ func (f *follower) attachReadRound(response *peerpb.RaftMessage) {
 	}
 }
 
-// answerTermCheck confirms that this replica has not voted in a later term.
-func (f *follower) answerTermCheck(check *peerpb.RaftMessage) {
-	if check.Term < f.raft.term() {
+// answerReadCheck sends own to the sender of check, unless that leads in an earlier term.
+func (f *follower) answerReadCheck(check *peerpb.RaftMessage, own readAnswer) {
+	isFromLeader := check.Term != 0
+	if isFromLeader && check.Term < own.term {
 		return
 	}
-	f.lease.renewPromise()
+	if isFromLeader {
+		f.lease.renewPromise()
+	}
 	f.outbox.message = peerpb.RaftMessage{
-		Type:        peerpb.RaftMessage_TERM_CHECK_RESPONSE,
+		Type:        peerpb.RaftMessage_READ_CHECK_RESPONSE,
 		To:          check.From,
-		Term:        check.Term,
+		Term:        max(check.Term, own.term),
 		ReadRound:   check.ReadRound,
-		GrantsLease: f.lease.isEnabled,
+		GrantsLease: isFromLeader && f.lease.isEnabled,
+		Basis:       own.basis,
+		LogTerm:     own.position.term,
+		Index:       own.position.index,
+		Commit:      own.appliedIndex,
 	}
 	f.outbox.sendMessage(&f.outbox.message)
 }

@@ -1,9 +1,11 @@
 package replica_test
 
 import (
-	"strconv"
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,10 +16,208 @@ import (
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
+// readValue performs a linearizable read on r, the replica of n.
+func readValue(n *node, r *replica.Replica, key string) (string, error) {
+	var start replica.ReadStart
+	start.AppliedIndex, _ = n.Store().Applied()
+	if state := r.TermState(); state.Serving {
+		start.LeaderTerm = state.Term
+	}
+	readView := func() (string, *kv.ReadSet, error) {
+		view := n.Store().NewView()
+		defer view.Close()
+		reads := kv.NewReadSet(view)
+		value, _, err := reads.Get([]byte(key))
+		return string(value), reads, err
+	}
+	value, reads, readErr := readView()
+	var barrier *replica.ReadBarrier
+	result := make(chan error, 1)
+	r.ConfirmRead(start, func(found *replica.ReadBarrier, err error) {
+		barrier = found
+		result <- err
+	})
+	if err := errors.Join(readErr, <-result); err != nil || !barrier.Affects(reads) {
+		return value, err
+	}
+	r.AwaitBarrier(barrier, func(err error) { result <- err })
+	if err := <-result; err != nil {
+		return "", err
+	}
+	value, _, readErr = readView()
+	return value, readErr
+}
+
+func requireValue(t *testing.T, n *node, key, expected string) {
+	t.Helper()
+	actual, err := readValue(n, n.Replica(), key)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func requireNoAnswer(t *testing.T, n *node, key string) {
+	t.Helper()
+	actual, err := readValue(n, n.Replica(), key)
+	require.Error(t, err, "read %q", actual)
+}
+
+// startFollowerRead returns once the read has sent its checks.
 func startFollowerRead(n *node) <-chan error {
 	result := make(chan error, 1)
-	n.Replica().AwaitReadIndex(func(err error) { result <- err })
+	go func() {
+		_, err := readValue(n, n.Replica(), "key")
+		result <- err
+	}()
+	synctest.Wait()
 	return result
+}
+
+func isReadMessage(sent *message) bool {
+	return sent.GetType() == peerpb.RaftMessage_READ_CHECK || sent.GetType() == peerpb.RaftMessage_READ_CHECK_RESPONSE
+}
+
+// allowOnlyReads lets nodes exchange read rounds, and drops all other messages. No leader is elected then.
+func allowOnlyReads(g *group, nodes ...*node) {
+	g.SetFilter(func(from, to *node, sent *message) deliveryRule {
+		return deliveryRule{Drop: !isReadMessage(sent) || !slices.Contains(nodes, from) || !slices.Contains(nodes, to)}
+	})
+}
+
+func TestAnyMajorityReadsWithoutALeader(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		runGroup(t, replicatest.Options{VoterCount: voterCount}, func(t *testing.T, g *group, leader *node) {
+			putValues(t, leader, "settled", 1)
+			time.Sleep(time.Second)
+			putValues(t, leader, "pending", 1)
+			majority := g.ListOthers(leader)[:voterCount/2+1]
+			allowOnlyReads(g, majority...)
+			requireValue(t, majority[0], "settled0", "value")
+			requireValue(t, majority[0], "absent", "")
+			requireNoAnswer(t, majority[0], "pending0")
+
+			allowOnlyReads(g, majority[:voterCount/2]...)
+			requireNoAnswer(t, majority[0], "settled0")
+		})
+	}
+}
+
+func TestFollowerThatLacksAnEntryOfTheMajorityDoesNotRead(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second)
+		lagging, current := g.ListOthers(leader)[0], g.ListOthers(leader)[1]
+		g.Isolate(lagging)
+		putValues(t, leader, "key", 1)
+		for _, peer := range []*node{leader, current} {
+			allowOnlyReads(g, lagging, peer)
+			requireNoAnswer(t, lagging, "key0")
+		}
+		requireNoAnswer(t, current, "key0")
+		requireValue(t, current, "absent", "")
+	})
+}
+
+// An entry reaches one follower of five. Depending on the next leader, it is committed or truncated.
+func TestReadWaitsForTheOutcomeOfAnUncommittedEntry(t *testing.T) {
+	for _, expected := range []string{"1", ""} {
+		runGroup(t, replicatest.Options{VoterCount: 5}, func(t *testing.T, g *group, leader *node) {
+			time.Sleep(time.Second)
+			followers := g.ListOthers(leader)
+			holder := followers[0]
+			g.SetFilter(func(_, to *node, _ *message) deliveryRule { return deliveryRule{Drop: to != holder} })
+			proposeIncrement(leader.Replica(), "key")
+			time.Sleep(10 * time.Millisecond)
+			allowOnlyReads(g, followers...)
+			leader.Crash()
+			requireNoAnswer(t, holder, "key")
+
+			excluded := holder
+			if expected != "" {
+				excluded = followers[3]
+			}
+			g.Isolate(excluded)
+			g.WaitForLeader()
+			g.SetFilter(nil)
+			time.Sleep(time.Second)
+			for _, follower := range followers {
+				requireValue(t, follower, "key", expected)
+			}
+		})
+	}
+}
+
+// Two of five voters are still in the term of a leader that the other three have replaced.
+func TestDeposedLeaderGivesNoBarrier(t *testing.T) {
+	runGroup(t, replicatest.Options{VoterCount: 5}, func(t *testing.T, g *group, deposed *node) {
+		time.Sleep(time.Second)
+		stale, majority := g.ListOthers(deposed)[3], g.ListOthers(deposed)[:3]
+		g.SetFilter(func(from, to *node, sent *message) deliveryRule {
+			crossesPartition := slices.Contains(majority, from) != slices.Contains(majority, to)
+			return deliveryRule{Drop: crossesPartition && !isReadMessage(sent)}
+		})
+		for _, voter := range majority {
+			voter.Replica().ReportDisconnected(deposed.Member().Address)
+		}
+		putValues(t, g.WaitForLeader(deposed), "key", 1)
+		require.True(t, deposed.Replica().TermState().Serving)
+		requireNoAnswer(t, stale, "key0")
+	})
+}
+
+func TestVoterOfALaterTermRejectsTheBarrierOfAnEarlierLeader(t *testing.T) {
+	runLeaderlessFollower(t, replicatest.Options{}, func(t *testing.T, f leaderlessFollower) {
+		require.True(t, f.requestVote(f.peer, f.term+1))
+		result := startFollowerRead(f.node)
+		f.deliverMessage(newLeaderAnswer(f.takeSent(peerpb.RaftMessage_READ_CHECK)[0], f.formerLeader, f.term))
+		require.Error(t, <-result)
+	})
+}
+
+func newLeaderAnswer(check *message, leader *node, term uint64) *message {
+	return &message{
+		Type: peerpb.RaftMessage_READ_CHECK_RESPONSE, From: leader.ReplicaID(), ReadRound: check.ReadRound,
+		Term: term, Basis: peerpb.RaftMessage_LEADER, LogTerm: term, Index: 1,
+	}
+}
+
+// The disk of a restarted replica may be an old copy.
+func TestLogOfARestartedReplicaCountsOnlyAfterAHeartbeat(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second)
+		followers := g.ListOthers(leader)
+		allowOnlyReads(g, followers...)
+		followers[0].Crash()
+		followers[0].Restart()
+		requireNoAnswer(t, followers[0], "key")
+		requireNoAnswer(t, followers[1], "key")
+	})
+}
+
+// Were the entry a change of the voters, a majority of the new ones could have committed any write.
+func TestPendingSystemEntryAffectsEveryRead(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second)
+		g.SetFilter(func(_, to *node, _ *message) deliveryRule { return deliveryRule{Drop: to == leader} })
+		go func() { _ = leader.Replica().FenceControlEpoch(t.Context(), 7) }()
+		time.Sleep(10 * time.Millisecond)
+		result := startFollowerRead(g.ListOthers(leader)[0])
+		time.Sleep(10 * time.Millisecond)
+		require.Empty(t, result)
+		g.SetFilter(nil)
+		require.ErrorContains(t, <-result, "membership changed")
+	})
+}
+
+func TestReadsOfFollowersDoNotProlongALease(t *testing.T) {
+	runGroup(t, withLeases, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second)
+		leader.Crash()
+		followers, term := g.ListOthers(leader), getTerm(g.ListOthers(leader)[0])
+		for i := range 20 {
+			requireValue(t, followers[i%2], "key", "")
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Greater(t, getTerm(followers[0]), term)
+	})
 }
 
 // hookedMachine calls onApplied when the store has an entry that the replica has not yet counted as applied.
@@ -44,40 +244,16 @@ func TestFollowerWaitsForTheEntryThatItsLeaderIsApplying(t *testing.T) {
 	}}
 	runGroup(t, options, func(t *testing.T, g *group, leader *node) {
 		follower := g.ListOthers(leader)[0]
+		g.ListOthers(leader)[1].Crash()
 		blockedNode.Store(leader)
 		command := proposeIncrement(leader.Replica(), "key")
 		g.WaitUntil("the leader's store has the entry", func() bool { return readLocalValue(t, leader, "key") == "1" })
 
-		require.True(t, isNotLeader(<-startFollowerRead(follower)))
-		time.Sleep(400 * time.Millisecond)
+		requireNoAnswer(t, follower, "key")
 		require.Empty(t, readLocalValue(t, follower, "key"))
 
 		require.NoError(t, <-command.result)
-		require.NoError(t, <-startFollowerRead(follower))
-		require.Equal(t, "1", readLocalValue(t, follower, "key"))
-	})
-}
-
-func TestFollowerOfFiveVotersDoesNotRead(t *testing.T) {
-	runGroup(t, replicatest.Options{VoterCount: 5}, func(t *testing.T, g *group, leader *node) {
-		require.True(t, isNotLeader(<-startFollowerRead(g.ListOthers(leader)[0])))
-	})
-}
-
-func TestLeaderGivesItsReadIndexOnlyToAVoterOfItsTerm(t *testing.T) {
-	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
-		voterID, term := g.ListOthers(leader)[0].ReplicaID(), leader.Replica().TermState().Term
-		target := g.AddNode().Member()
-		descriptor, err := leader.Replica().ReplaceMember(newContext(t), replica.NoControlEpoch, voterID, target)
-		require.NoError(t, err)
-		isolated := isolateReplica(g, leader)
-		isAnswered := func(from, term uint64) bool {
-			isolated.deliverMessage(&message{Type: peerpb.RaftMessage_READ_INDEX, From: from, Term: term, ReadRound: 1})
-			return len(isolated.takeSent(peerpb.RaftMessage_READ_INDEX_RESPONSE)) > 0
-		}
-		require.True(t, isAnswered(voterID, term))
-		require.False(t, isAnswered(voterID, term+1))
-		require.False(t, isAnswered(descriptor.Replacement.NewReplicaId, term))
+		requireValue(t, follower, "key", "1")
 	})
 }
 
@@ -92,74 +268,33 @@ func TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		for _, survivor := range g.ListOthers(leader) {
 			require.NotNil(t, survivor.Replica().TermState().Leader)
-			require.True(t, isNotLeader(<-startRead(survivor.Replica())))
-			require.True(t, isNotLeader(<-startFollowerRead(survivor)))
+			require.True(t, isNotLeader(survivor.Replica().ConfirmLeadership(newContext(t))))
+			requireNoAnswer(t, survivor, "key1")
 		}
 	})
 }
 
-func TestReadIndexFromBeforeARestartIsIgnored(t *testing.T) {
+func TestAnswerFromBeforeARestartIsIgnored(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
-		follower := g.ListOthers(leader)[0]
-		isolated := isolateReplica(g, follower)
-		startFollowerRead(follower)
-		request := isolated.takeSent(peerpb.RaftMessage_READ_INDEX)[0]
-		g.SetFilter(nil)
+		follower, term := isolateReplica(g, g.ListOthers(leader)[0]), getTerm(leader)
+		result := startFollowerRead(follower.node)
+		answer := newLeaderAnswer(follower.takeSent(peerpb.RaftMessage_READ_CHECK)[0], leader, term)
+		follower.deliverMessage(answer)
+		require.NoError(t, <-result)
+
 		follower.Crash()
 		follower.Restart()
-		time.Sleep(time.Second)
-
-		isolated = isolateReplica(g, follower)
-		result := startFollowerRead(follower)
-		response := newResponse(request, peerpb.RaftMessage_READ_INDEX_RESPONSE)
-		response.Index = 1
-		isolated.deliverMessage(response)
-		require.True(t, isNotLeader(<-result))
+		result = startFollowerRead(follower.node)
+		follower.deliverMessage(answer)
+		require.Error(t, <-result)
 	})
 }
 
-// One answer covers all rounds that a slow application has delayed. It must have the read index of the latest.
-func TestLaterRoundDoesNotGetTheReadIndexOfAnEarlierOne(t *testing.T) {
-	var blockedNode atomic.Pointer[node]
-	options := replicatest.Options{NewStateMachine: func(n *node) replica.StateMachine {
-		return hookedMachine{onApplied: func() {
-			if blockedNode.Load() == n {
-				time.Sleep(100 * time.Millisecond)
-			}
-		}}
-	}}
-	runGroup(t, options, func(t *testing.T, g *group, leader *node) {
-		follower := g.ListOthers(leader)[0]
-		var lastResponseIndex atomic.Uint64
-		g.SetFilter(func(_, _ *node, sent *message) deliveryRule {
-			if sent.GetType() == peerpb.RaftMessage_READ_INDEX_RESPONSE && sent.ReadRound == 2 {
-				lastResponseIndex.Store(sent.Index)
-			}
-			return deliveryRule{Drop: sent.GetType() == peerpb.RaftMessage_APPEND_RESPONSE}
-		})
-		baseIndex, _ := leader.Store().Applied()
-		descriptor := leader.Replica().Descriptor()
-		deliverMessage := func(m *message) {
-			m.CellId, m.Incarnation, m.Term = descriptor.CellId, descriptor.Incarnation, leader.Replica().TermState().Term
-			m.From, m.To = follower.ReplicaID(), leader.ReplicaID()
-			leader.Replica().Step(follower.Member().Address, m)
-			time.Sleep(time.Millisecond)
+func TestLaterRoundDoesNotGetTheBarrierOfAnEarlierOne(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		for _, value := range []string{"first", "second", "third"} {
+			require.NoError(t, putValue(newContext(t), leader, "key", value))
+			requireValue(t, g.ListOthers(leader)[0], "key", value)
 		}
-		blockedNode.Store(leader)
-		const incrementCount = 1 + 16 + 128 // The sizes of three entries in flight.
-		for range incrementCount {
-			proposeIncrement(leader.Replica(), "key")
-		}
-		time.Sleep(20 * time.Millisecond)
-		deliverMessage(&message{Type: peerpb.RaftMessage_APPEND_RESPONSE, Index: baseIndex + 1})
-		deliverMessage(&message{Type: peerpb.RaftMessage_APPEND_RESPONSE, Index: baseIndex + 2})
-		deliverMessage(&message{Type: peerpb.RaftMessage_READ_INDEX, ReadRound: 1})
-		deliverMessage(&message{Type: peerpb.RaftMessage_APPEND_RESPONSE, Index: baseIndex + 3})
-		g.WaitUntil("the leader exposes the third entry", func() bool {
-			return readLocalValue(t, leader, "key") == strconv.Itoa(incrementCount)
-		})
-		deliverMessage(&message{Type: peerpb.RaftMessage_READ_INDEX, ReadRound: 2})
-		time.Sleep(300 * time.Millisecond)
-		require.Equal(t, baseIndex+3, lastResponseIndex.Load())
 	})
 }

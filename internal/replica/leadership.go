@@ -42,9 +42,7 @@ type leadership struct {
 	mayBeSlow bool
 
 	proposals proposalQueue
-	reads     leaderReads
 	peers     peerSet
-	deferral  appendDeferral
 	// firstRetainedIndex is the argument of RetainLog.
 	firstRetainedIndex uint64
 
@@ -145,10 +143,10 @@ func (l *leadership) recordResponseLocked(response *peerpb.RaftMessage) *peer {
 	if peer == nil {
 		return nil
 	}
-	peer.connected = true
+	peer.isDisconnected = false
 	peer.lastResponseTick = l.local.tickCount
-	sendTime := peer.recordAnswer(response.ReadRound, time.Now())
-	if response.GrantsLease && !sendTime.IsZero() {
+	sendTime := l.peers.quorum.recordAnswer(response)
+	if response.GrantsLease && sendTime.After(l.startTime) {
 		peer.promiseOffset = sendTime.Sub(l.startTime)
 		l.updateLeaseLocked()
 	}

@@ -31,9 +31,16 @@ func (l *link) recordPromptMessage(round uint64, now time.Time) {
 	l.unansweredCount++
 }
 
+func (l *link) awaitsAnswer(round uint64) bool {
+	return l.answeredRound < round && round <= l.sentRound
+}
+
+// resetTiming discards measurements, which can be arbitrarily old on a replica that has not led.
+func (l *link) resetTiming() { *l = link{sentRound: l.sentRound, answeredRound: l.answeredRound} }
+
 // recordAnswer returns the send time of the timed round if round answers it, and otherwise the zero time.
 func (l *link) recordAnswer(round uint64, now time.Time) (sendTime time.Time) {
-	if round <= l.answeredRound || round > l.sentRound {
+	if !l.awaitsAnswer(round) {
 		return time.Time{}
 	}
 	l.answeredRound = round

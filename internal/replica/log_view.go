@@ -55,6 +55,8 @@ func (v *logView) FirstIndex() (uint64, error) { return v.firstIndex, nil }
 
 func (v *logView) LastIndex() (uint64, error) { return v.lastIndex, nil }
 
+func (v *logView) getLastPosition() logPosition { return logPosition{v.lastTerm, v.lastIndex} }
+
 func (v *logView) Term(index uint64) (uint64, error) {
 	switch {
 	case index+1 < v.firstIndex:

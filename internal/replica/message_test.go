@@ -117,14 +117,14 @@ func TestVoteIsDurableBeforeItIsSent(t *testing.T) {
 	})
 }
 
-func TestVoterOfALaterTermAnswersNoTermCheck(t *testing.T) {
+func TestVoterOfALaterTermAnswersNoLeader(t *testing.T) {
 	runLeaderlessFollower(t, replicatest.Options{}, func(t *testing.T, f leaderlessFollower) {
-		check := &message{Type: peerpb.RaftMessage_TERM_CHECK, From: f.formerLeader.ReplicaID(), Term: f.term}
+		check := &message{Type: peerpb.RaftMessage_READ_CHECK, From: f.formerLeader.ReplicaID(), Term: f.term}
 		f.deliverMessage(check)
-		require.Len(t, f.takeSent(peerpb.RaftMessage_TERM_CHECK_RESPONSE), 1)
+		require.Len(t, f.takeSent(peerpb.RaftMessage_READ_CHECK_RESPONSE), 1)
 		require.True(t, f.requestVote(f.peer, f.term+1))
 		f.deliverMessage(check)
-		require.Empty(t, f.takeSent(peerpb.RaftMessage_TERM_CHECK_RESPONSE))
+		require.Empty(t, f.takeSent(peerpb.RaftMessage_READ_CHECK_RESPONSE))
 	})
 }
 
@@ -132,15 +132,19 @@ func TestReadNeedsAnAnswerOfItsOwnRoundAndTerm(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		isolated := isolateReplica(g, leader)
 		first := startRead(leader.Replica())
-		check := isolated.takeSent(peerpb.RaftMessage_TERM_CHECK)[0]
+		check := isolated.takeSent(peerpb.RaftMessage_READ_CHECK)[0]
 		second := startRead(leader.Replica())
 
-		outdated := newResponse(check, peerpb.RaftMessage_TERM_CHECK_RESPONSE)
-		outdated.Term--
-		isolated.deliverMessage(outdated)
-		require.Empty(t, first)
-		isolated.deliverMessage(newResponse(check, peerpb.RaftMessage_TERM_CHECK_RESPONSE))
+		secondCheck := isolated.takeSent(peerpb.RaftMessage_READ_CHECK)[0]
+
+		isolated.deliverMessage(newResponse(check, peerpb.RaftMessage_READ_CHECK_RESPONSE))
 		require.NoError(t, <-first)
+		require.Empty(t, second)
+
+		fromLaterTerm := newResponse(secondCheck, peerpb.RaftMessage_READ_CHECK_RESPONSE)
+		fromLaterTerm.Term++
+		fromLaterTerm.Basis, fromLaterTerm.LogTerm, fromLaterTerm.Index = peerpb.RaftMessage_LOG, fromLaterTerm.Term, 1000
+		isolated.deliverMessage(fromLaterTerm)
 		require.True(t, isNotLeader(<-second))
 	})
 }
@@ -204,7 +208,7 @@ func TestFollowerStopsWhenAHeartbeatContradictsItsLog(t *testing.T) {
 }
 
 func TestEachGrantOfALeaseExcludesAVote(t *testing.T) {
-	for _, messageType := range []peerpb.RaftMessage_Type{peerpb.RaftMessage_HEARTBEAT, peerpb.RaftMessage_TERM_CHECK} {
+	for _, messageType := range []peerpb.RaftMessage_Type{peerpb.RaftMessage_HEARTBEAT, peerpb.RaftMessage_READ_CHECK} {
 		runLeaderlessFollower(t, withLeases, func(t *testing.T, f leaderlessFollower) {
 			preVote := f.takeSent(peerpb.RaftMessage_PRE_VOTE)[0]
 			f.deliverMessage(&message{Type: messageType, From: f.formerLeader.ReplicaID(), Term: f.term})

@@ -26,14 +26,13 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 		r.election.receiveVoteResponse(message)
 	case peerpb.RaftMessage_TIMEOUT_NOW:
 		r.election.receiveTakeover(message)
-	case peerpb.RaftMessage_TERM_CHECK:
-		r.follower.answerTermCheck(message)
-	case peerpb.RaftMessage_TERM_CHECK_RESPONSE:
-		r.role.observeResponseLocked(message)
-	case peerpb.RaftMessage_READ_INDEX:
-		r.receiveReadIndexRequestLocked(message)
-	case peerpb.RaftMessage_READ_INDEX_RESPONSE:
-		r.followerReads.receiveReadIndex(message)
+	case peerpb.RaftMessage_READ_CHECK:
+		r.follower.answerReadCheck(message, r.reads.getOwnAnswer())
+	case peerpb.RaftMessage_READ_CHECK_RESPONSE:
+		peer := r.role.observeResponseLocked(message)
+		if peer == nil {
+			r.quorum.recordAnswer(message)
+		}
 	case peerpb.RaftMessage_STAGE_TABLE:
 		r.tables.receiveRequestLocked(message)
 	case peerpb.RaftMessage_STAGE_TABLE_RESPONSE:
@@ -88,6 +87,7 @@ func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
 	r.election.recordLeaderMessage()
 	if isHeartbeat {
 		r.follower.replicatedIndex = message.Index
+		r.follower.isLogVerified = r.follower.isLogVerified || r.log.lastTerm == message.Term
 		r.speed.setProbing(message.RequestsRoundTrip)
 	}
 }
@@ -109,43 +109,11 @@ func (r *Replica) receiveFromFollowerLocked(message *peerpb.RaftMessage) {
 	}
 }
 
-// receiveReadIndexRequestLocked accepts a request if it proves that no newer
-// leader existed when the follower sent it. The store can be ahead of
-// appliedIndex, so the read index is the last entry that was queued for it.
-func (r *Replica) receiveReadIndexRequestLocked(request *peerpb.RaftMessage) {
-	lead := r.role.leading
-	if lead == nil || !lead.serving || lead.term != request.Term || !r.local.formsMajorityWithLeader(request.From) {
-		return
-	}
-	r.sendDeferredAppendsLocked(lead)
-	isQueued := lead.reads.addReadIndexRequest(request, r.committed.lastQueuedIndex)
-	if isQueued {
-		lead.reads.answerReadIndexRequests(r.log.appliedIndex)
-	}
-}
-
 // sendRaftLocked sends a message of the Raft library, with this package's additions.
 func (r *Replica) sendRaftLocked(source *raftpb.Message) {
 	if r.isCommitNoticeLocked(source) {
 		return
 	}
-	if lead := r.role.leading; lead != nil && lead.deferral.followerID == source.GetTo() {
-		isHeld := !lead.transferring && lead.deferral.tryHold(source)
-		if isHeld {
-			return
-		}
-		r.sendDeferredAppendsLocked(lead)
-	}
-	r.annotateAndSendLocked(source)
-}
-
-func (r *Replica) sendDeferredAppendsLocked(lead *leadership) {
-	for _, message := range lead.deferral.takeAppends() {
-		r.annotateAndSendLocked(message)
-	}
-}
-
-func (r *Replica) annotateAndSendLocked(source *raftpb.Message) {
 	message := &r.outbox.message
 	encodeMessage(message, source)
 	switch message.Type {
@@ -184,7 +152,7 @@ func (r *Replica) annotateLeaderMessageLocked(message *peerpb.RaftMessage) {
 	if !r.role.leadsInTermLocked(message.Term) {
 		return
 	}
-	r.role.leading.reads.attachRound(message)
+	r.quorum.attachRound(message)
 	if message.Type == peerpb.RaftMessage_HEARTBEAT {
 		message.Index = r.truncator.getReplicatedIndexLocked()
 		message.RequestsRoundTrip = r.role.leading.mayBeSlow

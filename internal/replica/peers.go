@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/quorum"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
 // maxLagTicks is the age of the oldest commit that a healthy member may lack.
@@ -16,23 +15,22 @@ const maxLagTicks = 20
 
 // peerSet is a leader's record of the other members.
 type peerSet struct {
-	local *localState
+	local  *localState
+	quorum *readQuorum
 
 	// byID has an element for every member of the descriptor except the leader.
-	byID   map[uint64]*peer
-	voters quorum.JointConfig
+	byID map[uint64]*peer
 	// otherVoters holds the voters of byID, in any order.
 	otherVoters []*peer
 	// recentCommits holds the commit index at each of the last ticks.
 	recentCommits [maxLagTicks]uint64
-	// areCongested makes the leader save messages at the expense of latency. Each tick sets it.
-	areCongested bool
+
 	// getValue is the argument of the findMajorityValue call in progress.
 	getValue func(*peer) uint64
 }
 
-func newPeerSet(local *localState, commitIndex uint64) peerSet {
-	peers := peerSet{local: local}
+func newPeerSet(local *localState, quorum *readQuorum, commitIndex uint64) peerSet {
+	peers := peerSet{local: local, quorum: quorum}
 	for i := range peers.recentCommits {
 		peers.recentCommits[i] = commitIndex
 	}
@@ -43,13 +41,16 @@ func newPeerSet(local *localState, commitIndex uint64) peerSet {
 func (s *peerSet) trackMembers() {
 	descriptor := s.local.descriptor.Load()
 	previous := s.byID
-	s.byID, s.voters, s.otherVoters = make(map[uint64]*peer), membership.NewQuorum(descriptor), nil
+	s.byID, s.otherVoters = make(map[uint64]*peer), nil
+	s.quorum.trackMembers()
 	for _, member := range descriptor.Members {
 		switch id := member.ReplicaId; {
 		case previous[id] != nil:
 			s.byID[id] = previous[id]
 		case id != s.local.id:
-			s.byID[id] = &peer{id: id, lastResponseTick: s.local.tickCount}
+			s.byID[id] = &peer{respondent: s.quorum.members[id], lastResponseTick: s.local.tickCount}
+			s.byID[id].isDisconnected = true
+			s.byID[id].resetTiming()
 		}
 		if tracked := s.byID[member.ReplicaId]; tracked != nil && member.IsVoter() {
 			s.otherVoters = append(s.otherVoters, tracked)
@@ -67,7 +68,7 @@ func (s *peerSet) recordTick(commitIndex uint64) {
 }
 
 func (s *peerSet) isActive(peer *peer) bool {
-	return peer.connected && s.local.ticksSince(peer.lastResponseTick) <= electionTicks
+	return !peer.isDisconnected && s.local.ticksSince(peer.lastResponseTick) <= electionTicks
 }
 
 func (s *peerSet) isHealthy(peer *peer) bool {
@@ -78,7 +79,7 @@ func (s *peerSet) isHealthy(peer *peer) bool {
 // findMajorityValue returns the highest value that a majority has reached. The leader has reached any.
 func (s *peerSet) findMajorityValue(getValue func(*peer) uint64) uint64 {
 	s.getValue = getValue
-	return uint64(s.voters.CommittedIndex(s))
+	return uint64(s.quorum.voters.CommittedIndex(s))
 }
 
 // AckedIndex implements quorum.AckedIndexer for findMajorityValue.
@@ -91,9 +92,7 @@ func (s *peerSet) AckedIndex(voterID uint64) (quorum.Index, bool) {
 
 // peer is what a leader has received from one member in its term.
 type peer struct {
-	id uint64
-	// connected is false until the first response and after a closed connection.
-	connected bool
+	*respondent
 	// lastResponseTick is initially the tick at which tracking began.
 	lastResponseTick uint64
 	// stalled is the member's own report that its disk makes no progress.
@@ -105,8 +104,6 @@ type peer struct {
 	localDelay, probedRoundTrip time.Duration
 	declinesLeadership          bool
 
-	link
-	readIndexRequests []readIndexRequest
 	// promiseOffset, if positive, is a time since the start of the term at or after
 	// which the member has promised a lease.
 	promiseOffset time.Duration

@@ -1,88 +1,196 @@
 package replica
 
-import "time"
+import (
+	"errors"
+	"slices"
+	"time"
 
-const (
-	// minRoundsInFlight rounds may start at any time. Further ones are spread evenly,
-	// roundsPerRoundTrip over one round trip, so a read waits for only that part of it.
-	minRoundsInFlight  = 2
-	roundsPerRoundTrip = 2
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-// readQueue holds the reads that wait for an exchange with other members.
-//
-// A read joins a round that no message has carried yet, so the answer to that
-// round, or to a later one, was given after the read began.
+// readTimeoutTicks limits each wait of a read that did not start on a serving leader.
+const readTimeoutTicks = electionTicks
+
+var (
+	errReadTimeout       = errors.New("no majority confirmed the read, or a write that affects it has not committed")
+	errMembershipChanged = errors.New("the membership changed during the read")
+)
+
+// ReadStart describes a replica just before a read opened its view of the store.
+type ReadStart struct {
+	// LeaderTerm is the term of a TermState that was Serving, and otherwise 0.
+	LeaderTerm uint64
+	// AppliedIndex is that of the store. It is unused if LeaderTerm is set.
+	AppliedIndex uint64
+}
+
+// readQueue holds reads until their barrier is known, and those that it affects until it is applied.
 type readQueue struct {
-	// waiting is sorted by round.
-	waiting []pendingRead
-	// Invariant: answeredRound <= sentRound, and no waiting round exceeds sentRound+1.
-	sentRound, answeredRound uint64
-	roundStartTime           time.Time
+	executor  *executor
+	local     *localState
+	raft      *raftNode
+	log       *logView
+	quorum    *readQuorum
+	role      *role
+	follower  *follower
+	committed *applyQueue
+
+	// unconfirmed is sorted by round.
+	unconfirmed []pendingRead
+	blocked     []pendingRead
+	writeSets   writeSetCache
 }
 
 type pendingRead struct {
+	ReadStart
+	// No message carried round before the read began.
 	round uint64
-	// index is the entry that the store must include. The answer to round sets it.
-	index     uint64
+	// descriptor names the voters of which the read needs a majority.
+	descriptor *peerpb.CellDescriptor
+	// barrier is zero until a majority has answered round.
+	barrier   logPosition
 	startTick uint64
-	complete  func(error)
+	complete  func(*ReadBarrier, error)
 }
 
-func (q *readQueue) addRead(tick uint64, complete func(error)) {
-	q.waiting = append(q.waiting, pendingRead{round: q.sentRound + 1, startTick: tick, complete: complete})
-}
-
-func (q *readQueue) needsRound() bool {
-	return len(q.waiting) > 0 && q.waiting[len(q.waiting)-1].round > q.sentRound
-}
-
-// mayStartRound needs no timer: while it is false, an answer is outstanding.
-func (q *readQueue) mayStartRound(roundTrip time.Duration, now time.Time) bool {
-	isSpaced := roundTrip > 0 && now.Sub(q.roundStartTime) >= roundTrip/roundsPerRoundTrip
-	return isSpaced || q.sentRound-q.answeredRound < minRoundsInFlight
-}
-
-func (q *readQueue) startRound(now time.Time) uint64 {
-	q.sentRound++
-	q.roundStartTime = now
-	return q.sentRound
-}
-
-// recordAnswer ignores a round that is not outstanding, and reports whether it was.
-func (q *readQueue) recordAnswer(round, index uint64) bool {
-	if round <= q.answeredRound || round > q.sentRound {
-		return false
+func (q *readQueue) addRead(start ReadStart, complete func(*ReadBarrier, error)) {
+	if start.LeaderTerm == 0 {
+		// The store gets a descriptor before the replica does, and such an entry must count as pending.
+		start.AppliedIndex = min(start.AppliedIndex, q.log.appliedIndex)
+		q.committed.requestApply()
 	}
-	for i := 0; i < len(q.waiting) && q.waiting[i].round <= round; i++ {
-		if q.waiting[i].round > q.answeredRound {
-			q.waiting[i].index = index
-		}
-	}
-	q.answeredRound = round
-	return true
-}
-
-// takeReady removes the answered reads whose index is applied.
-func (q *readQueue) takeReady(appliedIndex uint64) []pendingRead {
-	return q.takeWhile(func(read pendingRead) bool {
-		return read.round <= q.answeredRound && read.index <= appliedIndex
+	q.unconfirmed = append(q.unconfirmed, pendingRead{
+		ReadStart:  start,
+		round:      q.quorum.requestRound(),
+		descriptor: q.local.descriptor.Load(),
+		startTick:  q.local.tickCount,
+		complete:   complete,
 	})
 }
 
-func (q *readQueue) takeWhile(matches func(pendingRead) bool) []pendingRead {
-	count := 0
-	for count < len(q.waiting) && matches(q.waiting[count]) {
-		count++
-	}
-	taken := q.waiting[:count]
-	q.waiting = q.waiting[count:]
-	return taken
+func (q *readQueue) addBlockedRead(barrier *ReadBarrier, complete func(error)) {
+	q.blocked = append(q.blocked, pendingRead{
+		descriptor: barrier.descriptor,
+		barrier:    barrier.position,
+		startTick:  q.local.tickCount,
+		complete:   func(_ *ReadBarrier, err error) { complete(err) },
+	})
 }
 
-func completeReads(reads []pendingRead, err error) {
-	for _, read := range reads {
-		read.complete(err)
+// getOwnAnswer returns what this replica contributes to a round, of its own or of another member.
+func (q *readQueue) getOwnAnswer() readAnswer {
+	answer := readAnswer{term: q.raft.term()}
+	switch lead := q.role.leading; {
+	case lead != nil && lead.serving:
+		// The store can be ahead of appliedIndex, and the leader's reads expose it.
+		answer.basis, answer.position = peerpb.RaftMessage_LEADER, logPosition{lead.term, q.committed.lastQueuedIndex}
+		answer.appliedIndex = q.log.appliedIndex
+	case q.follower.isLogVerified:
+		answer.basis, answer.position = peerpb.RaftMessage_LOG, q.log.getLastPosition()
 	}
-	clear(reads)
+	return answer
+}
+
+// advanceReads completes the reads that can be, and requests what the others wait for.
+func (q *readQueue) advanceReads() {
+	if len(q.unconfirmed) > 0 {
+		q.unconfirmed = q.completeReads(q.unconfirmed, q.tryConfirm)
+		q.quorum.sendChecksIfDue(q.role.getLeaderTermLocked(), time.Now())
+	}
+	if len(q.blocked) > 0 {
+		q.learnCommit()
+		q.committed.requestApply()
+		q.blocked = q.completeReads(q.blocked, func(read *pendingRead) (*ReadBarrier, bool) {
+			return nil, read.barrier.index <= q.log.appliedIndex
+		})
+	}
+}
+
+// completeReads returns the reads from the first that has not failed, and for which try reports false.
+func (q *readQueue) completeReads(reads []pendingRead, try func(*pendingRead) (*ReadBarrier, bool)) []pendingRead {
+	count := 0
+	for ; count < len(reads); count++ {
+		read := &reads[count]
+		if err := q.checkRead(read); err != nil {
+			q.queueCompletion(read.complete, nil, err)
+			continue
+		}
+		barrier, isComplete := try(read)
+		if !isComplete {
+			break
+		}
+		q.queueCompletion(read.complete, barrier, nil)
+	}
+	return slices.Delete(reads, 0, count)
+}
+
+func (q *readQueue) queueCompletion(complete func(*ReadBarrier, error), barrier *ReadBarrier, err error) {
+	q.executor.queueCallbackLocked(func() { complete(barrier, err) })
+}
+
+// checkRead returns why read must fail, or nil.
+func (q *readQueue) checkRead(read *pendingRead) error {
+	switch {
+	case read.LeaderTerm != 0 && !q.role.leadsInTermLocked(read.LeaderTerm):
+		return q.local.newNotLeaderError()
+	case read.LeaderTerm != 0:
+		return nil
+	case read.descriptor != q.local.descriptor.Load():
+		// The new voters may have committed entries that no majority of the previous ones has.
+		return errMembershipChanged
+	case q.local.ticksSince(read.startTick) > readTimeoutTicks:
+		return errReadTimeout
+	}
+	return nil
+}
+
+// tryConfirm reports true once the log shows which entries the view of read may lack.
+func (q *readQueue) tryConfirm(read *pendingRead) (*ReadBarrier, bool) {
+	if read.barrier.index == 0 {
+		read.barrier = q.quorum.findBarrier(read.round, q.getOwnAnswer())
+	}
+	switch {
+	case read.barrier.index == 0:
+		return nil, false
+	case read.LeaderTerm != 0, read.barrier.index <= read.AppliedIndex:
+		return nil, true
+	case q.log.getLastPosition().isBefore(read.barrier):
+		return nil, false
+	}
+	if term, _ := q.log.Term(read.barrier.index); term != read.barrier.term {
+		// The log has an entry of a later term, and so every committed entry up to the barrier.
+		read.barrier = q.log.getLastPosition()
+	}
+	return q.writeSets.newBarrier(read, q.log), true
+}
+
+// learnCommit uses the leader's latest answer as a commit notice.
+func (q *readQueue) learnCommit() {
+	leader := q.quorum.members[q.raft.leaderID()]
+	if leader == nil || leader.answer.basis != peerpb.RaftMessage_LEADER || leader.answer.term != q.raft.term() {
+		return
+	}
+	// A serving leader's applied entry is of its own term.
+	applied := logPosition{leader.answer.term, leader.answer.appliedIndex}
+	if applied.index > q.raft.commitIndex() && !q.log.getLastPosition().isBefore(applied) {
+		q.raft.stepPeerMessage(&peerpb.RaftMessage{
+			Type: peerpb.RaftMessage_APPEND, From: leader.id, To: q.local.id, Term: applied.term,
+			LogTerm: applied.term, Index: applied.index, Commit: applied.index,
+		})
+	}
+}
+
+// recordTick repeats a round whose messages may have been lost.
+func (q *readQueue) recordTick() {
+	clear(q.writeSets)
+	if len(q.unconfirmed) > 0 {
+		q.quorum.requestRound()
+	}
+}
+
+func (q *readQueue) failReads(err error) {
+	for _, read := range slices.Concat(q.unconfirmed, q.blocked) {
+		q.queueCompletion(read.complete, nil, err)
+	}
+	q.unconfirmed, q.blocked = nil, nil
 }

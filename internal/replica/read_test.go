@@ -12,7 +12,8 @@ import (
 
 func startRead(r *replica.Replica) <-chan error {
 	result := make(chan error, 1)
-	r.ConfirmRead(r.TermState().Term, func(err error) { result <- err })
+	start := replica.ReadStart{LeaderTerm: r.TermState().Term}
+	r.ConfirmRead(start, func(_ *replica.ReadBarrier, err error) { result <- err })
 	return result
 }
 
@@ -56,7 +57,8 @@ func TestReadNeedsMajorityOfFive(t *testing.T) {
 func TestReadOfEarlierTermIsNotConfirmed(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, _ *group, leader *node) {
 		var actual error
-		leader.Replica().ConfirmRead(leader.Replica().TermState().Term-1, func(err error) { actual = err })
+		start := replica.ReadStart{LeaderTerm: getTerm(leader) - 1}
+		leader.Replica().ConfirmRead(start, func(_ *replica.ReadBarrier, err error) { actual = err })
 		require.True(t, isNotLeader(actual))
 	})
 }

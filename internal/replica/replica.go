@@ -26,6 +26,7 @@ type Replica struct {
 	raft     raftNode
 	log      logView
 	lease    lease
+	quorum   readQuorum
 
 	// Roles and their changes.
 	role     role
@@ -49,13 +50,13 @@ type Replica struct {
 	reconciler  reconciler
 
 	// The state machine.
-	committed     applyQueue
-	followerReads followerReads
-	machineLock   machineLock
-	machineTerm   machineTerm
-	proposer      proposer
-	applier       applier
-	machine       machineWorker
+	committed   applyQueue
+	reads       readQueue
+	machineLock machineLock
+	machineTerm machineTerm
+	proposer    proposer
+	applier     applier
+	machine     machineWorker
 }
 
 // Done is closed when the replica has stopped or failed. It does not imply

@@ -17,7 +17,7 @@ type role struct {
 	executor *executor
 	local    *localState
 	raft     *raftNode
-	outbox   *outbox
+	quorum   *readQuorum
 	lease    *lease
 
 	// leading is nil unless the replica is the leader.
@@ -37,6 +37,14 @@ func (r *role) matchRaftLocked() {
 
 func (r *role) leadsInTermLocked(term uint64) bool { return r.leading != nil && r.leading.term == term }
 
+// getLeaderTermLocked returns 0 unless the replica leads.
+func (r *role) getLeaderTermLocked() uint64 {
+	if r.leading == nil {
+		return 0
+	}
+	return r.leading.term
+}
+
 func (r *role) beginLeadershipLocked() {
 	lead := &leadership{
 		executor:       r.executor,
@@ -45,12 +53,11 @@ func (r *role) beginLeadershipLocked() {
 		term:           r.raft.term(),
 		startTick:      r.local.tickCount,
 		startTime:      time.Now(),
-		peers:          newPeerSet(r.local, r.raft.commitIndex()),
+		peers:          newPeerSet(r.local, r.quorum, r.raft.commitIndex()),
 		descriptorSlot: semaphore.NewWeighted(1),
 		digestSlot:     semaphore.NewWeighted(1),
 	}
 	lead.ctx, lead.cancel = context.WithCancel(r.executor.ctx)
-	lead.reads = leaderReads{outbox: r.outbox, peers: &lead.peers, term: lead.term}
 	r.leading = lead
 	lead.trackMembersLocked()
 	r.local.logger.Info("became leader", "term", lead.term)
@@ -69,10 +76,7 @@ func (r *role) endLeadershipLocked() {
 
 	notLeader := r.local.newNotLeaderError()
 	unknown := fmt.Errorf("leadership of term %d ended before the entry was applied: %w", lead.term, ErrOutcomeUnknown)
-	r.executor.queueCallbackLocked(func() {
-		lead.proposals.failCommands(unknown, notLeader)
-		completeReads(lead.reads.waiting, notLeader)
-	})
+	r.executor.queueCallbackLocked(func() { lead.proposals.failCommands(unknown, notLeader) })
 }
 
 func (r *role) publishTermStateLocked() {
@@ -97,30 +101,6 @@ func (r *role) observeResponseLocked(response *peerpb.RaftMessage) *peer {
 		return nil
 	}
 	return r.leading.recordResponseLocked(response)
-}
-
-func (r *role) confirmRead(term uint64, complete func(error)) {
-	queued := false
-	r.executor.runEvent(func() {
-		if lead := r.leading; lead != nil && lead.serving && lead.term == term {
-			lead.reads.addRead(r.local.tickCount, complete)
-			queued = true
-		}
-	})
-	if !queued {
-		complete(r.local.newNotLeaderError())
-	}
-}
-
-func (r *role) confirmLeadership(ctx context.Context) error {
-	result := make(chan error, 1)
-	r.confirmRead(r.local.termState.Load().Term, func(err error) { result <- err })
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // waitForServing returns the current leadership once it has applied all earlier terms.

@@ -1,13 +1,11 @@
 package replica_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
@@ -92,64 +90,6 @@ func TestSlowLeaderStaysAmongCongestedPeers(t *testing.T) {
 			})
 			time.Sleep(10 * time.Second)
 			require.Equal(t, expectedToStay, leader.Replica().TermState().Serving, "peer delay %v", peerDelay)
-		})
-	}
-}
-
-func TestCongestedLeaderBatchesTheAppendsOfOneFollower(t *testing.T) {
-	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
-		slow, fast := g.ListOthers(leader)[0], g.ListOthers(leader)[1]
-		var sendTime time.Time
-		var batchCount atomic.Int64
-		g.SetFilter(func(from, to *node, message *peerpb.RaftMessage) deliveryRule {
-			message.LocalDelayNanoseconds = int64(60 * time.Millisecond)
-			if from == slow {
-				message.LocalDelayNanoseconds *= 2
-			}
-			if to == slow && len(message.Entries) > 0 && time.Now().After(sendTime) {
-				sendTime = time.Now()
-				batchCount.Add(1)
-			}
-			return deliveryRule{}
-		})
-		measureWrite := func() time.Duration {
-			startTime := time.Now()
-			require.NoError(t, leader.Replica().Execute(newContext(t), func(transaction kv.Transaction) error {
-				transaction.Set([]byte("key"), []byte(time.Now().String()))
-				return nil
-			}))
-			return time.Since(startTime)
-		}
-		time.Sleep(5 * time.Second)
-		batchCount.Store(0)
-		for range 50 {
-			require.Less(t, measureWrite(), 5*time.Millisecond)
-			time.Sleep(18 * time.Millisecond)
-		}
-		require.InDelta(t, 5, batchCount.Load(), 1)
-
-		fast.Crash()
-		require.Less(t, measureWrite(), 205*time.Millisecond)
-	})
-}
-
-func TestCongestedLeaderKeepsOneReadRoundInFlight(t *testing.T) {
-	for peerDelay, expectedCheckCount := range map[time.Duration]int64{0: 3, 60 * time.Millisecond: 2} {
-		runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
-			var checkCount atomic.Int64
-			g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
-				message.LocalDelayNanoseconds = int64(peerDelay)
-				if message.Type == peerpb.RaftMessage_TERM_CHECK {
-					checkCount.Add(1)
-				}
-				return deliveryRule{}
-			})
-			time.Sleep(5 * time.Second)
-			running := leader.Replica()
-			for _, result := range []<-chan error{startRead(running), startRead(running), startRead(running)} {
-				require.NoError(t, <-result)
-			}
-			require.Equal(t, expectedCheckCount, checkCount.Load(), "peer delay %v", peerDelay)
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -17,8 +16,6 @@ const (
 	slowMargin = 15 * time.Millisecond
 	// congestionFactor times the excess delay of the node's peers does not count against a leader.
 	congestionFactor = 5
-	// Below minBatchingCongestion, nodes can afford the messages that minimize latency.
-	minBatchingCongestion = 35 * time.Millisecond
 	// slowTickLimit is the excess of slow ticks over others at which a leader hands over.
 	slowTickLimit = 10
 	// declineTicks is how long a replica declines the leadership after it has left it for
@@ -47,8 +44,6 @@ type speedMonitor struct {
 
 	slowTickCount  int
 	declineEndTick uint64
-	// readDelay is the call delay without the log sync, as of the leader's last tick.
-	readDelay atomic.Int64
 }
 
 func (m *speedMonitor) getLocalDelay() time.Duration { return m.process.Delay() + m.logSync.Median() }
@@ -77,13 +72,11 @@ func (m *speedMonitor) getLeaderDelay(lead *leadership, now time.Time) time.Dura
 }
 
 // publishLeaderDelay returns the part of getLeaderDelay that the congestion of the region does not
-// explain. It also updates readDelay and the round trip of the process.
+// explain. It also updates the round trip of the process.
 func (m *speedMonitor) publishLeaderDelay(lead *leadership, now time.Time) time.Duration {
 	delay := m.getLeaderDelay(lead, now)
 	m.process.ReportRoundTrip(delay-m.getLocalDelay(), now)
-	delay -= congestionFactor * m.congestion.GetExcessDelay()
-	m.readDelay.Store(int64(max(delay-m.logSync.Median(), 0)))
-	return delay
+	return delay - congestionFactor*m.congestion.GetExcessDelay()
 }
 
 // recordTick reports whether the leader has been slow for long enough to hand over.

@@ -31,10 +31,11 @@ func (r *Replica) connectBase() {
 	r.raft = raftNode{isRunning: r.executor.isRunning, handleReady: r.handleReadyLocked}
 	r.log = logView{durable: config.Log}
 	r.lease = lease{isEnabled: config.Node.GrantLeases}
+	r.quorum = newReadQuorum(&r.local, &r.outbox)
 }
 
 func (r *Replica) connectRoles() {
-	r.role = role{executor: &r.executor, local: &r.local, raft: &r.raft, outbox: &r.outbox, lease: &r.lease}
+	r.role = role{executor: &r.executor, local: &r.local, raft: &r.raft, quorum: &r.quorum, lease: &r.lease}
 	r.follower = follower{raft: &r.raft, outbox: &r.outbox, lease: &r.lease}
 	r.election = election{
 		local:        &r.local,
@@ -110,6 +111,8 @@ func (r *Replica) connectMembership() {
 		outbox:    &r.outbox,
 		log:       &r.log,
 		snapshots: &r.snapshots,
+
+		confirmLeadership: r.ConfirmLeadership,
 	}
 	r.reconciler = reconciler{
 		executor:    &r.executor,
@@ -123,7 +126,17 @@ func (r *Replica) connectMembership() {
 
 func (r *Replica) connectStateMachine() {
 	config, wake := &r.config, make(chan struct{}, 1)
-	r.followerReads = followerReads{local: &r.local, raft: &r.raft, outbox: &r.outbox, committed: &r.committed}
+	r.reads = readQueue{
+		executor:  &r.executor,
+		local:     &r.local,
+		raft:      &r.raft,
+		log:       &r.log,
+		quorum:    &r.quorum,
+		role:      &r.role,
+		follower:  &r.follower,
+		committed: &r.committed,
+		writeSets: make(writeSetCache),
+	}
 	r.machineTerm = machineTerm{store: config.Store, stateMachine: config.StateMachine}
 	r.proposer = proposer{
 		executor: &r.executor,

@@ -91,12 +91,11 @@ const (
 	RaftMessage_PRE_VOTE           RaftMessage_Type = 17
 	RaftMessage_PRE_VOTE_RESPONSE  RaftMessage_Type = 18
 	// These types bypass the Raft library.
-	RaftMessage_TERM_CHECK          RaftMessage_Type = 64
-	RaftMessage_TERM_CHECK_RESPONSE RaftMessage_Type = 65
+	// The term of READ_CHECK is 0 unless its sender leads.
+	RaftMessage_READ_CHECK          RaftMessage_Type = 64
+	RaftMessage_READ_CHECK_RESPONSE RaftMessage_Type = 65
 	RaftMessage_DIGEST_REQUEST      RaftMessage_Type = 66
 	RaftMessage_DIGEST_RESPONSE     RaftMessage_Type = 67
-	RaftMessage_READ_INDEX          RaftMessage_Type = 68
-	RaftMessage_READ_INDEX_RESPONSE RaftMessage_Type = 69
 	// The context of these two is a batch of effects that ingests the table.
 	RaftMessage_STAGE_TABLE          RaftMessage_Type = 80
 	RaftMessage_STAGE_TABLE_RESPONSE RaftMessage_Type = 81
@@ -120,12 +119,10 @@ var (
 		14: "TIMEOUT_NOW",
 		17: "PRE_VOTE",
 		18: "PRE_VOTE_RESPONSE",
-		64: "TERM_CHECK",
-		65: "TERM_CHECK_RESPONSE",
+		64: "READ_CHECK",
+		65: "READ_CHECK_RESPONSE",
 		66: "DIGEST_REQUEST",
 		67: "DIGEST_RESPONSE",
-		68: "READ_INDEX",
-		69: "READ_INDEX_RESPONSE",
 		80: "STAGE_TABLE",
 		81: "STAGE_TABLE_RESPONSE",
 		70: "PING",
@@ -143,12 +140,10 @@ var (
 		"TIMEOUT_NOW":          14,
 		"PRE_VOTE":             17,
 		"PRE_VOTE_RESPONSE":    18,
-		"TERM_CHECK":           64,
-		"TERM_CHECK_RESPONSE":  65,
+		"READ_CHECK":           64,
+		"READ_CHECK_RESPONSE":  65,
 		"DIGEST_REQUEST":       66,
 		"DIGEST_RESPONSE":      67,
-		"READ_INDEX":           68,
-		"READ_INDEX_RESPONSE":  69,
 		"STAGE_TABLE":          80,
 		"STAGE_TABLE_RESPONSE": 81,
 		"PING":                 70,
@@ -184,6 +179,59 @@ func (RaftMessage_Type) EnumDescriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{4, 0}
 }
 
+// Basis says which entry the log_term and index of a READ_CHECK_RESPONSE identify.
+type RaftMessage_Basis int32
+
+const (
+	// No entry: the sender vouches only for its term.
+	RaftMessage_NONE RaftMessage_Basis = 0
+	// The last that the sender has synced.
+	RaftMessage_LOG RaftMessage_Basis = 1
+	// The last that the sender, a serving leader, has exposed. commit is its applied index.
+	RaftMessage_LEADER RaftMessage_Basis = 2
+)
+
+// Enum value maps for RaftMessage_Basis.
+var (
+	RaftMessage_Basis_name = map[int32]string{
+		0: "NONE",
+		1: "LOG",
+		2: "LEADER",
+	}
+	RaftMessage_Basis_value = map[string]int32{
+		"NONE":   0,
+		"LOG":    1,
+		"LEADER": 2,
+	}
+)
+
+func (x RaftMessage_Basis) Enum() *RaftMessage_Basis {
+	p := new(RaftMessage_Basis)
+	*p = x
+	return p
+}
+
+func (x RaftMessage_Basis) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RaftMessage_Basis) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_base_peerpb_replica_proto_enumTypes[2].Descriptor()
+}
+
+func (RaftMessage_Basis) Type() protoreflect.EnumType {
+	return &file_internal_base_peerpb_replica_proto_enumTypes[2]
+}
+
+func (x RaftMessage_Basis) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RaftMessage_Basis.Descriptor instead.
+func (RaftMessage_Basis) EnumDescriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{4, 1}
+}
+
 type ReplicaStatus_Role int32
 
 const (
@@ -217,11 +265,11 @@ func (x ReplicaStatus_Role) String() string {
 }
 
 func (ReplicaStatus_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_base_peerpb_replica_proto_enumTypes[2].Descriptor()
+	return file_internal_base_peerpb_replica_proto_enumTypes[3].Descriptor()
 }
 
 func (ReplicaStatus_Role) Type() protoreflect.EnumType {
-	return &file_internal_base_peerpb_replica_proto_enumTypes[2]
+	return &file_internal_base_peerpb_replica_proto_enumTypes[3]
 }
 
 func (x ReplicaStatus_Role) Number() protoreflect.EnumNumber {
@@ -560,10 +608,9 @@ type RaftMessage struct {
 	Reject         bool         `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint     uint64       `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context        []byte       `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
-	// From a leader, its latest read confirmation round. To a leader, the
-	// highest round that the sender has received in term. In READ_INDEX and its
-	// response, the ID of the follower's round.
-	ReadRound uint64 `protobuf:"varint,14,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	// In a request, the sender's latest read round. In a response, the round that it answers.
+	ReadRound uint64            `protobuf:"varint,14,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	Basis     RaftMessage_Basis `protobuf:"varint,17,opt,name=basis,proto3,enum=cellindex.peer.v1.RaftMessage_Basis" json:"basis,omitempty"`
 	// In HEARTBEAT_RESPONSE: the sender's log or state machine makes no progress.
 	Stalled bool `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Identifies the region. The node sets and checks it.
@@ -716,6 +763,13 @@ func (x *RaftMessage) GetReadRound() uint64 {
 		return x.ReadRound
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetBasis() RaftMessage_Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return RaftMessage_NONE
 }
 
 func (x *RaftMessage) GetStalled() bool {
@@ -1547,7 +1601,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x92\t\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xd9\t\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1566,7 +1620,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\r \x01(\fR\acontext\x12\x1d\n" +
 	"\n" +
-	"read_round\x18\x0e \x01(\x04R\treadRound\x12\x18\n" +
+	"read_round\x18\x0e \x01(\x04R\treadRound\x12:\n" +
+	"\x05basis\x18\x11 \x01(\x0e2$.cellindex.peer.v1.RaftMessage.BasisR\x05basis\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\bR\astalled\x12\x1f\n" +
 	"\vregion_hash\x18\x10 \x01(\x06R\n" +
 	"regionHash\x12!\n" +
@@ -1574,7 +1629,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x13requests_round_trip\x18\x1f \x01(\bR\x11requestsRoundTrip\x126\n" +
 	"\x17local_delay_nanoseconds\x18  \x01(\x03R\x15localDelayNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18! \x01(\x03R\x14roundTripNanoseconds\x12/\n" +
-	"\x13declines_leadership\x18\" \x01(\bR\x12declinesLeadership\"\x8d\x03\n" +
+	"\x13declines_leadership\x18\" \x01(\bR\x12declinesLeadership\"\xf0\x02\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1588,18 +1643,20 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\bPRE_VOTE\x10\x11\x12\x15\n" +
 	"\x11PRE_VOTE_RESPONSE\x10\x12\x12\x0e\n" +
 	"\n" +
-	"TERM_CHECK\x10@\x12\x17\n" +
-	"\x13TERM_CHECK_RESPONSE\x10A\x12\x12\n" +
+	"READ_CHECK\x10@\x12\x17\n" +
+	"\x13READ_CHECK_RESPONSE\x10A\x12\x12\n" +
 	"\x0eDIGEST_REQUEST\x10B\x12\x13\n" +
-	"\x0fDIGEST_RESPONSE\x10C\x12\x0e\n" +
-	"\n" +
-	"READ_INDEX\x10D\x12\x17\n" +
-	"\x13READ_INDEX_RESPONSE\x10E\x12\x0f\n" +
+	"\x0fDIGEST_RESPONSE\x10C\x12\x0f\n" +
 	"\vSTAGE_TABLE\x10P\x12\x18\n" +
 	"\x14STAGE_TABLE_RESPONSE\x10Q\x12\b\n" +
 	"\x04PING\x10F\x12\x11\n" +
 	"\rPING_RESPONSE\x10G\x12\x16\n" +
-	"\x12LEADER_UNREACHABLE\x10H\"K\n" +
+	"\x12LEADER_UNREACHABLE\x10H\"\x04\bD\x10D\"\x04\bE\x10E\"&\n" +
+	"\x05Basis\x12\b\n" +
+	"\x04NONE\x10\x00\x12\a\n" +
+	"\x03LOG\x10\x01\x12\n" +
+	"\n" +
+	"\x06LEADER\x10\x02\"K\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12\x12\n" +
@@ -1685,45 +1742,47 @@ func file_internal_base_peerpb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_replica_proto_rawDescData
 }
 
-var file_internal_base_peerpb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_base_peerpb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_base_peerpb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_base_peerpb_replica_proto_goTypes = []any{
 	(Member_Role)(0),        // 0: cellindex.peer.v1.Member.Role
 	(RaftMessage_Type)(0),   // 1: cellindex.peer.v1.RaftMessage.Type
-	(ReplicaStatus_Role)(0), // 2: cellindex.peer.v1.ReplicaStatus.Role
-	(*CellDescriptor)(nil),  // 3: cellindex.peer.v1.CellDescriptor
-	(*Member)(nil),          // 4: cellindex.peer.v1.Member
-	(*Replacement)(nil),     // 5: cellindex.peer.v1.Replacement
-	(*Permit)(nil),          // 6: cellindex.peer.v1.Permit
-	(*RaftMessage)(nil),     // 7: cellindex.peer.v1.RaftMessage
-	(*RaftEntry)(nil),       // 8: cellindex.peer.v1.RaftEntry
-	(*SystemEntry)(nil),     // 9: cellindex.peer.v1.SystemEntry
-	(*SnapshotHeader)(nil),  // 10: cellindex.peer.v1.SnapshotHeader
-	(*ReplicaStatus)(nil),   // 11: cellindex.peer.v1.ReplicaStatus
-	(*MemberProgress)(nil),  // 12: cellindex.peer.v1.MemberProgress
-	(*ReplicaCounters)(nil), // 13: cellindex.peer.v1.ReplicaCounters
-	(*DigestReport)(nil),    // 14: cellindex.peer.v1.DigestReport
-	(*ReplicaDigest)(nil),   // 15: cellindex.peer.v1.ReplicaDigest
+	(RaftMessage_Basis)(0),  // 2: cellindex.peer.v1.RaftMessage.Basis
+	(ReplicaStatus_Role)(0), // 3: cellindex.peer.v1.ReplicaStatus.Role
+	(*CellDescriptor)(nil),  // 4: cellindex.peer.v1.CellDescriptor
+	(*Member)(nil),          // 5: cellindex.peer.v1.Member
+	(*Replacement)(nil),     // 6: cellindex.peer.v1.Replacement
+	(*Permit)(nil),          // 7: cellindex.peer.v1.Permit
+	(*RaftMessage)(nil),     // 8: cellindex.peer.v1.RaftMessage
+	(*RaftEntry)(nil),       // 9: cellindex.peer.v1.RaftEntry
+	(*SystemEntry)(nil),     // 10: cellindex.peer.v1.SystemEntry
+	(*SnapshotHeader)(nil),  // 11: cellindex.peer.v1.SnapshotHeader
+	(*ReplicaStatus)(nil),   // 12: cellindex.peer.v1.ReplicaStatus
+	(*MemberProgress)(nil),  // 13: cellindex.peer.v1.MemberProgress
+	(*ReplicaCounters)(nil), // 14: cellindex.peer.v1.ReplicaCounters
+	(*DigestReport)(nil),    // 15: cellindex.peer.v1.DigestReport
+	(*ReplicaDigest)(nil),   // 16: cellindex.peer.v1.ReplicaDigest
 }
 var file_internal_base_peerpb_replica_proto_depIdxs = []int32{
-	4,  // 0: cellindex.peer.v1.CellDescriptor.members:type_name -> cellindex.peer.v1.Member
-	6,  // 1: cellindex.peer.v1.CellDescriptor.permits:type_name -> cellindex.peer.v1.Permit
-	5,  // 2: cellindex.peer.v1.CellDescriptor.replacement:type_name -> cellindex.peer.v1.Replacement
+	5,  // 0: cellindex.peer.v1.CellDescriptor.members:type_name -> cellindex.peer.v1.Member
+	7,  // 1: cellindex.peer.v1.CellDescriptor.permits:type_name -> cellindex.peer.v1.Permit
+	6,  // 2: cellindex.peer.v1.CellDescriptor.replacement:type_name -> cellindex.peer.v1.Replacement
 	0,  // 3: cellindex.peer.v1.Member.role:type_name -> cellindex.peer.v1.Member.Role
 	1,  // 4: cellindex.peer.v1.RaftMessage.type:type_name -> cellindex.peer.v1.RaftMessage.Type
-	8,  // 5: cellindex.peer.v1.RaftMessage.entries:type_name -> cellindex.peer.v1.RaftEntry
-	3,  // 6: cellindex.peer.v1.SystemEntry.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	3,  // 7: cellindex.peer.v1.SnapshotHeader.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	3,  // 8: cellindex.peer.v1.ReplicaStatus.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	2,  // 9: cellindex.peer.v1.ReplicaStatus.role:type_name -> cellindex.peer.v1.ReplicaStatus.Role
-	12, // 10: cellindex.peer.v1.ReplicaStatus.members:type_name -> cellindex.peer.v1.MemberProgress
-	13, // 11: cellindex.peer.v1.ReplicaStatus.counters:type_name -> cellindex.peer.v1.ReplicaCounters
-	15, // 12: cellindex.peer.v1.DigestReport.digests:type_name -> cellindex.peer.v1.ReplicaDigest
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 5: cellindex.peer.v1.RaftMessage.entries:type_name -> cellindex.peer.v1.RaftEntry
+	2,  // 6: cellindex.peer.v1.RaftMessage.basis:type_name -> cellindex.peer.v1.RaftMessage.Basis
+	4,  // 7: cellindex.peer.v1.SystemEntry.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	4,  // 8: cellindex.peer.v1.SnapshotHeader.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	4,  // 9: cellindex.peer.v1.ReplicaStatus.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	3,  // 10: cellindex.peer.v1.ReplicaStatus.role:type_name -> cellindex.peer.v1.ReplicaStatus.Role
+	13, // 11: cellindex.peer.v1.ReplicaStatus.members:type_name -> cellindex.peer.v1.MemberProgress
+	14, // 12: cellindex.peer.v1.ReplicaStatus.counters:type_name -> cellindex.peer.v1.ReplicaCounters
+	16, // 13: cellindex.peer.v1.DigestReport.digests:type_name -> cellindex.peer.v1.ReplicaDigest
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_replica_proto_init() }
@@ -1740,7 +1799,7 @@ func file_internal_base_peerpb_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_replica_proto_rawDesc), len(file_internal_base_peerpb_replica_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -136,6 +136,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
 	r.ReadRound = m.ReadRound
+	r.Basis = m.Basis
 	r.Stalled = m.Stalled
 	r.RegionHash = m.RegionHash
 	r.GrantsLease = m.GrantsLease
@@ -601,6 +602,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.RegionHash != that.RegionHash {
+		return false
+	}
+	if this.Basis != that.Basis {
 		return false
 	}
 	if this.CommitChecksum != that.CommitChecksum {
@@ -1325,6 +1329,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xcd
+	}
+	if m.Basis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Basis))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.RegionHash != 0 {
 		i -= 8
@@ -2233,6 +2244,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.RegionHash != 0 {
 		n += 10
+	}
+	if m.Basis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Basis))
 	}
 	if m.CommitChecksum != 0 {
 		n += 6
@@ -3530,6 +3544,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RegionHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Basis", wireType)
+			}
+			m.Basis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Basis |= RaftMessage_Basis(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitChecksum", wireType)

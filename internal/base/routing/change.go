@@ -31,6 +31,10 @@ func (m *Map) applyChange(version Version, change Change) (*Map, error) {
 	for _, node := range change.SetNodes {
 		next.nodes[node.Name] = node
 	}
+	next.addresses = make(map[string]bool, len(next.nodes))
+	for _, node := range next.nodes {
+		next.addresses[node.Address] = true
+	}
 	for _, id := range change.RemovedCells {
 		delete(next.cells, id)
 	}

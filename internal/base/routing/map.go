@@ -34,6 +34,7 @@ type Map struct {
 	version       Version
 	hasher        Hasher
 	nodes         map[string]Node
+	addresses     map[string]bool
 	cells         map[CellID]Cell
 	table         table
 	prefixes      prefixIndex
@@ -133,6 +134,9 @@ func (m *Map) Node(name string) (Node, bool) {
 	node, found := m.nodes[name]
 	return node, found
 }
+
+// HasAddress reports whether a node has address.
+func (m *Map) HasAddress(address string) bool { return m.addresses[address] }
 
 // NodeCount returns the number of nodes.
 func (m *Map) NodeCount() int { return len(m.nodes) }

@@ -19,12 +19,15 @@ type connection struct {
 	stream *transport.Stream
 	caller caller
 	clock  clientClock
+	// frameCallCount is the number of messages in the current Receive.
+	frameCallCount int
 	// admitted collects the valid calls of one Receive, and batch those of one cell.
 	admitted, batch []*ticket
 }
 
 func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 	now := time.Now()
+	c.frameCallCount = len(messages)
 	for _, message := range messages {
 		received := newCall(c.stream)
 		rejection, err := requestlimit.DecodeCall(message, &received.message)
@@ -44,6 +47,7 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 			c.answerProbe(received)
 		case callpb.Call_PING:
 			c.server.config.Statistics.RecordUnreachableNodes(received.message.UnreachableNodes)
+			received.reply.SpareProxyRate = uint32(c.server.getSpareProxyRate(now))
 			received.sendReply(&received.reply)
 		default:
 			received.fail(cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED, "call has unknown kind %d", kind))
@@ -53,8 +57,8 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 	return nil
 }
 
-// Closed has nothing to release: queued calls run or expire, and their replies are dropped.
-func (c *connection) Closed(*transport.Stream, error) {}
+// Closed leaves the queued calls to run or expire. Their replies are dropped.
+func (c *connection) Closed(*transport.Stream, error) { c.server.connectionCount.Add(-1) }
 
 func (c *connection) admitCall(received *call, size int, now time.Time) *cellindexv1.Error {
 	request, cellID := received.completeRequest(), routing.CellID(received.message.Cell)
@@ -65,13 +69,22 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 		return cellindexv1.AsError(err)
 	}
 	executor, routingMap := c.server.getExecutor(cellID), c.server.config.Maps.Current()
+	if received.message.ForwardAddress != "" {
+		c.server.forwardToNode(received, routingMap, now)
+		return nil
+	}
 	if executor == nil || routingMap == nil {
 		return newNotHostedError(cellID)
 	}
 	hosted := c.server.config.FindCell(cellID)
-	if address := findRelayAddress(received, hosted); address != "" {
-		c.server.relay.forwardCall(received, hosted, address)
+	if address := findLeaderAddress(received, hosted); address != "" {
+		c.server.forwardToLeader(received, hosted, address)
 		return nil
+	}
+	received.reply.Hot = executor.load.isHot(now)
+	if received.reply.Hot && !received.message.Forwarded && c.frameCallCount < minBatchedCallCount {
+		maxProxyCount := int(c.server.connectionCount.Load()) / connectionsPerProxy
+		received.reply.ProxyAddress = c.server.proxies.chooseProxy(routingMap, maxProxyCount, now)
 	}
 	executor.statistics.Clients.AddReport(&received.message, now)
 	refusal := c.server.limits.AdmitCall(routingMap, &received.message)
@@ -97,17 +110,13 @@ func (c *connection) startCalls() {
 		first := remaining[0].Call
 		c.batch = c.batch[:0]
 		remaining = slices.DeleteFunc(remaining, func(t *ticket) bool {
-			matches := t.Call.executor == first.executor && t.Call.message.AllowFollower == first.message.AllowFollower
+			matches := t.Call.executor == first.executor
 			if matches {
 				c.batch = append(c.batch, t)
 			}
 			return matches
 		})
-		if first.message.AllowFollower {
-			first.executor.startFollowerReads(slices.Clone(c.batch))
-		} else {
-			first.executor.queue.Enqueue(c.batch)
-		}
+		first.executor.queue.Enqueue(c.batch)
 	}
 	c.admitted = c.admitted[:0]
 }

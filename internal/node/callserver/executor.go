@@ -14,10 +14,6 @@ import (
 // listings are refused: a cell can produce pages faster than a network sends them.
 const maxUnsentReplySize = 4 << 20
 
-// busyDelay is the wait of a read, in the queue and for its confirmation, beyond which
-// the leader asks the client to use followers. Below it they only lengthen the tail.
-const busyDelay = 40 * time.Millisecond
-
 var errSlowClient = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 	"over %d MiB of earlier replies wait to be sent to this client", maxUnsentReplySize>>20)
 
@@ -28,11 +24,13 @@ type executor struct {
 	queue      *admission.Queue[*call]
 	statistics *callstats.CellStats
 	probes     heldProbes
+	load       loadMeter
 }
 
 func newExecutor(server *Server, id routing.CellID) *executor {
 	e := &executor{id: id, findCell: server.config.FindCell, statistics: server.config.Statistics.GetCell(id)}
 	e.probes.findCell = func() CellReplica { return e.findCell(id) }
+	e.load.coreCount = server.config.CoreCount
 	e.probes.closed = server.ctx.Done()
 	e.queue = admission.NewQueue(server.controller, e)
 	return e
@@ -51,7 +49,6 @@ func (e *executor) Execute(calls []*call) {
 		case c.ticket.Cost > 1 && c.stream.QueuedSize() > maxUnsentReplySize:
 			c.CompleteCall(&cell.Result{Error: errSlowClient})
 		default:
-			c.reply.Busy = startTime.Sub(c.ticket.ArrivalTime)+hosted.ReadDelay() > busyDelay
 			cellCalls = append(cellCalls, &c.cellCall)
 		}
 	}
@@ -61,19 +58,3 @@ func (e *executor) Execute(calls []*call) {
 }
 
 func (e *executor) Refuse(c *call, reason *cellindexv1.Error) { c.fail(reason) }
-
-// startFollowerReads passes calls to admission once the cell is ready to answer them as a
-// follower. The reading itself stays on the cell's workers, under the same limits as any call.
-func (e *executor) startFollowerReads(tickets []*ticket) {
-	enqueue := func() { e.queue.Enqueue(tickets) }
-	hosted := e.findCell(e.id)
-	if hosted == nil {
-		enqueue()
-		return
-	}
-	cellCalls := make([]*cell.Call, len(tickets))
-	for i, t := range tickets {
-		cellCalls[i] = &t.Call.cellCall
-	}
-	hosted.PrepareFollowerReads(cellCalls, enqueue)
-}

@@ -36,11 +36,7 @@ type fakeCell struct {
 	observe func(*cell.Call)
 }
 
-func (f *fakeCell) PrepareFollowerReads(_ []*cell.Call, submit func()) { submit() }
-
 func (f *fakeCell) ReportLeaderUnreachable() {}
-
-func (f *fakeCell) ReadDelay() time.Duration { return 0 }
 
 func (f *fakeCell) TermState() *replica.TermState {
 	return &replica.TermState{Incarnation: 1, Term: 1, ReplicaID: 1, Serving: true, Voters: []uint64{1}}
@@ -95,6 +91,7 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 		FindCell:   func(id routing.CellID) CellReplica { return cells[id] },
 		Dialer:     transport.Dialer{Network: network, TLS: credentials.ClientConfig},
 		Address:    node.address,
+		CoreCount:  1,
 		Statistics: callstats.NewNode(callstats.Config{GetMap: maps.Current}),
 	})
 	node.server = server

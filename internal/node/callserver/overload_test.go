@@ -13,7 +13,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
@@ -130,23 +129,4 @@ func TestCellWithColdCachesFailsNoCall(t *testing.T) {
 
 		require.EqualValues(t, callCount, successCount.Load())
 	})
-}
-
-func TestOnlyALeaderThatCannotKeepUpAsksForFollowerReads(t *testing.T) {
-	const callDuration = 2 * time.Millisecond
-	for _, callInterval := range []time.Duration{2 * callDuration, callDuration / 4} {
-		synctest.Test(t, func(t *testing.T) {
-			stream, replies := startSlowNode(t, callDuration).openStream()
-			for range 500 {
-				message := &callpb.Call{Cell: 1, Request: newGet("acme").Envelope(), TimeoutMilliseconds: 5000}
-				require.NoError(t, stream.Send(message))
-				time.Sleep(callInterval)
-			}
-			isBusy := false
-			for range 500 {
-				isBusy = (<-replies).Busy || isBusy
-			}
-			require.Equal(t, callInterval < callDuration, isBusy)
-		})
-	}
 }

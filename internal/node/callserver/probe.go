@@ -36,8 +36,8 @@ func (c *connection) answerProbe(probe *call) {
 		probe.fail(newNotHostedError(cellID))
 		return
 	}
-	if address := findRelayAddress(probe, hosted); address != "" {
-		c.server.relay.forwardCall(probe, hosted, address)
+	if address := findLeaderAddress(probe, hosted); address != "" {
+		c.server.forwardToLeader(probe, hosted, address)
 		return
 	}
 	state := c.server.ensureExecutor(cellID).probes.holdUnlessAnswerable(probe)
@@ -64,7 +64,7 @@ func describeReplica(term *replica.TermState) *callpb.ReplicaState {
 		Term:        term.Term,
 		ReplicaId:   term.ReplicaID,
 		IsLeader:    term.Serving,
-		CanRelay:    true,
+		CanForward:  true,
 	}
 	if !term.Serving {
 		state.LeaderAddress = term.Leader.GetAddress()

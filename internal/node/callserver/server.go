@@ -8,6 +8,7 @@ package callserver
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -27,12 +28,9 @@ import (
 type CellReplica interface {
 	// Submit starts calls. It may block on the replica's disk.
 	Submit(calls ...*cell.Call)
-	// PrepareFollowerReads must not block; see cell.Cell.
-	PrepareFollowerReads(calls []*cell.Call, submit func())
 	// TermState must not block.
 	TermState() *replica.TermState
-	// These two must not block; see replica.Replica.
-	ReadDelay() time.Duration
+	// ReportLeaderUnreachable must not block; see replica.Replica.
 	ReportLeaderUnreachable()
 }
 
@@ -43,9 +41,13 @@ type Config struct {
 	// FindCell returns nil unless the node has a replica of the cell that may
 	// vote and answer. It must not block.
 	FindCell func(routing.CellID) CellReplica
-	// Dialer and Address, the node's own, serve to forward unary calls.
+	// Dialer and Address, the node's own, serve to forward calls.
 	Dialer  transport.Dialer
 	Address string
+	// CoreCount scales the load at which a replica is hot, and the calls that the node forwards.
+	CoreCount int
+	// ControlOnly keeps the node from offering itself as a proxy.
+	ControlOnly bool
 	// UseLeases lets a lease replace the confirmation of a read; see replica.NodeConfig.GrantLeases.
 	UseLeases bool
 	// LeaseClock is the monotonic clock by which leases expire on this node. UseLeases requires it.
@@ -58,8 +60,11 @@ type Config struct {
 type Server struct {
 	config     Config
 	controller *admission.Controller
-	relay      *relay
+	proxy      *proxy
+	proxies    *proxyPool
 	limits     admission.RateLimits
+	// connectionCount counts the open streams of clients and proxies.
+	connectionCount atomic.Int32
 	// ctx is canceled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -75,7 +80,9 @@ type Server struct {
 
 // New returns a server. Register Accept for callpb.Protocol, and Do as the IndexService.
 func New(config Config) *Server {
-	s := &Server{config: config, controller: admission.NewController(), relay: newRelay(config.Dialer)}
+	s := &Server{config: config, controller: admission.NewController()}
+	s.proxy = newProxy(config.Dialer, proxyRatePerCore*config.CoreCount)
+	s.proxies = newProxyPool(config.Dialer, config.Address)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -86,6 +93,7 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 	if err := identity.Authorize(security.Discover); err != nil {
 		return nil, err
 	}
+	s.connectionCount.Add(1)
 	return &connection{server: s, stream: stream, caller: newCaller(identity)}, nil
 }
 
@@ -126,6 +134,35 @@ func (s *Server) Stats() map[routing.CellID]admission.Stats {
 	return stats
 }
 
+// ProxyStats describes the remedies for hot replicas on one node.
+type ProxyStats struct {
+	HotReplicaCount int
+	// ForwardedCalls counts since the server started.
+	ForwardedCalls uint64
+}
+
+// ProxyStats returns the current state and counts.
+func (s *Server) ProxyStats() ProxyStats {
+	return ProxyStats{s.countHotReplicas(time.Now()), s.proxy.getForwardedCount()}
+}
+
+func (s *Server) countHotReplicas(now time.Time) (count int) {
+	for _, e := range s.executors.All() {
+		if e.load.isHot(now) {
+			count++
+		}
+	}
+	return count
+}
+
+// getSpareProxyRate returns the node's offer to hot replicas elsewhere, in calls per second.
+func (s *Server) getSpareProxyRate(now time.Time) int {
+	if s.config.ControlOnly || s.countHotReplicas(now) > 0 {
+		return 0
+	}
+	return s.proxy.getSpareRate(now)
+}
+
 // Close refuses queued calls and waits for workers. Stop the transport.Server first.
 func (s *Server) Close() {
 	s.cancel()
@@ -133,7 +170,8 @@ func (s *Server) Close() {
 		e.queue.Close()
 	}
 	s.controller.Close()
-	s.relay.leaders.Close()
+	s.proxy.replicas.Close()
+	s.proxies.nodes.Close()
 
 	s.forwarderMutex.Lock()
 	defer s.forwarderMutex.Unlock()

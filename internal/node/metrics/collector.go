@@ -14,6 +14,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/admission"
+	"github.com/vokara/cellindex/internal/node/callserver"
 	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -21,7 +22,7 @@ import (
 // report is a message from which metrics are read.
 type report interface {
 	*peerpb.NodeReport | *peerpb.ReplicaReport | *peerpb.ReplicaStatus | *peerpb.CellReport | *peerpb.CellContents |
-		*admission.Stats | *storage.Stats | *cellindexv1.RegionStatus
+		*admission.Stats | *callserver.ProxyStats | *storage.Stats | *cellindexv1.RegionStatus
 }
 
 // definition describes one metric. A name that ends in _total is a counter.
@@ -34,6 +35,7 @@ type definition[R report] struct {
 type NodeCollector struct {
 	GetReport         func() *peerpb.NodeReport
 	GetAdmissionStats func() map[routing.CellID]admission.Stats
+	GetProxyStats     func() callserver.ProxyStats
 	GetStoreStats     func() map[routing.CellID]*storage.Stats
 	Calls             *callstats.NodeStats
 }
@@ -46,6 +48,7 @@ func (c NodeCollector) Collect(output chan<- prometheus.Metric) {
 	node, admissionStats, storeStats := c.GetReport(), c.GetAdmissionStats(), c.GetStoreStats()
 	sendCallMetrics(output, c.Calls)
 	sendMetrics(output, nodeMetrics, node, nil)
+	sendMetrics(output, proxyMetrics, new(c.GetProxyStats()), nil)
 	for _, replica := range node.GetReplicas() {
 		labels := prometheus.Labels{"cell": routing.CellID(replica.CellId).String()}
 		sendMetrics(output, replicaMetrics, replica, labels)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/node/admission"
+	"github.com/vokara/cellindex/internal/node/callserver"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -114,6 +115,13 @@ var admissionMetrics = []definition[*admission.Stats]{
 		func(s *admission.Stats) float64 { return float64(s.QueuedCalls) }},
 	{"cell_refused_calls_total", "Calls refused because of overload.",
 		func(s *admission.Stats) float64 { return float64(s.RefusedCalls) }},
+}
+
+var proxyMetrics = []definition[*callserver.ProxyStats]{
+	{"node_hot_replicas", "Replicas that ask their clients to use proxies and followers.",
+		func(s *callserver.ProxyStats) float64 { return float64(s.HotReplicaCount) }},
+	{"node_forwarded_calls_total", "Calls that the node has forwarded as a proxy.",
+		func(s *callserver.ProxyStats) float64 { return float64(s.ForwardedCalls) }},
 }
 
 var storeMetrics = []definition[*storage.Stats]{

@@ -28,11 +28,11 @@ const (
 type Call_Kind int32
 
 const (
-	// Executes request on the cell's leader.
+	// Executes request.
 	Call_EXECUTE Call_Kind = 0
 	// Returns the ReplicaState of the node's replica of the cell.
 	Call_PROBE Call_Kind = 1
-	// Returns an empty Reply.
+	// Returns a Reply with spare_proxy_rate.
 	Call_PING Call_Kind = 2
 )
 
@@ -98,7 +98,7 @@ type Call struct {
 	// The client's monotonic time in nanoseconds, no earlier than the start of the call.
 	// A lease covers a read only if it is valid by this clock too.
 	SendTime int64 `protobuf:"fixed64,14,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	// Allows a follower to answer an object read, after it has caught up with the leader.
+	// Allows any replica to answer an object read. Other calls need the leader.
 	AllowFollower bool `protobuf:"varint,12,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	// The reads that the client has sent to followers since its previous read on the
 	// leader, at most 32. The leader attributes them to this read's bucket.
@@ -106,7 +106,11 @@ type Call struct {
 	// With PROBE, if set: a node of any other region answers with an error.
 	RegionId string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	// Asks a follower to forward the call or probe to its leader.
-	Relay bool `protobuf:"varint,15,opt,name=relay,proto3" json:"relay,omitempty"`
+	Forward bool `protobuf:"varint,15,opt,name=forward,proto3" json:"forward,omitempty"`
+	// Asks a proxy to forward the call to the node of the routing map that has this address.
+	ForwardAddress string `protobuf:"bytes,19,opt,name=forward_address,json=forwardAddress,proto3" json:"forward_address,omitempty"`
+	// Set by the node that has forwarded the call.
+	Forwarded bool `protobuf:"varint,20,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	// With PROBE: the node's previous answer. A node holds the probe for as long as
 	// its answer would be the same or name no leader, at most for MaxProbeHoldDuration.
 	KnownState *ReplicaState `protobuf:"bytes,30,opt,name=known_state,json=knownState,proto3" json:"known_state,omitempty"`
@@ -241,9 +245,23 @@ func (x *Call) GetRegionId() string {
 	return ""
 }
 
-func (x *Call) GetRelay() bool {
+func (x *Call) GetForward() bool {
 	if x != nil {
-		return x.Relay
+		return x.Forward
+	}
+	return false
+}
+
+func (x *Call) GetForwardAddress() string {
+	if x != nil {
+		return x.ForwardAddress
+	}
+	return ""
+}
+
+func (x *Call) GetForwarded() bool {
+	if x != nil {
+		return x.Forwarded
 	}
 	return false
 }
@@ -286,8 +304,17 @@ type Reply struct {
 	// replica is not the leader of the cell that owns it.
 	SpanTime int64    `protobuf:"varint,5,opt,name=span_time,json=spanTime,proto3" json:"span_time,omitempty"`
 	Span     *v1.Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
-	// From the leader: asks the client to send reads to followers.
-	Busy bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	// The replica is short of CPU. The client spreads the reads of a hot leader over
+	// all replicas, and keeps its proxy for a replica only while that is hot.
+	Hot bool `protobuf:"varint,9,opt,name=hot,proto3" json:"hot,omitempty"`
+	// From a hot replica: the proxy through which the client should send its further calls.
+	ProxyAddress string `protobuf:"bytes,12,opt,name=proxy_address,json=proxyAddress,proto3" json:"proxy_address,omitempty"`
+	// From a proxy: the client must stop using it.
+	LeaveProxy bool `protobuf:"varint,13,opt,name=leave_proxy,json=leaveProxy,proto3" json:"leave_proxy,omitempty"`
+	// From a proxy: error is its own, and says nothing about the replica.
+	ProxyFailed bool `protobuf:"varint,14,opt,name=proxy_failed,json=proxyFailed,proto3" json:"proxy_failed,omitempty"`
+	// With PING: the number of further calls per second that the node would forward as a proxy.
+	SpareProxyRate uint32 `protobuf:"varint,15,opt,name=spare_proxy_rate,json=spareProxyRate,proto3" json:"spare_proxy_rate,omitempty"`
 	// How long the call waited in the cell's queue before it was executed.
 	QueueDelayMilliseconds uint32 `protobuf:"varint,11,opt,name=queue_delay_milliseconds,json=queueDelayMilliseconds,proto3" json:"queue_delay_milliseconds,omitempty"`
 	// Set in every reply to PROBE. It is empty if error is set.
@@ -368,11 +395,39 @@ func (x *Reply) GetSpan() *v1.Span {
 	return nil
 }
 
-func (x *Reply) GetBusy() bool {
+func (x *Reply) GetHot() bool {
 	if x != nil {
-		return x.Busy
+		return x.Hot
 	}
 	return false
+}
+
+func (x *Reply) GetProxyAddress() string {
+	if x != nil {
+		return x.ProxyAddress
+	}
+	return ""
+}
+
+func (x *Reply) GetLeaveProxy() bool {
+	if x != nil {
+		return x.LeaveProxy
+	}
+	return false
+}
+
+func (x *Reply) GetProxyFailed() bool {
+	if x != nil {
+		return x.ProxyFailed
+	}
+	return false
+}
+
+func (x *Reply) GetSpareProxyRate() uint32 {
+	if x != nil {
+		return x.SpareProxyRate
+	}
+	return 0
 }
 
 func (x *Reply) GetQueueDelayMilliseconds() uint32 {
@@ -397,10 +452,10 @@ type ReplicaState struct {
 	IsLeader    bool                   `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// Set by a follower that knows its leader, if Call.region_id is set.
 	LeaderAddress string `protobuf:"bytes,5,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
-	// The node understands Call.relay.
-	CanRelay bool `protobuf:"varint,6,opt,name=can_relay,json=canRelay,proto3" json:"can_relay,omitempty"`
+	// Always true. Clients of the previous release need it to use Call.forward.
+	CanForward bool `protobuf:"varint,6,opt,name=can_forward,json=canForward,proto3" json:"can_forward,omitempty"`
 	// The state is that of the leader to which the node has forwarded the probe.
-	Relayed       bool `protobuf:"varint,7,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Forwarded     bool `protobuf:"varint,7,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,16 +525,16 @@ func (x *ReplicaState) GetLeaderAddress() string {
 	return ""
 }
 
-func (x *ReplicaState) GetCanRelay() bool {
+func (x *ReplicaState) GetCanForward() bool {
 	if x != nil {
-		return x.CanRelay
+		return x.CanForward
 	}
 	return false
 }
 
-func (x *ReplicaState) GetRelayed() bool {
+func (x *ReplicaState) GetForwarded() bool {
 	if x != nil {
-		return x.Relayed
+		return x.Forwarded
 	}
 	return false
 }
@@ -488,7 +543,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xdd\x05\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xa8\x06\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -504,8 +559,10 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\tsend_time\x18\x0e \x01(\x10R\bsendTime\x12%\n" +
 	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12.\n" +
 	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12\x1b\n" +
-	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x14\n" +
-	"\x05relay\x18\x0f \x01(\bR\x05relay\x12@\n" +
+	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x18\n" +
+	"\aforward\x18\x0f \x01(\bR\aforward\x12'\n" +
+	"\x0fforward_address\x18\x13 \x01(\tR\x0eforwardAddress\x12\x1c\n" +
+	"\tforwarded\x18\x14 \x01(\bR\tforwarded\x12@\n" +
 	"\vknown_state\x18\x1e \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\n" +
 	"knownState\x12\x18\n" +
 	"\aresults\x18\x10 \x03(\x04R\aresults\x12-\n" +
@@ -515,27 +572,33 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +
 	"\x04PING\x10\x02J\x04\b\n" +
-	"\x10\v\"\xe4\x02\n" +
+	"\x10\v\"\xf5\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
 	"\bresponse\x18\x03 \x01(\v2\x16.cellindex.v1.ResponseR\bresponse\x12)\n" +
 	"\x05error\x18\x04 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x12\x1b\n" +
 	"\tspan_time\x18\x05 \x01(\x03R\bspanTime\x12&\n" +
-	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
-	"\x04busy\x18\t \x01(\bR\x04busy\x128\n" +
+	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x10\n" +
+	"\x03hot\x18\t \x01(\bR\x03hot\x12#\n" +
+	"\rproxy_address\x18\f \x01(\tR\fproxyAddress\x12\x1f\n" +
+	"\vleave_proxy\x18\r \x01(\bR\n" +
+	"leaveProxy\x12!\n" +
+	"\fproxy_failed\x18\x0e \x01(\bR\vproxyFailed\x12(\n" +
+	"\x10spare_proxy_rate\x18\x0f \x01(\rR\x0espareProxyRate\x128\n" +
 	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x129\n" +
 	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplicaJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\v\"\xde\x01\n" +
+	"\x10\v\"\xe6\x01\n" +
 	"\fReplicaState\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1b\n" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12%\n" +
-	"\x0eleader_address\x18\x05 \x01(\tR\rleaderAddress\x12\x1b\n" +
-	"\tcan_relay\x18\x06 \x01(\bR\bcanRelay\x12\x18\n" +
-	"\arelayed\x18\a \x01(\bR\arelayedB1Z/github.com/vokara/cellindex/internal/rpc/callpbb\x06proto3"
+	"\x0eleader_address\x18\x05 \x01(\tR\rleaderAddress\x12\x1f\n" +
+	"\vcan_forward\x18\x06 \x01(\bR\n" +
+	"canForward\x12\x1c\n" +
+	"\tforwarded\x18\a \x01(\bR\tforwardedB1Z/github.com/vokara/cellindex/internal/rpc/callpbb\x06proto3"
 
 var (
 	file_internal_rpc_callpb_call_proto_rawDescOnce sync.Once

@@ -37,7 +37,9 @@ func (m *Call) CloneVT() *Call {
 	r.AllowFollower = m.AllowFollower
 	r.FollowerReadCount = m.FollowerReadCount
 	r.RegionId = m.RegionId
-	r.Relay = m.Relay
+	r.Forward = m.Forward
+	r.ForwardAddress = m.ForwardAddress
+	r.Forwarded = m.Forwarded
 	r.KnownState = m.KnownState.CloneVT()
 	r.OverloadedAccount = m.OverloadedAccount
 	if rhs := m.Request; rhs != nil {
@@ -81,7 +83,11 @@ func (m *Reply) CloneVT() *Reply {
 	r.Id = m.Id
 	r.Cell = m.Cell
 	r.SpanTime = m.SpanTime
-	r.Busy = m.Busy
+	r.Hot = m.Hot
+	r.ProxyAddress = m.ProxyAddress
+	r.LeaveProxy = m.LeaveProxy
+	r.ProxyFailed = m.ProxyFailed
+	r.SpareProxyRate = m.SpareProxyRate
 	r.QueueDelayMilliseconds = m.QueueDelayMilliseconds
 	r.Replica = m.Replica.CloneVT()
 	if rhs := m.Response; rhs != nil {
@@ -126,8 +132,8 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.ReplicaId = m.ReplicaId
 	r.IsLeader = m.IsLeader
 	r.LeaderAddress = m.LeaderAddress
-	r.CanRelay = m.CanRelay
-	r.Relayed = m.Relayed
+	r.CanForward = m.CanForward
+	r.Forwarded = m.Forwarded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -188,7 +194,7 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.SendTime != that.SendTime {
 		return false
 	}
-	if this.Relay != that.Relay {
+	if this.Forward != that.Forward {
 		return false
 	}
 	if len(this.Results) != len(that.Results) {
@@ -211,6 +217,12 @@ func (this *Call) EqualVT(that *Call) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ForwardAddress != that.ForwardAddress {
+		return false
+	}
+	if this.Forwarded != that.Forwarded {
+		return false
 	}
 	if !this.KnownState.EqualVT(that.KnownState) {
 		return false
@@ -264,10 +276,22 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if !this.Replica.EqualVT(that.Replica) {
 		return false
 	}
-	if this.Busy != that.Busy {
+	if this.Hot != that.Hot {
 		return false
 	}
 	if this.QueueDelayMilliseconds != that.QueueDelayMilliseconds {
+		return false
+	}
+	if this.ProxyAddress != that.ProxyAddress {
+		return false
+	}
+	if this.LeaveProxy != that.LeaveProxy {
+		return false
+	}
+	if this.ProxyFailed != that.ProxyFailed {
+		return false
+	}
+	if this.SpareProxyRate != that.SpareProxyRate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -301,10 +325,10 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 	if this.LeaderAddress != that.LeaderAddress {
 		return false
 	}
-	if this.CanRelay != that.CanRelay {
+	if this.CanForward != that.CanForward {
 		return false
 	}
-	if this.Relayed != that.Relayed {
+	if this.Forwarded != that.Forwarded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -359,6 +383,27 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.Forwarded {
+		i--
+		if m.Forwarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if len(m.ForwardAddress) > 0 {
+		i -= len(m.ForwardAddress)
+		copy(dAtA[i:], m.ForwardAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForwardAddress)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
+	}
 	if len(m.UnreachableNodes) > 0 {
 		for iNdEx := len(m.UnreachableNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnreachableNodes[iNdEx])
@@ -401,9 +446,9 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.Relay {
+	if m.Forward {
 		i--
-		if m.Relay {
+		if m.Forward {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -543,14 +588,46 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpareProxyRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpareProxyRate))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.ProxyFailed {
+		i--
+		if m.ProxyFailed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.LeaveProxy {
+		i--
+		if m.LeaveProxy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.ProxyAddress) > 0 {
+		i -= len(m.ProxyAddress)
+		copy(dAtA[i:], m.ProxyAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProxyAddress)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.QueueDelayMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMilliseconds))
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.Busy {
+	if m.Hot {
 		i--
-		if m.Busy {
+		if m.Hot {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -682,9 +759,9 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Relayed {
+	if m.Forwarded {
 		i--
-		if m.Relayed {
+		if m.Forwarded {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -692,9 +769,9 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.CanRelay {
+	if m.CanForward {
 		i--
-		if m.CanRelay {
+		if m.CanForward {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -792,7 +869,7 @@ func (m *Call) SizeVT() (n int) {
 	if m.SendTime != 0 {
 		n += 9
 	}
-	if m.Relay {
+	if m.Forward {
 		n += 2
 	}
 	if len(m.Results) > 0 {
@@ -811,6 +888,13 @@ func (m *Call) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ForwardAddress)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Forwarded {
+		n += 3
 	}
 	if m.KnownState != nil {
 		l = m.KnownState.SizeVT()
@@ -869,11 +953,24 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.Replica.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Busy {
+	if m.Hot {
 		n += 2
 	}
 	if m.QueueDelayMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMilliseconds))
+	}
+	l = len(m.ProxyAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LeaveProxy {
+		n += 2
+	}
+	if m.ProxyFailed {
+		n += 2
+	}
+	if m.SpareProxyRate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpareProxyRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -901,10 +998,10 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CanRelay {
+	if m.CanForward {
 		n += 2
 	}
-	if m.Relayed {
+	if m.Forwarded {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1248,7 +1345,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1265,7 +1362,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Relay = bool(v != 0)
+			m.Forward = bool(v != 0)
 		case 16:
 			if wireType == 0 {
 				var v uint64
@@ -1406,6 +1503,58 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreachableNodes = append(m.UnreachableNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForwardAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forwarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Forwarded = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownState", wireType)
@@ -1720,7 +1869,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Hot", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1737,7 +1886,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Busy = bool(v != 0)
+			m.Hot = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMilliseconds", wireType)
@@ -1753,6 +1902,97 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueueDelayMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProxyAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProxyAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaveProxy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeaveProxy = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProxyFailed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProxyFailed = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareProxyRate", wireType)
+			}
+			m.SpareProxyRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpareProxyRate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1919,7 +2159,7 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CanRelay", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CanForward", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1936,10 +2176,10 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.CanRelay = bool(v != 0)
+			m.CanForward = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forwarded", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1956,7 +2196,7 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Relayed = bool(v != 0)
+			m.Forwarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,42 +2,149 @@
 
 LeaderSkipsConfirmation:
   package: internal/cell
-  original: l.getReplica().ConfirmRead(term.Term, unconfirmed.completeList)
-  replacement: unconfirmed.completeList(nil)
+  original: 'l.getReplica().ConfirmRead(replica.ReadStart{LeaderTerm: term.Term}, unconfirmed.completeList)'
+  replacement: 'unconfirmed.completeList(nil, nil)'
   verify: --faults=depose
   violation: linearizability
 
+FollowerSkipsConfirmation:
+  package: internal/cell
+  original: 'c.replica.Load().ConfirmRead(start, evaluated.completeList)'
+  replacement: '_ = start; evaluated.completeList(nil, nil)'
+  verify: --faults=kill
+  violation: linearizability
+
+FollowerIgnoresBarrier:
+  package: internal/cell
+  original: 'case barrier.Affects(call.readSet):'
+  replacement: 'case false:'
+  tests: TestFollowerReadIncludesEveryAcknowledgedWrite
+
 ConfirmationIgnoresTerm:
   package: internal/replica
-  original: lead != nil && lead.serving && lead.term == term
-  replacement: lead != nil && lead.serving
+  original: 'read.LeaderTerm != 0 && !q.role.leadsInTermLocked(read.LeaderTerm)'
+  replacement: 'read.LeaderTerm != 0 && q.role.leading == nil'
   tests: TestReadOfEarlierTermIsNotConfirmed
 
 ReadJoinsRoundInFlight:
   package: internal/replica
-  original: 'round: q.sentRound + 1,'
-  replacement: 'round: q.answeredRound + 1,'
+  original: 'return q.requestedRound'
+  replacement: 'return q.confirmedRound + 1'
   tests: TestReadNeedsAnAnswerOfItsOwnRoundAndTerm
 
-OneAnswerConfirmsRead:
+TwoOfFiveConfirmRead:
   package: internal/replica
-  original: r.peers.findMajorityValue(func(p *peer) uint64 { return p.answeredRound })
-  replacement: >-
-    slices.MaxFunc(r.peers.otherVoters,
-    func(a, b *peer) int { return cmp.Compare(a.answeredRound, b.answeredRound) }).answeredRound
+  original: 'count <= len(voters)/2'
+  replacement: 'count <= min(len(voters)/2, 1)'
   tests: TestReadNeedsMajorityOfFive
 
-LaterTermAnswersTermCheck:
+JointConfigurationNeedsOneHalf:
   package: internal/replica
-  original: check.Term < f.raft.term()
-  replacement: 'false'
-  tests: TestVoterOfALaterTermAnswersNoTermCheck
+  original: 'for _, voters := range q.voters {'
+  replacement: 'for _, voters := range q.voters[:1] {'
+  tests: TestReadQuorum_NeedsBothHalvesOfAJointConfiguration
 
-ResponseOfOtherTermCounts:
+LearnerCountsItself:
   package: internal/replica
-  original: '!r.leadsInTermLocked(response.Term)'
-  replacement: r.leading == nil
-  tests: TestReadNeedsAnAnswerOfItsOwnRoundAndTerm
+  original: '_, isVoter := voters[q.local.id]; isVoter && includesSelf'
+  replacement: 'includesSelf'
+  tests: TestReadQuorum_NeedsBothHalvesOfAJointConfiguration
+
+LaterTermAnswersLeader:
+  package: internal/replica
+  original: 'isFromLeader && check.Term < own.term'
+  replacement: 'false'
+  tests: TestVoterOfALaterTermAnswersNoLeader
+
+AnswerOfLaterTermConfirmsLeader:
+  package: internal/replica
+  original: '&& r.answer.term <= leader.term'
+  replacement: ''
+  tests: TestDeposedLeaderGivesNoBarrier
+
+OwnLaterTermConfirmsLeader:
+  package: internal/replica
+  original: 'own.term <= leader.term'
+  replacement: 'true'
+  tests: TestVoterOfALaterTermRejectsTheBarrierOfAnEarlierLeader
+
+LeaderBarrierIsAppliedIndex:
+  package: internal/replica
+  original: 'logPosition{lead.term, q.committed.lastQueuedIndex}'
+  replacement: 'logPosition{lead.term, q.log.appliedIndex}'
+  tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
+
+AnswerCommitsUnappliedEntry:
+  package: internal/replica
+  original: 'answer.appliedIndex = q.log.appliedIndex'
+  replacement: 'answer.appliedIndex = answer.position.index'
+  tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
+
+NewLeaderGivesBarrierEarly:
+  package: internal/replica
+  original: 'case lead != nil && lead.serving:'
+  replacement: 'case lead != nil:'
+  tests: TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm
+
+BarrierIgnoresLogsOfOthers:
+  package: internal/replica
+  original: 'barrier = voter.answer.position'
+  replacement: '_ = voter'
+  tests: TestFollowerThatLacksAnEntryOfTheMajorityDoesNotRead
+
+ReadIgnoresMissingEntries:
+  package: internal/replica
+  original: 'case q.log.getLastPosition().isBefore(read.barrier):'
+  replacement: 'case false:'
+  tests: TestFollowerThatLacksAnEntryOfTheMajorityDoesNotRead
+
+RestartedLogCounts:
+  package: internal/replica
+  original: 'case q.follower.isLogVerified:'
+  replacement: 'default:'
+  tests: TestLogOfARestartedReplicaCountsOnlyAfterAHeartbeat
+
+ReadOutlivesMembership:
+  package: internal/replica
+  original: 'case read.descriptor != q.local.descriptor.Load():'
+  replacement: 'case false:'
+  tests: TestPendingSystemEntryAffectsEveryRead
+
+FollowerReadsBeforeApplying:
+  package: internal/replica
+  original: 'read.barrier.index <= q.log.appliedIndex'
+  replacement: 'true'
+  tests: TestCounterIsLinearizableUnderRandomFaults
+
+RestartReusesRounds:
+  package: internal/replica
+  original: 'firstRound := rand.Uint64() >> 16'
+  replacement: 'firstRound := rand.Uint64() & 0'
+  tests: TestAnswerFromBeforeARestartIsIgnored
+
+ScanOmitsItsEnd:
+  package: internal/base/kv
+  original: 'scanned := Range{Start: i.start, End: i.end}'
+  replacement: 'scanned := Range{Start: i.start, End: i.start}'
+  tests: TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn
+
+RangeDeletionAffectsNoRead:
+  package: internal/base/kv
+  original: 'set.ranges = append(set.ranges, Range{Start: operation.Key, End: operation.End})'
+  replacement: ''
+  tests: TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn
+
+ReadCheckGrantsLeaseWithoutPromise:
+  package: internal/replica
+  original: 'if isFromLeader { f.lease.renewPromise() }'
+  replacement: ''
+  tests: TestEachGrantOfALeaseExcludesAVote
+
+FollowerCheckRenewsPromise:
+  package: internal/replica
+  original: 'if isFromLeader { f.lease.renewPromise() }'
+  replacement: 'f.lease.renewPromise()'
+  tests: TestReadsOfFollowersDoNotProlongALease
 
 ResponseCarriesRoundOfOtherTerm:
   package: internal/replica
@@ -56,67 +163,6 @@ CommitIndexExceedsAppliedIndex:
   original: message.Commit = min(message.Commit, r.log.appliedIndex)
   replacement: ''
   tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
-
-FollowerSkipsReadIndex:
-  package: internal/cell
-  original: running.AwaitReadIndex(func(err error) {
-  replacement: func(complete func(error)) { complete(nil) }(func(err error) {
-  verify: --faults=kill
-  violation: linearizability
-
-FollowerIgnoresFailedReadIndex:
-  package: internal/cell
-  original: err == nil && call.Request.IsObjectRead()
-  replacement: call.Request.IsObjectRead()
-  tests: TestFollowerReadsOnlyWithTheReadIndexOfItsLeader
-
-ReadIndexIsAppliedIndex:
-  package: internal/replica
-  original: request, r.committed.lastQueuedIndex
-  replacement: request, r.log.appliedIndex
-  tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
-
-ReadIndexIsSentBeforeItIsApplied:
-  package: internal/replica
-  original: '&& peer.readIndexRequests[0].index <= appliedIndex'
-  replacement: ''
-  tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
-
-FollowerReadsWithFiveVoters:
-  package: internal/replica
-  original: len(voters) <= 3 &&
-  replacement: ''
-  tests: TestFollowerOfFiveVotersDoesNotRead
-
-LearnerReads:
-  package: internal/replica
-  original: '&& slices.Contains(voters, followerID)'
-  replacement: '&& slices.Max(voters) > 0'
-  tests: TestLeaderGivesItsReadIndexOnlyToAVoterOfItsTerm
-
-DeposedLeaderAnswersReadIndex:
-  package: internal/replica
-  original: '|| lead.term != request.Term'
-  replacement: ''
-  tests: TestLeaderGivesItsReadIndexOnlyToAVoterOfItsTerm
-
-NewLeaderAnswersReadIndexEarly:
-  package: internal/replica
-  original: '!lead.serving || lead.term != request.Term'
-  replacement: lead.term != request.Term
-  tests: TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm
-
-FollowerReadsBeforeApplying:
-  package: internal/replica
-  original: '&& read.index <= appliedIndex'
-  replacement: ''
-  tests: TestCounterIsLinearizableUnderRandomFaults
-
-FollowerReusesRounds:
-  package: internal/replica
-  original: rand.Uint64() >> 1
-  replacement: rand.Uint64() & 0
-  tests: TestReadIndexFromBeforeARestartIsIgnored
 
 LeaseNeverExpires:
   package: internal/replica
@@ -154,12 +200,6 @@ RestartForgetsPromise:
   replacement: ''
   tests: TestNoTermBeginsDuringALease
 
-TermCheckGrantsLeaseWithoutPromise:
-  package: internal/replica
-  original: f.lease.renewPromise() f.outbox
-  replacement: f.outbox
-  tests: TestEachGrantOfALeaseExcludesAVote
-
 HeartbeatGrantsLeaseWithoutPromise:
   package: internal/replica
   original: message.Term >= f.raft.term()
@@ -184,10 +224,8 @@ LeaseStartsAtTheAnswer:
   replacement: return now
   tests: TestLeaseStartsWhenItsRoundWasSent
 
-LaterRoundGetsAnEarlierReadIndex:
+LaterRoundGetsAnEarlierBarrier:
   package: internal/replica
-  original: latest, peer.readIndexRequests = peer.readIndexRequests[0], peer.readIndexRequests[1:]
-  replacement: |
-    if latest.index == 0 { latest.index = peer.readIndexRequests[0].index }
-    latest.round, peer.readIndexRequests = peer.readIndexRequests[0].round, peer.readIndexRequests[1:]
-  tests: TestLaterRoundDoesNotGetTheReadIndexOfAnEarlierOne
+  original: logPosition{response.LogTerm, response.Index}
+  replacement: cmp.Or(sender.answer.position, logPosition{response.LogTerm, response.Index})
+  tests: TestLaterRoundDoesNotGetTheBarrierOfAnEarlierOne

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A read is hedged after latencyToHedgeRatio times the mean latency of the client's reads.
+	latencyToHedgeRatio = 2
+	minHedgeDelay       = 5 * time.Millisecond
+	// Each answered read repays 1 of the debt, to which a hedge adds hedgeCost.
+	hedgeCost    = 10
+	maxHedgeDebt = 128 * hedgeCost
+)
+
+// hedgePolicy decides when a client sends a slow read to a further replica. It is safe for concurrent use.
+type hedgePolicy struct {
+	readLatency recentLatency
+	debt        atomic.Int64
+}
+
+func (p *hedgePolicy) getDelay() time.Duration {
+	return max(latencyToHedgeRatio*p.readLatency.getMean(), minHedgeDelay)
+}
+
+func (p *hedgePolicy) recordRead(latency time.Duration) {
+	// The limit keeps the reads that need a hedge from postponing it.
+	p.readLatency.add(min(latency, 2*p.getDelay()))
+	if p.debt.Load() > 0 {
+		p.debt.Add(-1)
+	}
+}
+
+func (p *hedgePolicy) hasBudget() bool { return p.debt.Load() < maxHedgeDebt }
+
+func (s *session) scheduleHedgeLocked(c *call) {
+	if c.mayUseFollower() {
+		c.hedgeTime = s.now + s.client.hedges.getDelay()
+		s.scheduleCheckLocked(c)
+	}
+}
+
+// hedgeLocked sends a read that is queued or in flight to a further replica, if one is available.
+func (s *session) hedgeLocked(c *call) {
+	waitDuration := s.now - c.stateTime
+	c.hedgeTime = s.now + waitDuration
+	if c.isQueued {
+		s.bypassQueueLocked(c)
+		return
+	}
+	// The budget protects slow replicas. It must not leave a read with one that has failed.
+	hasFailed := c.deliveries[0].stream.SilentDuration() > s.client.latency.getSilenceTimeout() ||
+		waitDuration > (c.expiryTime-c.startTime)/4
+	if c.deliveryCount == maxDeliveryCount || !hasFailed && !s.client.hedges.hasBudget() || s.throttle.isThrottled(c.account) {
+		return
+	}
+	recipient := s.drawReplicaLocked(c)
+	if recipient == nil {
+		return
+	}
+	if err := s.deliverLocked(c, recipient); err == nil {
+		s.client.counters.hedges.Add(1)
+		if !hasFailed {
+			s.client.hedges.debt.Add(hedgeCost)
+		}
+	}
+}
+
+// bypassQueueLocked sends a queued read to a follower if the queue waits for a leader.
+func (s *session) bypassQueueLocked(c *call) {
+	if s.search.leader != nil || !c.mayUseFollower() || len(s.inFlight) >= maxAccountWindow ||
+		s.throttle.isThrottled(c.account) {
+		return
+	}
+	if follower := s.drawReplicaLocked(c); follower != nil {
+		s.withdrawLocked(c)
+		s.startAttemptLocked(c, nil, follower)
+	}
+}

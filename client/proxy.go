@@ -1,0 +1,56 @@
+package client
+
+import (
+	"time"
+
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+// proxyRoute is the way through a node that batches the calls of many clients to one hot replica.
+type proxyRoute struct {
+	// stream is nil if calls go directly.
+	stream     *transport.Stream
+	expiryTime time.Duration
+}
+
+// hasMissedPing reports whether the peer of stream is not merely slow to execute calls.
+func hasMissedPing(stream *transport.Stream) bool {
+	return stream.SilentDuration() > transport.MaxPingDelay+silenceTimeout
+}
+
+// sendThroughProxy returns the stream to the proxy of m, or nil if it has not sent message.
+func (m *member) sendThroughProxy(message *callpb.Call, now time.Duration) *transport.Stream {
+	stream := m.proxy.stream
+	if stream == nil || message.Forward || stream.SilentDuration() > silenceTimeout {
+		return nil
+	}
+	message.ForwardAddress = m.address
+	if now < m.proxy.expiryTime {
+		if err := stream.Send(message); err == nil {
+			return stream
+		}
+	}
+	m.proxy, message.ForwardAddress = proxyRoute{}, ""
+	return nil
+}
+
+// updateProxy follows what a replica, or the proxy in between, says in the reply to sent.
+func (c *Client) updateProxy(sent delivery, reply *callpb.Reply, now time.Duration) {
+	route := &sent.member.proxy
+	switch {
+	case reply.ProxyAddress != "" && (route.stream == nil || hasMissedPing(route.stream)):
+		*route = proxyRoute{c.streams.Stream(reply.ProxyAddress), now + hotReportLifetime}
+	case route.stream != sent.stream:
+	case reply.LeaveProxy || !reply.Hot:
+		*route = proxyRoute{}
+	default:
+		route.expiryTime = now + hotReportLifetime
+	}
+}
+
+// hasLostProxy reports whether the attempt was sent through a proxy that does not answer.
+func (a *attempt) hasLostProxy() bool {
+	first := a.deliveries[0]
+	return first.isProxied && (first.stream.Err() != nil || hasMissedPing(first.stream))
+}

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// useProxy returns a client that calls the hot leader of cell 1 through proxy. The counter of account is 3.
+func useProxy(t *testing.T, region *fakeRegion) (c *Client, account string, proxy *fakeNode) {
+	c, account = connectAndWrite(t, region, Config{CallTimeout: 2 * time.Second})
+	leader, proxy := region.cells[1].nodes[0], region.cells[2].nodes[1]
+	region.updateState(func() { leader.hot, leader.proxyAddress = true, proxy.address })
+	requirePut(t, c, account, 2)
+	requirePut(t, c, account, 3)
+	require.EqualValues(t, 1, c.Stats().ProxiedCalls)
+	return c, account, proxy
+}
+
+func TestClient_LeavesItsProxyWhenTheLoadEnds(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account, _ := useProxy(t, region)
+		leader := region.cells[1].nodes[0]
+		region.updateState(func() { leader.hot, leader.proxyAddress = false, "" })
+		requirePut(t, c, account, 4)
+		requirePut(t, c, account, 5)
+		require.EqualValues(t, 2, c.Stats().ProxiedCalls)
+	})
+}
+
+func TestClient_WritesOnceWhenItsProxyDiesBeforeTheReply(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account, proxy := useProxy(t, region)
+		region.updateState(func() { proxy.silent = true })
+		results := startPuts(c, account, 1)
+		time.Sleep(time.Millisecond)
+		proxy.server.Stop()
+		require.NoError(t, <-results)
+		requireGet(t, c, account, 4)
+	})
+}

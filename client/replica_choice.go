@@ -1,0 +1,141 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+)
+
+const (
+	// hotReportLifetime is how long a replica counts as hot, and keeps its proxy, without a further reply.
+	hotReportLifetime = 5 * time.Second
+	// loadSampleLifetime lets a replica that was slow, and so gets few reads, regain its share.
+	loadSampleLifetime = 2 * time.Second
+	// maxFollowerFailureCount failures leave a read to the leader.
+	maxFollowerFailureCount = 2
+)
+
+// readRouting is the part of a session that decides whether followers get reads without a delay.
+type readRouting struct {
+	// spreadEndTime is when the leader's report that it is hot expires.
+	spreadEndTime time.Duration
+	// unreportedCount is the next value of Call.follower_read_count.
+	unreportedCount uint32
+}
+
+func (r *readRouting) recordLeaderReply(reply *callpb.Reply, now time.Duration) {
+	r.spreadEndTime = 0
+	if reply.Hot {
+		r.spreadEndTime = now + hotReportLifetime
+	}
+}
+
+func (r *readRouting) takeUnreportedCount() (count uint32) {
+	count, r.unreportedCount = r.unreportedCount, 0
+	return count
+}
+
+// replicaLoad is what one client observes of a replica's speed.
+type replicaLoad struct {
+	// callCount counts the calls in flight.
+	callCount int
+	// latency is a moving average over reads, of which the latest ended at sampleTime.
+	latency, sampleTime time.Duration
+}
+
+func (l *replicaLoad) getLatency(defaultLatency, now time.Duration) time.Duration {
+	if l.sampleTime == 0 || now-l.sampleTime > loadSampleLifetime {
+		return defaultLatency
+	}
+	return l.latency
+}
+
+func (l *replicaLoad) addSample(sample, now time.Duration) {
+	latency := l.getLatency(sample, now)
+	l.latency, l.sampleTime = latency+(sample-latency)/4, now
+}
+
+func (c *call) mayUseFollower() bool {
+	return c.isObjectRead && c.followerFailureCount < maxFollowerFailureCount && c.handoffProof == nil
+}
+
+// chooseReplicaLocked returns the first recipient of a call. The session must have a leader.
+func (s *session) chooseReplicaLocked(c *call) *member {
+	leader := s.search.leader.member
+	if !c.mayUseFollower() {
+		return leader
+	}
+	// The leader resolves any failure, and gets a sample of the reads for its load report and rate limits.
+	isSpread := (s.now < s.reads.spreadEndTime || s.client.config.FollowerReads) &&
+		c.attemptCount == 0 && s.reads.unreportedCount < callpb.MaxFollowerReadCount
+	if !isSpread && !s.isSilentLocked(leader) {
+		return leader
+	}
+	if drawn := s.drawReplicaLocked(c); drawn != nil {
+		return drawn
+	}
+	return leader
+}
+
+// isSilentLocked reports whether the node of m already owes an answer for as long as a read would wait for a hedge.
+func (s *session) isSilentLocked(m *member) bool {
+	return m.stream.SilentDuration() > s.client.hedges.getDelay()
+}
+
+// drawReplicaLocked returns a replica that does not have the read c yet, or nil. The probability of each
+// is inverse to its expected wait. If all clients took the best one, they would overload each in turn.
+func (s *session) drawReplicaLocked(c *call) (drawn *member) {
+	totalWeight, lacksReplica := 0.0, false
+	for _, m := range s.search.members {
+		isUsable := s.search.mayRead(m)
+		lacksReplica = lacksReplica || !isUsable
+		if !isUsable || c.wasSentTo(m) {
+			continue
+		}
+		latency := max(m.load.getLatency(s.client.hedges.readLatency.getMean(), s.now), time.Microsecond)
+		weight := 1 / (float64(1+m.load.callCount) * latency.Seconds())
+		if s.isSilentLocked(m) {
+			weight *= silentReplicaWeight
+		}
+		totalWeight += weight
+		if rand.Float64()*totalWeight <= weight {
+			drawn = m
+		}
+	}
+	if lacksReplica {
+		s.search.refreshMembers(s.now)
+	}
+	return drawn
+}
+
+// silentReplicaWeight makes a silent replica the last resort.
+const silentReplicaWeight = 1e-9
+
+// recordReadLocked measures the replicas of a read, whose delivery with answerIndex was answered.
+func (s *session) recordReadLocked(c *call, answerIndex int) {
+	for _, overtaken := range c.deliveries[:answerIndex] {
+		// Its latency is unknown, and may be infinite.
+		overtaken.member.load.addSample(4*(s.now-overtaken.sendTime), s.now)
+	}
+	answered := c.deliveries[answerIndex]
+	answered.member.load.addSample(s.now-answered.sendTime, s.now)
+	s.client.hedges.recordRead(s.now - answered.sendTime)
+	if !answered.isLeader {
+		s.client.counters.followerReads.Add(1)
+	}
+	if !c.deliveries[0].isLeader {
+		s.reads.unreportedCount = min(s.reads.unreportedCount+1, callpb.MaxFollowerReadCount)
+	}
+}
+
+// failFollowerReadLocked repeats a read whose first recipient, a follower, has not answered it.
+func (s *session) failFollowerReadLocked(c *call, failure *cellindexv1.Error) {
+	if failure.Reason == cellindexv1.Error_NOT_LEADER {
+		c.deliveries[0].member.state = nil // It gets no reads until it next answers a probe.
+	}
+	c.followerFailureCount++
+	s.endAttemptLocked(c)
+	s.enqueueLocked(c)
+}

@@ -1,0 +1,81 @@
+package kv
+
+// ReadSet is a Reader that records the keys on which its results depend, absent keys included.
+type ReadSet struct {
+	reader Reader
+	ranges []Range
+	// keys backs the elements of ranges.
+	keys []byte
+}
+
+// NewReadSet returns an empty set that reads from reader.
+func NewReadSet(reader Reader) *ReadSet {
+	return &ReadSet{reader: reader, ranges: make([]Range, 0, 4), keys: make([]byte, 0, 256)}
+}
+
+// AddKey records a key that was read from the same state by other means.
+func (s *ReadSet) AddKey(key []byte) {
+	successor := s.copySuccessor(key)
+	s.ranges = append(s.ranges, Range{Start: successor[:len(key)], End: successor})
+}
+
+func (s *ReadSet) copySuccessor(key []byte) []byte {
+	offset := len(s.keys)
+	s.keys = append(append(s.keys, key...), 0)
+	return s.keys[offset:]
+}
+
+// IngestionEpoch serves GetIngestionEpoch.
+func (s *ReadSet) IngestionEpoch() uint64 { return GetIngestionEpoch(s.reader) }
+
+// Get implements Reader.
+func (s *ReadSet) Get(key []byte) ([]byte, bool, error) {
+	s.AddKey(key)
+	return s.reader.Get(key)
+}
+
+// NewIterator implements Reader. The set includes a scan once its iterator is closed.
+func (s *ReadSet) NewIterator(bounds Range) (Iterator, error) {
+	iterator, err := s.reader.NewIterator(bounds)
+	if err != nil {
+		return nil, err
+	}
+	return &recordingIterator{Iterator: iterator, set: s, end: s.copySuccessor(bounds.End)[:len(bounds.End)]}, nil
+}
+
+// recordingIterator adds one range per seek, from the sought key through the last key reached.
+type recordingIterator struct {
+	Iterator
+	set *ReadSet
+	// start is nil before the first seek. end is that of the iterator's bounds.
+	start, end []byte
+	isValid    bool
+}
+
+func (i *recordingIterator) SeekGE(key []byte) bool {
+	i.recordScan()
+	i.start = i.set.copySuccessor(key)[:len(key)]
+	i.isValid = i.Iterator.SeekGE(key)
+	return i.isValid
+}
+
+func (i *recordingIterator) Next() bool {
+	i.isValid = i.Iterator.Next()
+	return i.isValid
+}
+
+func (i *recordingIterator) Close() error {
+	i.recordScan()
+	return i.Iterator.Close()
+}
+
+func (i *recordingIterator) recordScan() {
+	if i.start == nil {
+		return
+	}
+	scanned := Range{Start: i.start, End: i.end}
+	if i.isValid {
+		scanned.End = i.set.copySuccessor(i.Key())
+	}
+	i.set.ranges, i.start = append(i.set.ranges, scanned), nil
+}

@@ -1,0 +1,40 @@
+package kv_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+)
+
+func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
+	store := kvtest.NewStore()
+	for _, key := range []string{"b", "d", "f", "m", "p"} {
+		store.Set([]byte(key), nil)
+	}
+	reads := kv.NewReadSet(store)
+	_, _, err := reads.Get([]byte("absent"))
+	require.NoError(t, err)
+	iterator, err := reads.NewIterator(kv.Range{Start: []byte("c"), End: []byte("s")})
+	require.NoError(t, err)
+	require.True(t, iterator.SeekGE([]byte("c")) && iterator.Next() && iterator.SeekGE([]byte("n")))
+	require.False(t, iterator.Next())
+	require.NoError(t, iterator.Close())
+
+	for key, expected := range map[string]bool{
+		"absent": true, "absent\x00": false, "b": false, "c": true, "e": true, "f": true, "f\x00": false,
+		"m": false, "n": true, "r": true, "s": false,
+	} {
+		var set, deletion, rangeDeletion kv.Batch
+		set.Set([]byte("z"), nil)
+		set.Set([]byte(key), nil)
+		deletion.Delete([]byte(key))
+		rangeDeletion.DeleteRange(kv.Range{Start: []byte(key), End: kv.Successor([]byte(key))})
+		for _, batch := range []kv.Batch{set, deletion, rangeDeletion} {
+			require.Equal(t, expected, kv.NewWriteSet(batch).Affects(reads), "batch %q", batch)
+		}
+	}
+	require.True(t, kv.NewWriteSet(kv.Batch{byte(kv.OperationTableChunk), 0, 0}).Affects(reads))
+}

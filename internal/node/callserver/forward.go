@@ -1,0 +1,43 @@
+package callserver
+
+import (
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// This file decides to which nodes a client may have its calls forwarded.
+
+// findLeaderAddress returns the leader's address if c asks for forwarding and hosted knows another leader.
+func findLeaderAddress(c *call, hosted CellReplica) string {
+	if !c.message.Forward || hosted == nil {
+		return ""
+	}
+	state := hosted.TermState()
+	if state.Leader.GetReplicaId() == state.ReplicaID {
+		return ""
+	}
+	return state.Leader.GetAddress()
+}
+
+// forwardToLeader serves a client that cannot reach the leader. The leadership stays unless
+// this node cannot either, so no client can cause an election by itself.
+func (s *Server) forwardToLeader(c *call, hosted CellReplica, address string) {
+	stream := s.proxy.replicas.Stream(address)
+	if stream.IsUnreachable(connectTimeout) {
+		hosted.ReportLeaderUnreachable()
+	}
+	s.proxy.forwardCall(c, stream, time.Now())
+}
+
+// forwardToNode serves the client of a hot replica. It connects to no address outside of routingMap.
+func (s *Server) forwardToNode(c *call, routingMap *routing.Map, now time.Time) {
+	address := c.message.ForwardAddress
+	if routingMap == nil || !routingMap.HasAddress(address) {
+		c.failForwarding(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
+			"forward call: no node of the routing map has address %.256q", address))
+		return
+	}
+	s.proxy.forwardCall(c, s.proxy.replicas.Stream(address), now)
+}

@@ -1,0 +1,189 @@
+package callserver
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+const (
+	// maxForwardedSize bounds the calls that await a replica's reply, each of which counts
+	// as its encoded size plus forwardedCallOverhead.
+	maxForwardedSize      = 32 << 20
+	forwardedCallOverhead = 1 << 10
+	// proxyRatePerCore is the number of calls per second that a node forwards before it sends clients away.
+	proxyRatePerCore = 600
+	// A leader whose address has accepted no connection for connectTimeout is asked for a leadership transfer.
+	connectTimeout = 900 * time.Millisecond
+)
+
+var errProxyFull = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
+	"the node already forwards %d MiB of calls", maxForwardedSize>>20)
+
+// proxy forwards authorized calls to a replica that is hot, or that their client cannot reach.
+// The calls of all clients share frames. The replica still decides everything about each call.
+type proxy struct {
+	replicas *transport.Mesh
+	// maxRate is in calls per second.
+	maxRate int
+
+	mutex       sync.Mutex
+	lastID      uint64
+	pending     map[uint64]forwardedCall
+	pendingSize int
+	// rate is that of the window which ended at windowStartTime, when lastID was windowStartID.
+	rate            int
+	windowStartID   uint64
+	windowStartTime time.Time
+}
+
+type forwardedCall struct {
+	call    *call
+	replica *transport.Stream
+	size    int
+}
+
+func newProxy(dialer transport.Dialer, maxRate int) *proxy {
+	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall)}
+	p.replicas = transport.NewMesh(transport.MeshConfig{
+		Dialer: dialer, Protocol: callpb.Protocol, Receiver: p, FrameWindow: true,
+	})
+	return p
+}
+
+// getSpareRate returns the number of further calls per second that the proxy accepts.
+func (p *proxy) getSpareRate(now time.Time) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.updateRateLocked(now)
+	return max(p.maxRate-p.rate, 0)
+}
+
+func (p *proxy) getForwardedCount() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastID
+}
+
+func (p *proxy) updateRateLocked(now time.Time) {
+	if elapsed := now.Sub(p.windowStartTime); elapsed >= loadWindow {
+		p.rate = int(float64(p.lastID-p.windowStartID) / elapsed.Seconds())
+		p.windowStartID, p.windowStartTime = p.lastID, now
+	}
+}
+
+func (p *proxy) forwardCall(c *call, replica *transport.Stream, now time.Time) {
+	// Another goroutine can end c as soon as it is pending.
+	forwarded := c.message.CloneVT()
+	// Send times of different clients must not meet on one connection.
+	forwarded.Forward, forwarded.ForwardAddress, forwarded.SendTime, forwarded.Forwarded = false, "", 0, true
+	forwarded.Id = p.addCall(forwardedCall{c, replica, forwarded.SizeVT() + forwardedCallOverhead}, now)
+	if forwarded.Id == 0 {
+		c.failForwarding(errProxyFull)
+		return
+	}
+	err := replica.Send(forwarded)
+	if err == nil {
+		return
+	}
+	unanswered := p.takeCall(forwarded.Id)
+	if unanswered != nil {
+		c.failForwarding(cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "forward call: %v", err))
+	}
+}
+
+// addCall returns the call's ID on the stream to the replica, or 0 if the proxy is full.
+func (p *proxy) addCall(forwarded forwardedCall, now time.Time) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pendingSize >= maxForwardedSize {
+		return 0
+	}
+	p.updateRateLocked(now)
+	p.lastID++
+	p.pending[p.lastID] = forwarded
+	p.pendingSize += forwarded.size
+	// The margin of a quarter keeps random variation from moving clients.
+	forwarded.call.reply.LeaveProxy = float64(p.lastID-p.windowStartID) > 1.25*float64(p.maxRate)*loadWindow.Seconds()
+	return p.lastID
+}
+
+// takeCall returns nil if another goroutine has taken the call.
+func (p *proxy) takeCall(id uint64) *call {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	forwarded := p.pending[id]
+	delete(p.pending, id)
+	p.pendingSize -= forwarded.size
+	return forwarded.call
+}
+
+// Receive implements transport.Receiver.
+func (p *proxy) Receive(_ *transport.Stream, messages [][]byte) error {
+	for _, message := range messages {
+		id, fields, err := cutReplyID(message)
+		if err != nil {
+			return err
+		}
+		c := p.takeCall(id)
+		if c == nil {
+			continue
+		}
+		// The client merges these fields with those of c.reply, so the proxy decodes no listing.
+		c.reply.ProtoReflect().SetUnknown(fields)
+		c.markProbeAsForwarded()
+		c.sendReply(&c.reply)
+	}
+	return nil
+}
+
+// cutReplyID splits an encoded Reply into its first field and the others.
+func cutReplyID(reply []byte) (id uint64, otherFields []byte, err error) {
+	const idFieldNumber = 1
+	number, _, tagSize := protowire.ConsumeTag(reply)
+	if number != idFieldNumber {
+		return 0, nil, errors.New("decode forwarded reply: the first field is not the ID")
+	}
+	id, idSize := protowire.ConsumeVarint(reply[tagSize:])
+	if idSize < 0 {
+		return 0, nil, fmt.Errorf("decode ID of forwarded reply: %w", protowire.ParseError(idSize))
+	}
+	return id, reply[tagSize+idSize:], nil
+}
+
+// Closed implements transport.Receiver.
+func (p *proxy) Closed(stream *transport.Stream, cause error) {
+	var ids []uint64
+	p.mutex.Lock()
+	for id, forwarded := range p.pending {
+		if forwarded.replica == stream {
+			ids = append(ids, id)
+		}
+	}
+	p.mutex.Unlock()
+	for _, id := range ids {
+		c := p.takeCall(id)
+		if c != nil {
+			c.failForwarding(cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN, "forward call: %v", cause))
+		}
+	}
+}
+
+func (c *call) markProbeAsForwarded() {
+	if c.message.Kind == callpb.Call_PROBE {
+		c.reply.Replica = &callpb.ReplicaState{Forwarded: true}
+	}
+}
+
+func (c *call) failForwarding(failure *cellindexv1.Error) {
+	c.markProbeAsForwarded()
+	c.reply.LeaveProxy, c.reply.ProxyFailed = true, true
+	c.fail(failure)
+}

@@ -1,0 +1,200 @@
+package callserver
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/node/callstats"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
+)
+
+// delayedCell answers each call after delay, without occupying a worker.
+type delayedCell struct {
+	fakeCell
+	delay time.Duration
+}
+
+func (d *delayedCell) Submit(calls ...*cell.Call) {
+	for _, c := range calls {
+		time.AfterFunc(d.delay, func() { d.fakeCell.Submit(c) })
+	}
+}
+
+// proxyRegion has one-core nodes, of which the first hosts the only cell, and no control cell.
+type proxyRegion struct {
+	network *faultnet.Network
+	servers []*Server
+	// endpoints belongs to servers.
+	endpoints   []*faultnet.Endpoint
+	clients     []*client.Client
+	failedCount atomic.Int64
+}
+
+func startProxyRegion(t *testing.T, callDelay time.Duration) *proxyRegion {
+	const nodeCount, clientCount = 8, 6 * connectionsPerProxy
+	r := &proxyRegion{network: faultnet.New(1, time.Millisecond)}
+	config := routing.MapConfig{
+		RegionID: "region-1",
+		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
+		Hasher:   routingtest.NewHasher(t, 1),
+		Cells:    []routing.Cell{{ID: 0, Nodes: []string{"node-0"}}, {ID: 1, Nodes: []string{"node-0"}}},
+		Routes:   routing.InitialRoutes(1),
+	}
+	for i := range nodeCount {
+		name := fmt.Sprint("node-", i)
+		config.Nodes = append(config.Nodes, routing.Node{Name: name, Rack: name, Address: name + ":1"})
+	}
+	routingMap, err := routing.NewMap(config)
+	require.NoError(t, err)
+	r.startNode(t, routingMap, config.Nodes[0], &delayedCell{fakeCell{span: routing.FullSpan}, callDelay})
+	for _, node := range config.Nodes[1:] {
+		r.startNode(t, routingMap, node, nil)
+	}
+	clientConfig := client.Config{Endpoints: []string{"node-0:1"}, Network: r.network.NewEndpoint("clients")}
+	for range clientCount {
+		connected, err := client.New(t.Context(), clientConfig)
+		require.NoError(t, err)
+		t.Cleanup(func() { connected.Close() })
+		r.clients = append(r.clients, connected)
+	}
+	return r
+}
+
+func (r *proxyRegion) startNode(t *testing.T, routingMap *routing.Map, node routing.Node, hosted CellReplica) {
+	endpoint, maps := r.network.NewEndpoint(node.Name), mapstore.Open(mapstore.Config{})
+	require.NoError(t, maps.Set(routingMap))
+	listener, err := transport.Listen(transport.ServerConfig{Network: endpoint, Address: node.Address})
+	require.NoError(t, err)
+	server := New(Config{
+		Maps:       maps,
+		FindCell:   func(routing.CellID) CellReplica { return hosted },
+		Dialer:     transport.Dialer{Network: endpoint},
+		Address:    node.Address,
+		CoreCount:  1,
+		Statistics: callstats.NewNode(callstats.Config{GetMap: maps.Current}),
+	})
+	t.Cleanup(server.Close)
+	t.Cleanup(listener.Stop)
+	listener.Handle(callpb.Protocol, server.Accept)
+	cellindexv1.RegisterRoutingServiceServer(listener.GRPC(), maps)
+	listener.Serve()
+	r.servers, r.endpoints = append(r.servers, server), append(r.endpoints, endpoint)
+}
+
+// offerLoad returns the number of calls that each node has forwarded meanwhile.
+func (r *proxyRegion) offerLoad(callsPerSecond, seconds int) (forwardedCounts []int) {
+	for _, server := range r.servers {
+		forwardedCounts = append(forwardedCounts, -int(server.ProxyStats().ForwardedCalls))
+	}
+	var calls sync.WaitGroup
+	for i := range callsPerSecond * seconds {
+		calls.Add(1)
+		r.clients[i%len(r.clients)].Start(newGet("acme").Envelope(), 0, func(_ *cellindexv1.Response, err error) {
+			if err != nil {
+				r.failedCount.Add(1)
+			}
+			calls.Done()
+		})
+		time.Sleep(time.Second / time.Duration(callsPerSecond))
+	}
+	calls.Wait()
+	for i, server := range r.servers {
+		forwardedCounts[i] += int(server.ProxyStats().ForwardedCalls)
+	}
+	return forwardedCounts
+}
+
+func sumCounts(counts []int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}
+
+const hotRate = hotCostPerCore * 3 / 2
+
+func TestOnlyABusyAndSlowReplicaUsesProxies(t *testing.T) {
+	for callsPerSecond, callDelay := range map[int]time.Duration{
+		hotRate: hotCallDelay / 2, hotRate / 2: 2 * hotCallDelay,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			require.Zero(t, sumCounts(startProxyRegion(t, callDelay).offerLoad(callsPerSecond, 2)))
+		})
+	}
+}
+
+func TestProxiesStartWithinASecondStayWithinTheirRateAndEndWithTheLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		region := startProxyRegion(t, 2*hotCallDelay)
+		region.offerLoad(hotRate, 1)
+		forwardedCounts := region.offerLoad(hotRate, 2)
+		require.Greater(t, sumCounts(forwardedCounts), 2*hotRate*9/10)
+		require.Less(t, slices.Max(forwardedCounts), 2*proxyRatePerCore*4/3)
+		require.Contains(t, forwardedCounts[1:], 0, "expected an unused node")
+
+		region.offerLoad(hotRate/10, 4)
+		require.Zero(t, sumCounts(region.offerLoad(hotRate/10, 1)))
+		require.Zero(t, region.failedCount.Load())
+	})
+}
+
+func TestFailureOfAProxyFailsNoCall(t *testing.T) {
+	blockLink := func(peer string) func(*proxyRegion, int) {
+		return func(region *proxyRegion, proxyIndex int) {
+			link := faultnet.Link{From: fmt.Sprint("node-", proxyIndex), To: peer}
+			region.network.SetConditions(link, faultnet.Conditions{Blocked: true})
+		}
+	}
+	for name, injectFault := range map[string]func(region *proxyRegion, proxyIndex int){
+		"killed":                   func(region *proxyRegion, proxyIndex int) { region.endpoints[proxyIndex].Close() },
+		"powered off":              func(region *proxyRegion, proxyIndex int) { region.endpoints[proxyIndex].PowerOff() },
+		"cut off from the clients": blockLink("clients"),
+		"cut off from the replica": blockLink("node-0"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				region := startProxyRegion(t, 2*hotCallDelay)
+				forwardedCounts := region.offerLoad(hotRate, 1)
+				proxyIndex := slices.Index(forwardedCounts, slices.Max(forwardedCounts))
+				time.AfterFunc(100*time.Millisecond, func() { injectFault(region, proxyIndex) })
+				region.offerLoad(hotRate, 4)
+				require.Greater(t, sumCounts(region.offerLoad(hotRate, 2)), hotRate, "expected other proxies")
+				require.Zero(t, region.failedCount.Load())
+			})
+		})
+	}
+}
+
+func TestProxyForwardsOnlyAuthorizedCallsToNodesOfTheMap(t *testing.T) {
+	node, replies := startTestNode(t, nil), make(replyChannel, 1)
+	dialer := transport.Dialer{TLS: node.newClientConfig(security.RoleFrontend, "acme").GetTLS}
+	stream := dialer.OpenStream(node.address, callpb.Protocol, replies)
+	defer stream.Close()
+	forwardCall := func(account, address string) *callpb.Reply {
+		require.NoError(t, stream.Send(&callpb.Call{
+			Id: 7, Cell: 1, Request: newGet(account).Envelope(), TimeoutMilliseconds: 30000, ForwardAddress: address,
+		}))
+		return <-replies
+	}
+	reply := forwardCall("acme", node.address)
+	require.EqualValues(t, 7, reply.Id)
+	require.Equal(t, newGet("acme").Key, reply.Response.GetGetObject().GetObject().GetKey())
+	require.Equal(t, cellindexv1.Error_PERMISSION_DENIED, forwardCall("other", node.address).Error.GetReason())
+	require.ErrorContains(t, forwardCall("acme", "unlisted").Error, "no node of the routing map")
+}
