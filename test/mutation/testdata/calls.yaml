@@ -19,9 +19,9 @@ VoterWithoutLeasesCountsForLease:
   test_package: internal/testing/simulation
   tests: TestFiveReplicasWithMixedLeaseSettingsAreLinearizable
 
-RelayReportsLostReplyAsNotApplied:
+ProxyReportsLostReplyAsNotApplied:
   package: internal/node/callserver
-  original: 'cellindexv1.Error_OUTCOME_UNKNOWN, "relay call: %v"'
-  replacement: 'cellindexv1.Error_NOT_LEADER, "relay call: %v"'
+  original: 'cellindexv1.Error_OUTCOME_UNKNOWN, "forward call: %v"'
+  replacement: 'cellindexv1.Error_NOT_LEADER, "forward call: %v"'
   test_package: internal/testing/simulation
   tests: TestWriteWhoseReplyTheRelayLosesHasAnUnknownOutcome

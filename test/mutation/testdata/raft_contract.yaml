@@ -42,11 +42,11 @@ SystemEntryWaitsForHeartbeat:
   replacement: ''
   tests: TestFollowersApplyASystemEntryBeforeTheNextTick
 
-ReadIndexCommitsNothing:
+BlockedReadCommitsNothing:
   package: internal/replica
-  original: response.Index > f.raft.commitIndex()
+  original: applied.index > q.raft.commitIndex()
   replacement: 'false'
-  tests: TestReadIndexCommitsItsEntryBeforeTheNextTick
+  tests: TestBlockedReadCommitsItsEntryBeforeTheNextTick
 
 RefusedPreVoteCommitsNothing:
   package: internal/replica
