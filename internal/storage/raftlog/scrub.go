@@ -44,7 +44,9 @@ func (l *Log) verifySegment(ctx context.Context, target *segment, limiter *rate.
 	}
 	defer file.Close()
 	content := make([]byte, synced.size)
-	if _, err := file.ReadAt(content, 0); err != nil {
+	// The file may end before the tail, which is in a slot.
+	count, err := file.ReadAt(content, 0)
+	if err != nil && (int64(count) < synced.getTailOffset() || !errors.Is(err, io.EOF)) {
 		return err
 	}
 	header, err := decodeSegmentHeader(content)

@@ -57,3 +57,17 @@ func TestVerifyFilesToleratesAppendsAndRecycling(t *testing.T) {
 	require.NoError(t, scrubs.Wait())
 	require.NoError(t, log.Close())
 }
+
+// A power loss during its preparation leaves a short spare. The next Open puts a record in one of its slots.
+func TestVerifyFilesAcceptsATailBeyondTheEndOfTheFile(t *testing.T) {
+	log, fs := createLogWithEntries(t, 0)
+	log.Append(nil, []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("data")}})
+	require.NoError(t, log.Sync())
+	require.NoError(t, log.Close())
+	require.NoError(t, atomicfile.Write(fs, log.newSparePath(), nil))
+
+	log, err := Open(fs, testDirectory)
+	require.NoError(t, err)
+	defer log.Close()
+	require.NoError(t, log.VerifyFiles(t.Context(), nil))
+}
