@@ -173,7 +173,7 @@ EntryIsAcknowledgedWithoutItsTable:
 
 ImportCommitsDuringAMove:
   package: internal/cell
-  original: b.leader.checkImportable(e.state, bucket.RoutingKey())
+  original: b.importer.checkImportable(e.state, bucket.RoutingKey())
   replacement: error(nil)
   tests: TestImportBatchIsRefusedOnceAMoveHasStarted
 
