@@ -50,7 +50,7 @@ its leaderships before it exits.`,
 			if err != nil {
 				return withExitCode(exitUsage, err)
 			}
-			config.CacheSizeBytes = budget.CacheBytes
+			config.CacheSizeBytes, config.HeapBytes = budget.CacheBytes, budget.HeapBytes
 			go budget.TuneGarbageCollector(command.Context())
 			return runNode(command.Context(), env, config)
 		},

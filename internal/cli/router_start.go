@@ -16,6 +16,9 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/processmetrics"
 )
 
+// routerHeapBytes is twice the budget of requests in progress. The garbage collector raises it for a larger live heap.
+const routerHeapBytes = 512 << 20
+
 // routerOptions holds the flags of "router start".
 type routerOptions struct {
 	listenAddress, mapCacheFile string
@@ -52,7 +55,8 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			if err := env.checkListenAddresses(options.listenAddress); err != nil {
 				return err
 			}
-			go resources.TuneGarbageCollector(command.Context())
+			budget := resources.MemoryBudget{HeapBytes: min(routerHeapBytes, resources.GetMemoryBytes())}
+			go budget.TuneGarbageCollector(command.Context())
 			config := options.newClientConfig(env)
 			callMetrics := clientmetrics.NewCollector()
 			config.ObserveCall = callMetrics.ObserveCall

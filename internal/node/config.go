@@ -34,6 +34,8 @@ type Config struct {
 	ControlOnly bool
 	// CacheSizeBytes is resources.MemoryBudget.CacheBytes. Zero selects a small cache.
 	CacheSizeBytes int64
+	// HeapBytes is resources.MemoryBudget.HeapBytes. Zero leaves the request budget at its maximum.
+	HeapBytes int64
 	// DiskReserveBytes is the free space below which writes that add data are
 	// refused. Zero selects a share of the disk's size.
 	DiskReserveBytes int64

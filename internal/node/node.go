@@ -193,6 +193,7 @@ func (n *Node) openNetwork() error {
 	if err != nil {
 		return err
 	}
+	n.server.GRPC().Limiter.FitHeap(n.config.HeapBytes)
 	n.self = routing.Node{
 		Name:    n.config.Name,
 		Rack:    n.config.Rack,

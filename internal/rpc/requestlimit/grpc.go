@@ -18,6 +18,9 @@ const (
 	messageHeaderSize = 1 + 4
 	// A message reserves its bytes in steps as they arrive, so a header alone holds little.
 	readStepSize = 64 << 10
+	// StreamWindowSize is the flow-control window that a GRPCServer needs. gRPC buffers that much of each
+	// request before its handler can reserve it. One stream carries 512 MiB/s at a round trip of 1 ms.
+	StreamWindowSize = 512 << 10
 )
 
 // GRPCServer is a grpc.Server whose services receive their requests through a Limiter.

@@ -29,6 +29,10 @@ const (
 	// A request that costs more than maxSmallCost leaves a quarter of the budget to smaller ones.
 	maxSmallCost = 32 << 10
 
+	// Data calls get 1/heapDivisor of a heap, and at least minIndexCapacity, which fits the largest binary request.
+	heapDivisor      = 3
+	minIndexCapacity = 24 << 20
+
 	peerPackagePrefix = "cellindex.peer."
 )
 
@@ -44,6 +48,14 @@ func NewLimiter() *Limiter {
 		Index: Budget{maxSize: MaxIndexRequestSize, maxEntryCount: MaxIndexEntryCount, capacity: 256 << 20},
 		peer:  Budget{maxSize: 64 << 20, maxEntryCount: maxEntryCount, capacity: 256 << 20},
 		other: Budget{maxSize: 16 << 20, maxEntryCount: maxEntryCount, capacity: 128 << 20},
+	}
+}
+
+// FitHeap lowers the budget of data calls to their share of heapBytes, unless that is 0.
+// It must precede the first request.
+func (l *Limiter) FitHeap(heapBytes int64) {
+	if heapBytes > 0 {
+		l.Index.capacity = min(l.Index.capacity, max(heapBytes/heapDivisor, minIndexCapacity))
 	}
 }
 

@@ -68,3 +68,16 @@ func TestMapEntryCannotClaimTheBytesAfterIt(t *testing.T) {
 	reservation := NewLimiter().Index.NewReservation()
 	require.ErrorContains(t, reservation.Decode(encoded, &cellindexv1.PutObjectRequest{}), "expected a string")
 }
+
+func TestSmallHeapAdmitsFewerLargeRequests(t *testing.T) {
+	for heapBytes, expectedCount := range map[int64]int{48 << 20: 2, 192 << 20: 6, 64 << 30: 24} {
+		limiter, admittedCount := NewLimiter(), 0
+		limiter.FitHeap(heapBytes)
+		for range 200 {
+			if reservation := limiter.Index.NewReservation(); reservation.Grow(MaxIndexRequestSize, 0) == nil {
+				admittedCount++
+			}
+		}
+		require.Equal(t, expectedCount, admittedCount, "heapBytes=%d", heapBytes)
+	}
+}

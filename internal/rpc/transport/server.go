@@ -74,7 +74,7 @@ func Listen(config ServerConfig) (*Server, error) {
 func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.ServerOption) *requestlimit.GRPCServer {
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(handshake),
-		grpc.StaticStreamWindowSize(grpcWindowSize),
+		grpc.StaticStreamWindowSize(requestlimit.StreamWindowSize),
 		grpc.StaticConnWindowSize(grpcWindowSize),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
