@@ -25,7 +25,7 @@ var (
 // startLoad gives every node standardMachine, and every data cell callsPerSecond.
 func (r *testRegion) startLoad(callsPerSecond float64) {
 	r.SetMachine(standardMachine, r.ListNodeNames()...)
-	time.Sleep(minLeaderUptime)
+	time.Sleep(time.Minute)
 	for index := range r.cellCount {
 		r.SetCallRate(routing.CellID(index+1), callsPerSecond)
 	}
@@ -52,9 +52,9 @@ func (r *testRegion) countActions(period time.Duration) (transferCount, copyCoun
 
 // requireNoOscillation allows a rare action, because the measurements are noisy.
 func (r *testRegion) requireNoOscillation() {
-	r.countActions(minTransferDelay)
-	transferCount, copyCount := r.countActions(time.Minute)
-	require.LessOrEqual(r.t, transferCount, 1)
+	r.countActions(2 * time.Minute)
+	transferCount, copyCount := r.countActions(3 * time.Minute)
+	require.LessOrEqual(r.t, transferCount, 3)
 	require.LessOrEqual(r.t, copyCount, 1)
 }
 
@@ -75,6 +75,7 @@ func TestLeadersLeaveSlowMachinesAndHotNodesWithinSeconds(t *testing.T) {
 func TestLeadersLeaveAMachineThatAnotherProcessSaturatesUnlessPaused(t *testing.T) {
 	runInRegion(t, quarterTopology, func(t *testing.T, r *testRegion) {
 		r.startLoad(2300)
+		r.requireNoOscillation()
 		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
 		r.SetMachine(controltest.Machine{CoreCount: 4, CoreSpeed: 1, ExternalUtilization: 0.7}, "node-07")
 		transferCount, copyCount := r.countActions(time.Minute)
@@ -109,7 +110,7 @@ func TestIntermittentLoadOnMachinesWithFlatUtilizationCausesFewActions(t *testin
 	runInRegion(t, quarterTopology, func(t *testing.T, r *testRegion) {
 		r.startLoad(0)
 		random, before := rand.New(rand.NewPCG(1, 1)), r.Statistics()
-		for range 8 {
+		for range 14 {
 			for _, name := range r.ListNodeNames() {
 				stolenFraction := 0.3 * random.Float64()
 				r.SetMachine(controltest.Machine{CoreCount: 4, CoreSpeed: 1 - stolenFraction, Concavity: 0.6}, name)
