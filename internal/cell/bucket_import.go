@@ -6,7 +6,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -15,7 +14,6 @@ import (
 
 // importLog is the log of one term, as an Importer uses it.
 type importLog interface {
-	SupportsProtocol(version uint32) bool
 	proposeEntry(evaluate func(kv.Transaction, *entry) error) *Proposal
 	proposeBulk(evaluate func(*storage.Transaction, *entry) error) *Proposal
 	stageTables(ctx context.Context, encodedTables ...[]byte) ([]kv.Table, error)
@@ -43,10 +41,6 @@ func NewImporter(leader *Leader) *Importer {
 
 // NewBatch returns an empty batch that the caller must close.
 func (i *Importer) NewBatch() (*ImportBatch, error) {
-	if !i.log.SupportsProtocol(peerpb.ProtocolV2) {
-		return nil, cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
-			"%v has a replica on a node that cannot import; finish the upgrade first", i.config.ID)
-	}
 	if i.config.IsAnyDiskFull() {
 		return nil, i.newDiskFullError()
 	}

@@ -15,7 +15,7 @@ import (
 type head struct {
 	sequence ownership.Sequence
 	time     time.Duration
-	// wallTime is stored only while backup is enabled, to date the entry for a restore.
+	// wallTime dates the entry for a restore. It is zero in format version 1.
 	wallTime time.Time
 }
 
@@ -55,7 +55,7 @@ func readHead(reader valueReader) (head, error) {
 	return decodeHead(value)
 }
 
-// EntryTime is when a leader began to evaluate a log entry. Wall is zero if backup was disabled.
+// EntryTime is when a leader began to evaluate a log entry. Wall is zero in format version 1.
 type EntryTime struct {
 	Cell time.Duration
 	Wall time.Time

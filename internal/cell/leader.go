@@ -152,7 +152,6 @@ func (l *Leader) newWriteScope(key routing.Key, record *ownership.Record) index.
 	scope := l.newScope(key, record, l.entry.time)
 	// Only the wall clock survives the loss of a cell's state. No bucket sustains a write per microsecond.
 	scope.WallTime, scope.MinIdentifier = l.entry.wallTime, uint64(max(l.entry.wallTime.UnixMicro(), 0))
-	scope.UsesFormatVersion1 = !l.SupportsProtocol(peerpb.ProtocolV2)
 	return scope
 }
 
@@ -174,11 +173,7 @@ func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e.evaluator.Flush(journaled)
 	e.results.Flush(journaled)
 	l.load.resultCount.Store(int64(e.results.Count()))
-	logged := e.head
-	if !l.SupportsProtocol(peerpb.ProtocolV2) {
-		logged.wallTime = time.Time{} // A member with protocol version 1 cannot decode it.
-	}
-	transaction.Set(headKey, logged.encode(e.headBuffer[:0]))
+	transaction.Set(headKey, e.head.encode(e.headBuffer[:0]))
 	return e.journal.flush(transaction, e.sequence)
 }
 

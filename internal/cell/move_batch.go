@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -25,13 +24,6 @@ type StagedBatch struct {
 // CheckCanReceiveSpans returns an error while a voter is down or behind. Copying would
 // lengthen its way back, and a handoff would leave the span without redundancy.
 func (l *Leader) CheckCanReceiveSpans() error {
-	if !l.SupportsProtocol(peerpb.ProtocolV2) {
-		return fmt.Errorf(
-			"%w: %v has a replica on a node of an earlier release",
-			ownership.ErrRefused,
-			l.cell.config.ID,
-		)
-	}
 	status := l.getReplica().Status()
 	for _, progress := range status.Members {
 		member := status.Cell.FindMember(progress.ReplicaId)

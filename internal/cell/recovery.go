@@ -28,10 +28,9 @@ func ParseReplicaState(writes kv.Batch, incarnation ownership.Incarnation) (owne
 			return ownership.ReplicaState{}, err
 		}
 	}
-	// A node of an earlier build sends no head. Its copies then have an unknown version.
 	latest, err := readHead(values)
 	if err != nil {
-		incarnation = 0
+		return ownership.ReplicaState{}, err
 	}
 	return ownership.ReplicaState{
 		State:       state,

@@ -140,8 +140,6 @@ func (r *Retention) UpdateSettings(
 		return ErrRetentionChanged
 	case revision >= settings.GetRevision():
 		return nil
-	case !r.supportsProtocol(peerpb.ProtocolV2):
-		return fmt.Errorf("%v has a member that is not upgraded and would ignore the settings", r.cell)
 	}
 	write := func(transaction kv.Transaction, _ *entry) error { return WriteRetention(transaction, settings) }
 	if err := r.proposeEntry(write).Wait(term); err != nil {

@@ -95,7 +95,7 @@ func newBenchPreloadCommand(env *environment) *cobra.Command {
 	}
 	command := newDatasetCommand(env, "preload", "Import the buckets and objects of a data set", "loaded", preload)
 	command.Flags().BoolVar(&usesPut, "put", false,
-		"Write each object by PUT, as a region of an earlier release requires")
+		"Write each object by PUT instead of importing it")
 	return command
 }
 

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control/status"
@@ -154,13 +152,7 @@ func (s BackupService) attemptUpdate(
 	return &cellindexv1.UpdateRetentionResponse{Settings: backup.RedactSettings(settings), PendingCells: pending}, nil
 }
 
-// findFirstServingCell refuses a region in which some cell would ignore its settings.
 func (r *region) findFirstServingCell() (routing.CellID, error) {
-	for _, observed := range r.cells {
-		if observed.Descriptor != nil && !observed.Descriptor.SupportsProtocol(peerpb.ProtocolV2) {
-			return 0, newRefusal(fmt.Sprintf("%v has a member on a node that is not upgraded", observed.ID), nil)
-		}
-	}
 	index := slices.IndexFunc(r.cells, func(observed *status.CellView) bool { return observed.Status.Serving })
 	if index < 0 {
 		return 0, newRefusal("no data cell is serving", nil)

@@ -30,8 +30,7 @@ const (
 	defaultRepairDelay = time.Minute
 	// defaultMaxCellRecordCount bounds the time to rebuild a replica.
 	defaultMaxCellRecordCount = 100_000_000
-	// unsetCallRateLimit is stored until an operator sets a limit, because a
-	// leader of protocol version 1 would take 0 for one.
+	// unsetCallRateLimit is what a region that an earlier release initialized stores until an operator sets a limit.
 	unsetCallRateLimit = 30_000
 )
 
@@ -56,10 +55,9 @@ func newState(routingMap *routing.Map, replicaCount int) *peerpb.ControlState {
 		ReplicaCount: uint32(replicaCount),
 		NextCellId:   uint32(cells[len(cells)-1].ID) + 1,
 		Automation: &cellindexv1.Automation{
-			Paused:                new(false),
-			RepairDelay:           durationpb.New(defaultRepairDelay),
-			MaxCellCallsPerSecond: unsetCallRateLimit,
-			MaxCellRecordCount:    defaultMaxCellRecordCount,
+			Paused:             new(false),
+			RepairDelay:        durationpb.New(defaultRepairDelay),
+			MaxCellRecordCount: defaultMaxCellRecordCount,
 		},
 	}
 }

@@ -260,7 +260,7 @@ type GossipState struct {
 	// Absent if the node holds no map.
 	RoutingMapVersion *v1.RoutingMapVersion `protobuf:"bytes,4,opt,name=routing_map_version,json=routingMapVersion,proto3" json:"routing_map_version,omitempty"`
 	DiskFull          bool                  `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	// The CurrentProtocol of the node's build, or 0 for version 1.
+	// The CurrentProtocol of the node's build.
 	ProtocolVersion uint32 `protobuf:"varint,6,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

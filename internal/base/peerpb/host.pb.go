@@ -98,7 +98,7 @@ type ProbeReplicaResponse struct {
 	BootId uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// Absent if the node has no replica of the cell.
 	Replica *ReplicaReport `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	// The CurrentProtocol of the node's build, or 0 for version 1.
+	// The CurrentProtocol of the node's build.
 	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

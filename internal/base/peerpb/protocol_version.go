@@ -3,11 +3,11 @@ package peerpb
 // A protocol version names the log effects, stored encodings and peer calls that a
 // build understands.
 const (
-	// ProtocolV1 is assumed of a node or cell whose version is unknown.
-	ProtocolV1 uint32 = 1
 	ProtocolV2 uint32 = 2
 	ProtocolV3 uint32 = 3
 
+	// MinProtocol is the oldest version of a node with which this build can share a region.
+	MinProtocol = ProtocolV2
 	// CurrentProtocol is the version of this build.
 	CurrentProtocol = ProtocolV3
 )
@@ -15,7 +15,7 @@ const (
 // SupportsProtocol reports whether every present and future member of the cell
 // understands version. Once true, it stays true.
 func (d *CellDescriptor) SupportsProtocol(version uint32) bool {
-	return max(d.GetProtocolVersion(), ProtocolV1) >= version
+	return d.GetProtocolVersion() >= version
 }
 
 // FindCommonProtocol returns the highest version that this build and the nodes of

@@ -300,7 +300,7 @@ type CellDescriptor struct {
 	ControlEpoch uint64 `protobuf:"varint,7,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
 	// The membership change in progress, if any.
 	Replacement *Replacement `protobuf:"bytes,8,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	// The protocol version that every member understands, or 0 for version 1. It never
+	// The protocol version that every member understands, or 0 if unknown. It never
 	// decreases, and a node with an older build receives no replica of the cell.
 	ProtocolVersion uint32 `protobuf:"varint,9,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -61,10 +59,6 @@ func (c *Client) callLeader(ctx context.Context, account, bucket string, call se
 			return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
 		}
 		_, err := peer.CallLeader(ctx, c.caller, target, sendRequest)
-		if status.Code(err) == codes.Unimplemented {
-			return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
-				"a node of %v cannot import or export; finish the upgrade first", target.Cell)
-		}
 		switch cellindexv1.AsError(err).GetReason() {
 		case cellindexv1.Error_REASON_UNSPECIFIED:
 			return nil

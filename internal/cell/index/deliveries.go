@@ -219,9 +219,6 @@ func (e *Evaluator) DeliverGarbage(
 			continue
 		}
 		response.Records = append(response.Records, record.message)
-		if scope.UsesFormatVersion1 {
-			continue
-		}
 		bucket, err := e.loadBucket(transaction, record.id.routingKey)
 		if err != nil {
 			return nil, err

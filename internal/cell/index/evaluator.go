@@ -111,11 +111,10 @@ type bucketWriter struct {
 	bucketReader
 	writer kv.Writer
 	// These are from the Scope of the mutation being evaluated.
-	spanTime           time.Duration
-	wallTimeMs         int64
-	minIdentifier      uint64
-	usesFormatVersion1 bool
-	lookahead          Lookahead
+	spanTime      time.Duration
+	wallTimeMs    int64
+	minIdentifier uint64
+	lookahead     Lookahead
 
 	// modified is set if the bucketRecord may differ from the stored one.
 	modified bool
@@ -128,7 +127,7 @@ type bucketWriter struct {
 }
 
 func (b *bucketWriter) setScope(scope Scope) {
-	b.usesFormatVersion1, b.lookahead = scope.UsesFormatVersion1, scope.Lookahead
+	b.lookahead = scope.Lookahead
 	b.spanTime, b.wallTimeMs, b.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
 }
 

@@ -180,11 +180,8 @@ func (b *bucketWriter) addGarbage(key string, item garbageItem) {
 	if b.pendingGarbageCount == 0 {
 		b.pendingChunk = b.allocateSequence()
 	}
-	item.ordinal = byte(b.pendingGarbageCount)
-	if !b.usesFormatVersion1 {
-		item.key = []byte(key)
-		b.writer.Set(encodeReleaseKey(b.routingKey, b.pendingChunk, &item), nil)
-	}
+	item.ordinal, item.key = byte(b.pendingGarbageCount), []byte(key)
+	b.writer.Set(encodeReleaseKey(b.routingKey, b.pendingChunk, &item), nil)
 	b.pendingGarbage = item.encode(b.pendingGarbage)
 	b.usage.garbage.add(item.records)
 	b.pendingGarbageCount++

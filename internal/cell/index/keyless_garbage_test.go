@@ -7,17 +7,51 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
+
+// formatVersion1Store writes garbage as format version 1 did: without object keys and releases.
+type formatVersion1Store struct {
+	kv.Transaction
+	t require.TestingT
+}
+
+func (s formatVersion1Store) Set(key, value []byte) {
+	if key[0] == releaseKeyspace && len(key) == 1+routing.KeySize+releaseSuffixSize {
+		return
+	}
+	if key[0] == garbageKeyspace {
+		var chunk garbageChunk
+		require.NoError(s.t, chunk.decode(value))
+		for i := range chunk.items {
+			chunk.items[i].key = nil
+		}
+		value = chunk.encode(nil)
+	}
+	s.Transaction.Set(key, value)
+}
+
+func (f *fixture) setFormatVersion1(isEnabled bool) {
+	f.evaluator.Flush(f.store)
+	if wrapper, isWrapped := f.store.(formatVersion1Store); isWrapped {
+		f.store = wrapper.Transaction
+	}
+	if isEnabled {
+		f.store = formatVersion1Store{f.store, f.t}
+	}
+}
 
 // newKeylessFixture returns a bucket whose search takes several calls, with a keyless record of each location.
 func newKeylessFixture(t *testing.T, locations ...string) *fixture {
 	f := newFixture(t)
-	f.scope.UsesFormatVersion1 = true
+	f.setFormatVersion1(true)
 	for _, location := range locations {
 		f.putObject("k", location)
 	}
 	f.deleteObject("k", "")
-	f.scope.UsesFormatVersion1, f.isOverdue = false, true
+	f.setFormatVersion1(false)
+	f.isOverdue = true
 	for i := range 2 * searchStepSize {
 		f.putKeys(fmt.Sprint("m", i))
 	}

@@ -25,7 +25,7 @@ func TestReferencedLocationIsNeverDelivered(t *testing.T) {
 	} {
 		for _, usesFormatVersion1 := range []bool{false, true} {
 			h := buildHistory(t, "")
-			h.scope.UsesFormatVersion1 = usesFormatVersion1
+			h.setFormatVersion1(usesFormatVersion1)
 			h.applySteps(steps)
 			require.Equal(t, expected, h.listGarbageLocations(), steps)
 			require.EqualValues(t, len(expected), h.getUsage().GarbageRecordCount, steps)
@@ -38,9 +38,9 @@ func TestReferencedLocationIsNeverDelivered(t *testing.T) {
 func TestReusedLocationsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &comparison{fixture: newFixture(t), model: newModel(), keys: []string{"j", "k"}, reusedLocationCount: 4}
-		c.scope.UsesFormatVersion1 = rapid.Bool().Draw(t, "starts in format version 1")
+		c.setFormatVersion1(rapid.Bool().Draw(t, "starts in format version 1"))
 		t.Repeat(map[string]func(*rapid.T){
-			"upgrade": func(*rapid.T) { c.scope.UsesFormatVersion1 = false },
+			"upgrade": func(*rapid.T) { c.setFormatVersion1(false) },
 			"mutate":  c.compareMutations,
 			"collect": func(t *rapid.T) {
 				for _, holder := range append(c.listVersions(), c.uploads...) {
@@ -73,9 +73,9 @@ func TestGracePeriodStartsAtTheLastRelease(t *testing.T) {
 func TestDeliveredLocationIsRejectedUntilItsAcknowledgement(t *testing.T) {
 	for _, usesFormatVersion1 := range []bool{false, true} {
 		h := buildHistory(t, "")
-		h.scope.UsesFormatVersion1 = usesFormatVersion1
+		h.setFormatVersion1(usesFormatVersion1)
 		h.applySteps("put:A put:B")
-		h.scope.UsesFormatVersion1 = false
+		h.setFormatVersion1(false)
 		delivered := h.fetchGarbage(0)
 		for range 2 {
 			h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("k", "A"))
@@ -150,9 +150,9 @@ func (f *fixture) newResolution(location string) *pb.ResolveLocationRequest {
 
 func TestGarbageOfFormatVersion1IsResolvedAndDelivered(t *testing.T) {
 	h := buildHistory(t, "")
-	h.scope.UsesFormatVersion1 = true
+	h.setFormatVersion1(true)
 	h.applySteps("put:A put:B")
-	h.scope.UsesFormatVersion1 = false
+	h.setFormatVersion1(false)
 	h.applySteps("delete")
 	for _, location := range []string{"A", "B"} {
 		actual := h.executeRequest(h.newResolution(location)).GetResolveLocation()

@@ -27,9 +27,6 @@ type Scope struct {
 	MinIdentifier uint64
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
-	// UsesFormatVersion1 makes a mutation omit the keys of garbage items and the
-	// deliveredRange, because a member of the cell may not read them.
-	UsesFormatVersion1 bool
 	// Mutations add to Offers. It may be nil if no garbage is fetched.
 	Offers *OfferLog
 	// Lookahead may be nil. It spares a deletion the scan of a key's history.

@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -40,8 +42,11 @@ func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
 	})
 	require.NoError(t, err)
 	owner := &ownership.State{Cell: 2, Records: []ownership.Record{{Span: routing.FullSpan, Cell: 2, Epoch: 3}}}
-	state, err := cell.RecoveryEffects(ownership.Recovery{State: owner})
+	initialState, err := cell.InitialEffects(2, time.Hour)
 	require.NoError(t, err)
+	ownerEffects, err := cell.RecoveryEffects(ownership.Recovery{State: owner})
+	require.NoError(t, err)
+	state := slices.Concat(initialState, ownerEffects)
 
 	network, server := transporttest.NewNetwork(), grpc.NewServer()
 	manifest := &peerpb.ReplicaManifest{Cell: &peerpb.CellDescriptor{}}
@@ -59,7 +64,7 @@ func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
 	region := Region{Pool: pool, Map: routingMap, Cells: status.ObserveCells(routingMap, nil)}
 	effects, err := region.correctOwnership(t.Context(), newEmptyState(1), &cellindexv1.CellRecoveryPlan{})
 	require.NoError(t, err)
-	recovered, err := cell.ParseReplicaState(effects, 1)
+	recovered, err := cell.ParseReplicaState(slices.Concat(initialState, effects), 1)
 	require.NoError(t, err)
 	require.Empty(t, recovered.ListOwned(), "cell 2 also owns the span")
 }

@@ -114,6 +114,9 @@ func (a *Agent) Exchange(ctx context.Context, request *peerpb.GossipRequest) (*p
 			a.config.Self.Name,
 		)
 	}
+	if err := a.checkProtocol(request.Sender); err != nil {
+		return nil, err
+	}
 	if err := a.config.Directory.BindRegion(ctx, request.Sender.GetRegionId()); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
@@ -218,7 +221,22 @@ func (a *Agent) callExchange(
 		return nil, err
 	}
 	request.Sender, request.Recipient, request.Claim = a.describeSelf(), node.Name, encodeClaim(a.ledger.Claim())
-	return peerpb.NewGossipServiceClient(connection).Exchange(ctx, request)
+	response, err := peerpb.NewGossipServiceClient(connection).Exchange(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, a.checkProtocol(response.Recipient)
+}
+
+// checkProtocol stops an upgrade that skips a release at its first node, which then has no witnesses.
+func (a *Agent) checkProtocol(peer *peerpb.GossipState) error {
+	if peer.GetProtocolVersion() >= peerpb.MinProtocol {
+		return nil
+	}
+	message := fmt.Sprintf("%s has a protocol version below %d, which %s requires: upgrade one release at a time",
+		peer.GetNode(), peerpb.MinProtocol, a.config.Self.Name)
+	a.config.Logger.Error(message)
+	return status.Error(codes.FailedPrecondition, message)
 }
 
 func (a *Agent) describeSelf() *peerpb.GossipState {

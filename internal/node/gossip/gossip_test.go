@@ -30,8 +30,8 @@ type testNode struct {
 	peers []routing.Node
 	stop  func()
 
-	isAdmitted, isSuspect, isFull atomic.Bool
-	receivedCallCount             atomic.Int64
+	isAdmitted, isSuspect, isFull, isOutdated atomic.Bool
+	receivedCallCount                         atomic.Int64
 }
 
 func (n *testNode) ListPeers() []routing.Node { return n.peers }
@@ -54,7 +54,11 @@ func (n *testNode) SuspectReplicas(string) error {
 
 func (n *testNode) Exchange(ctx context.Context, request *peerpb.GossipRequest) (*peerpb.GossipResponse, error) {
 	n.receivedCallCount.Add(1)
-	return n.Agent.Exchange(ctx, request)
+	response, err := n.Agent.Exchange(ctx, request)
+	if err == nil && n.isOutdated.Load() {
+		response.Recipient.ProtocolVersion = peerpb.MinProtocol - 1
+	}
+	return response, err
 }
 
 type testRegion struct {
@@ -219,5 +223,23 @@ func TestRoutingMapSpreadsInBothDirections(t *testing.T) {
 		require.NoError(t, first.config.Maps.Set(expected))
 		time.Sleep(3 * roundInterval)
 		require.Equal(t, expected.Version(), last.config.Maps.Current().Version())
+	})
+}
+
+func TestNodeBelowTheMinimumProtocolVersionIsRefused(t *testing.T) {
+	runInRegion(t, func(t *testing.T, region testRegion) {
+		peer, disk := region.startNode(vfs.NewMem(), "peer"), vfs.NewMem()
+		node := region.startNode(disk, "a", "peer")
+		time.Sleep(roundInterval)
+		node.stop()
+
+		peer.isOutdated.Store(true)
+		node = region.startNode(disk, "a", "peer")
+		time.Sleep(5 * firstAnswerTimeout)
+		require.False(t, node.isAdmitted.Load())
+		sender := peer.describeSelf()
+		sender.ProtocolVersion = 0
+		_, err := node.Exchange(t.Context(), &peerpb.GossipRequest{Sender: sender, Recipient: "a"})
+		require.ErrorContains(t, err, "upgrade one release at a time")
 	})
 }

@@ -32,9 +32,9 @@ func NewPeerTable() *PeerTable { return &PeerTable{peers: map[string]peerState{}
 // Address returns the address that node has reported, or "".
 func (t *PeerTable) Address(node string) string { return t.getState(node).address }
 
-// GetProtocolVersion returns the version that node last reported to this process, or version 1.
+// GetProtocolVersion returns the version that node last reported to this process, or 0.
 func (t *PeerTable) GetProtocolVersion(node string) uint32 {
-	return max(t.getState(node).protocolVersion, peerpb.ProtocolV1)
+	return t.getState(node).protocolVersion
 }
 
 // IsDiskFull reports whether node has recently reported a full disk.

@@ -135,7 +135,7 @@ func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replic
 	if index < 0 || chooseRepair(status.Cell, status.Members[index], peer.report) != createLearner {
 		return nil
 	}
-	if actual := max(peer.protocolVersion, peerpb.ProtocolV1); actual < status.Cell.ProtocolVersion {
+	if actual := peer.protocolVersion; actual < status.Cell.ProtocolVersion {
 		return fmt.Errorf(
 			"protocol version is %d, expected at least %d: upgrade the node",
 			actual,

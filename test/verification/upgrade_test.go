@@ -1,5 +1,3 @@
-//go:build long
-
 package verification
 
 import (
@@ -22,7 +20,7 @@ import (
 
 var (
 	previousBinary = flag.String("previous-binary", "", "absolute path of the previous release (default: build it)")
-	previousCommit = flag.String("previous-commit", "556257d", "commit of the previous release")
+	previousCommit = flag.String("previous-commit", "4b33124", "commit of the previous release")
 )
 
 func getPreviousBinary(t *testing.T) string {
