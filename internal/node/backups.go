@@ -10,7 +10,8 @@ import (
 func (n *Node) openBackups() (err error) {
 	n.backups, err = backup.NewService(backup.Config{
 		Reader: backup.Reader{
-			FS: n.config.FS, Engine: n.engine, Directory: n.directory.Path("restore"), IsDiskFull: n.host.IsDiskFull,
+			FS: n.config.FS, Engine: n.engine, Directory: n.directory.Path("restore"),
+			GetDiskReport: n.host.DiskReport,
 		},
 		GetRegionID: n.directory.RegionID,
 		WallClock:   n.config.WallClock,

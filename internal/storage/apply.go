@@ -155,7 +155,6 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 		bounds := kv.Range{Start: operation.Key, End: operation.End}
 		s.reclaimer.recordRangeDeletion(bounds)
 		state.rows.DeleteRange(bounds, state.applied.index)
-		s.ingestions.recordRangeDeletion(bounds, state.applied.index)
 		return batch.DeleteRange(operation.Key, operation.End, nil)
 	}
 }

@@ -52,6 +52,9 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 func (fs guardedFS) createTable(path string, category vfs.DiskWriteCategory) (_ vfs.File, err error) {
 	defer fs.store.health.containPanic(&err)
 	fs.store.health.waitForRetry()
+	if fs.store.isIngesting.Load() && fs.store.health.getFailure() != nil {
+		return createDiscardedFile() // See Store.ingestOrFail.
+	}
 	if err := errors.Join(fs.store.syncStagedFiles(), fs.store.health.getFailure()); err != nil {
 		return nil, err
 	}
@@ -77,9 +80,13 @@ func (fs guardedFS) createMetadataFile(path string, category vfs.DiskWriteCatego
 		return err
 	})
 	if file == nil {
-		return vfs.NewMem().Create("discarded", category)
+		return createDiscardedFile()
 	}
 	return &metadataFile{File: file, fs: fs, path: path}, nil
+}
+
+func createDiscardedFile() (vfs.File, error) {
+	return vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified)
 }
 
 func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, err error) {

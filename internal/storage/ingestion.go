@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,16 +26,8 @@ const ingestionFlushDelay = 5 * time.Second
 type ingestionOrder struct {
 	// barrierIndex is an entry that must be flushed before the next ingestion.
 	barrierIndex uint64
-	// deletionIndexes holds the last entry that deleted a range in each keyspace.
-	deletionIndexes [256]uint64
 	// firstUnflushedTime is that of the first ingestion since Apply began a flush, or zero.
 	firstUnflushedTime time.Time
-}
-
-func (o *ingestionOrder) recordRangeDeletion(bounds kv.Range, index uint64) {
-	for keyspace := kv.GetKeyspace(bounds.Start); keyspace <= kv.GetKeyspace(bounds.End); keyspace++ {
-		o.deletionIndexes[keyspace] = index
-	}
 }
 
 func (o *ingestionOrder) recordFlush() { o.firstUnflushedTime = time.Time{} }
@@ -78,8 +71,7 @@ func (s *Store) ingestFile(state *storeState, path string) error {
 	if err != nil {
 		return err
 	}
-	// Pebble would flush a range deletion that covers the table, but its wait cannot fail.
-	if s.FlushedIndex() < max(order.barrierIndex, order.deletionIndexes[kv.GetKeyspace(bounds.Start)]) {
+	if s.FlushedIndex() < order.barrierIndex {
 		if err := s.Flush(); err != nil {
 			return err
 		}
@@ -90,7 +82,7 @@ func (s *Store) ingestFile(state *storeState, path string) error {
 	}
 	s.ingestionEpoch.Store(rand.Uint64())
 	state.rows.InvalidateAbsentRows(state.applied.index)
-	if err := s.db.Ingest(context.Background(), []string{linkPath}); err != nil {
+	if err := s.ingestOrFail(linkPath); err != nil {
 		return err
 	}
 	if order.firstUnflushedTime.IsZero() {
@@ -98,6 +90,22 @@ func (s *Store) ingestFile(state *storeState, path string) error {
 	}
 	s.warmTable(bounds.Start)
 	return nil
+}
+
+// ingestOrFail fails the store if a flush fails during the ingestion. Pebble flushes the memtables
+// that overlap the table, and its wait cannot fail, so guardedFS then lets that flush appear to succeed.
+func (s *Store) ingestOrFail(path string) error {
+	s.isIngesting.Store(true)
+	defer s.isIngesting.Store(false)
+	ingested := make(chan struct{})
+	defer close(ingested)
+	go func() {
+		if err := s.health.waitForFlush(ingested); err != nil {
+			s.health.fail(err)
+		}
+	}()
+	err := s.db.Ingest(context.Background(), []string{path})
+	return cmp.Or(s.health.getFailure(), err)
 }
 
 // warmTable opens the table that holds key, and loads its filter and top-level index

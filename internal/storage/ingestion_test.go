@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 // newIngestionLog returns a log that ingests one table twice, and adds its tables to store.
@@ -50,4 +52,34 @@ func TestOnlyAnIngestionChangesTheEpochOfViews(t *testing.T) {
 	require.NotEqual(t, firstEpoch, secondEpoch)
 	applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), nil) })
 	require.Equal(t, secondEpoch, kv.GetIngestionEpoch(openView(t, store)))
+}
+
+func TestIngestionThatWaitsForAFlushFailsOnAFullDisk(t *testing.T) {
+	for name, overlapTable := range map[string]func(*kv.Batch){
+		"key":             func(effects *kv.Batch) { effects.Set(append(makeKey(5), 0), nil) },
+		"point tombstone": func(effects *kv.Batch) { effects.Delete(makeKey(5)) },
+		"range tombstone": func(effects *kv.Batch) { effects.DeleteRange(testKeys) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fs := faultfs.New(1)
+			store := openStore(t, fs)
+			table, err := store.Tables().Write(t.Context(), encodeTable(t, store, 0, 10, "ingested"))
+			require.NoError(t, err)
+			var ingestion kv.Batch
+			ingestion.IngestTable(table)
+			applyNext(t, store, overlapTable)
+			fs.SetFull(true)
+			err = store.Apply(2, 1, ingestion)
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			require.NotErrorIs(t, err, kv.ErrCorruption)
+
+			restarted := openStore(t, fs.LosePower())
+			applyNext(t, restarted, overlapTable)
+			require.NoError(t, restarted.Apply(2, 1, ingestion))
+			actual, _, err := openView(t, restarted).Get(makeKey(5))
+			require.NoError(t, err)
+			require.Equal(t, "ingested", string(actual))
+		})
+	}
 }

@@ -2,11 +2,11 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,38 +21,33 @@ const partialMemtableSize = 16 << 20
 // entries can be applied. It fetches a table only when a read needs it. It is a kv.Reader
 // whose results outside those ranges are arbitrary.
 type PartialStore struct {
-	fs        vfs.FS
-	directory string
-	ranges    []kv.Range
-	db        *pebble.DB
+	config PartialStoreConfig
+	fs     vfs.FS
+	health *health
+	db     *pebble.DB
 }
 
-// fetchingFS holds an empty file in place of each table until the table is opened.
-type fetchingFS struct {
-	vfs.FS
-	fetchesByName map[string]func() error
+// PartialStoreConfig describes a PartialStore and its checkpoint.
+type PartialStoreConfig struct {
+	// OpenPartialStore creates Directory, and Close deletes it.
+	Directory string
+	Ranges    []kv.Range
+	FileNames []string
+	// FetchFile must pass one of FileNames to WriteCheckpointFile.
+	FetchFile func(fileIndex int) error
+	// CheckFreeSpace precedes the creation of any other file, of at most size bytes. Its error fails the store.
+	CheckFreeSpace func(size int64) error
 }
 
-func (f *fetchingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if fetch := f.fetchesByName[f.PathBase(path)]; fetch != nil {
-		if err := fetch(); err != nil {
-			return nil, err
-		}
-	}
-	return f.FS.Open(path, options...)
-}
-
-// OpenPartialStore creates directory, which Close deletes. fetch must pass one of fileNames
-// to WriteCheckpointFile.
-func (e *Engine) OpenPartialStore(
-	directory string, ranges []kv.Range, fileNames []string, fetch func(fileIndex int) error,
-) (*PartialStore, error) {
-	s := &PartialStore{fs: e.config.FS, directory: directory, ranges: ranges}
-	fs, err := s.createFiles(fileNames, fetch)
+// OpenPartialStore fetches the metadata of the checkpoint.
+func (e *Engine) OpenPartialStore(config PartialStoreConfig) (*PartialStore, error) {
+	s := &PartialStore{config: config, fs: e.config.FS, health: newHealth()}
+	fs := &partialFS{s.fs, s.health, config.CheckFreeSpace, map[string]func() error{}}
+	err := fs.addFiles(config.Directory, config.FileNames, config.FetchFile)
 	if err == nil {
 		options := &pebble.Options{
 			FS:     fs,
-			Logger: pebbleLogger{e.config.Logger, newHealth()},
+			Logger: pebbleLogger{e.config.Logger, s.health},
 			// The read that finds damage returns it too.
 			EventListener:               &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 			MemTableSize:                partialMemtableSize,
@@ -63,39 +58,24 @@ func (e *Engine) OpenPartialStore(
 			DisableTableStats:           true,
 		}
 		options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-		s.db, err = pebble.Open(directory, options)
+		s.db, err = pebble.Open(config.Directory, options)
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.fs.RemoveAll(directory))
+		return nil, errors.Join(err, s.fs.RemoveAll(config.Directory))
 	}
 	return s, nil
 }
 
-func (s *PartialStore) createFiles(names []string, fetch func(fileIndex int) error) (vfs.FS, error) {
-	fs := &fetchingFS{s.fs, map[string]func() error{}}
-	err := fs.MkdirAll(s.directory, 0o700)
-	for i := 0; err == nil && i < len(names); i++ {
-		if !isTablePath(names[i]) {
-			err = fetch(i)
-			continue
-		}
-		fs.fetchesByName[names[i]] = sync.OnceValue(func() error { return fetch(i) })
-		var placeholder vfs.File
-		placeholder, err = fs.Create(fs.PathJoin(s.directory, names[i]), vfs.WriteCategoryUnspecified)
-		if err == nil {
-			err = placeholder.Close()
-		}
-	}
-	return fs, err
-}
-
 // IngestTable adds the keys of a table. Call it for each table of an entry before Apply.
 func (s *PartialStore) IngestTable(encoded []byte) error {
-	path := s.fs.PathJoin(s.directory, "ingested")
+	if err := s.config.CheckFreeSpace(int64(len(encoded))); err != nil {
+		return err
+	}
+	path := s.fs.PathJoin(s.config.Directory, "ingested")
 	if err := atomicfile.Write(s.fs, path, encoded); err != nil {
 		return err
 	}
-	return s.db.Ingest(context.Background(), []string{path})
+	return cmp.Or(s.db.Ingest(context.Background(), []string{path}), s.health.getFailure())
 }
 
 // Apply performs those writes of an entry that affect the store's ranges.
@@ -103,14 +83,14 @@ func (s *PartialStore) Apply(effects kv.Batch) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for operation, err := range effects.All() {
-		for i := 0; err == nil && i < len(s.ranges); i++ {
-			err = stageWithin(batch, operation, s.ranges[i])
+		for i := 0; err == nil && i < len(s.config.Ranges); i++ {
+			err = stageWithin(batch, operation, s.config.Ranges[i])
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return cmp.Or(batch.Commit(pebble.NoSync), s.health.getFailure())
 }
 
 func stageWithin(batch *pebble.Batch, operation kv.Operation, bounds kv.Range) error {
@@ -154,4 +134,6 @@ type partialIterator struct{ *pebble.Iterator }
 func (i partialIterator) SeekGE(key []byte) bool { return i.Error() == nil && i.Iterator.SeekGE(key) }
 
 // Close deletes the store.
-func (s *PartialStore) Close() error { return errors.Join(s.db.Close(), s.fs.RemoveAll(s.directory)) }
+func (s *PartialStore) Close() error {
+	return errors.Join(s.db.Close(), s.fs.RemoveAll(s.config.Directory))
+}

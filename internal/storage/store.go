@@ -34,6 +34,7 @@ type Store struct {
 	state        atomic.Pointer[storeState]
 	// ingestionEpoch gets a random value before each ingestion.
 	ingestionEpoch atomic.Uint64
+	isIngesting    atomic.Bool
 	unflushed      unflushedCounter
 
 	// Only Apply uses these. lastFlush is nil before its first flush.

@@ -27,8 +27,8 @@ type Reader struct {
 	FS        vfs.FS
 	Engine    *storage.Engine
 	Directory string
-	// IsDiskFull, unless it is nil, stops a download. It must not block.
-	IsDiskFull func() bool
+	// GetDiskReport, unless it is nil, gives the reserve that a restore leaves free. It must not block.
+	GetDiskReport func() *peerpb.DiskReport
 }
 
 // PastState is a part of the state that a cell once had.
@@ -85,8 +85,9 @@ func (r Reader) readState(ctx context.Context, c chain, instant wallTime, ranges
 		ranges = append(ranges, kv.PrefixRange([]byte{keyspace}))
 	}
 	path := r.newTemporaryPath()
-	store, err := r.Engine.OpenPartialStore(path, ranges, fileNames, func(fileIndex int) error {
-		return r.downloadFile(ctx, c.archive, snapshot.Files[fileIndex], path)
+	store, err := r.Engine.OpenPartialStore(storage.PartialStoreConfig{
+		Directory: path, Ranges: ranges, FileNames: fileNames, CheckFreeSpace: r.checkFreeSpace,
+		FetchFile: func(fileIndex int) error { return r.downloadFile(ctx, c.archive, snapshot.Files[fileIndex], path) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot %v of %v: %w", c.snapshot, c.cell, err)
@@ -134,6 +135,9 @@ func (r Reader) newTemporaryPath() string {
 }
 
 func (r Reader) downloadFile(ctx context.Context, a archive, file *peerpb.BackupSnapshot_File, path string) error {
+	if err := r.checkFreeSpace(file.Size); err != nil {
+		return err
+	}
 	expected := storage.CheckpointFile{Name: file.Name, Size: file.Size, Checksum: file.Checksum}
 	return a.files.readBlob(ctx, file.Blob, func(content io.Reader) error {
 		return r.Engine.WriteCheckpointFile(path, expected, content)

@@ -94,11 +94,15 @@ func (r Reader) buildStore(ctx context.Context, source chain, path string) (*sto
 	if err := source.snapshots.readMessage(ctx, source.snapshot.String(), &snapshot); err != nil {
 		return nil, err
 	}
+	var snapshotSize int64
+	for _, file := range snapshot.Files {
+		snapshotSize += file.Size
+	}
+	if err := r.checkFreeSpace(snapshotSize + source.logSize); err != nil {
+		return nil, err
+	}
 	checkpointPath := path + ".checkpoint"
 	download := func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
-		if r.IsDiskFull != nil && r.IsDiskFull() {
-			return errors.New("the disk is full")
-		}
 		return r.downloadFile(ctx, source.archive, file, checkpointPath)
 	}
 	if err := concurrent.ForEach(ctx, maxConcurrentRequests, snapshot.Files, download); err != nil {
