@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type BackupProgress struct {
 	URL string
 	// CellTime is that of the last restorable entry, or 0 if it is unknown.
 	CellTime time.Duration
+	// LagStart is the wall time of that entry, or the leader's estimate of it.
+	LagStart time.Time
 	Status   *cellindexv1.CellBackupStatus
 }
 
@@ -98,12 +101,9 @@ func (r *Retention) addToReport(report *peerpb.CellReport, now time.Time) {
 	if settings.Retention.GetBackupUrl() == "" {
 		return
 	}
-	report.Backup = r.getBackupProgress().Status.CloneVT()
-	end := report.Backup.RestorableUntil
-	if end == nil {
-		end = settings.Retention.EarliestRestoreTime
-	}
-	report.Backup.Lag = durationpb.New(max(now.Sub(end.AsTime()), 0))
+	progress := r.getBackupProgress()
+	report.Backup = progress.Status.CloneVT()
+	report.Backup.Lag = durationpb.New(max(now.Sub(cmp.Or(progress.LagStart, now)), 0))
 }
 
 func newCellSettings(settings *cellindexv1.RetentionSettings) *peerpb.CellSettings {

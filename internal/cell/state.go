@@ -18,6 +18,7 @@ import (
 //	head      none            head
 //	state     "ownership"     peerpb.Ownership
 //	state     "settings"      peerpb.CellSettings
+//	state     "writers"       peerpb.BackupWriters
 //	journal   move, sequence  kv.Batch: one entry's writes to an outgoing span
 //	receipt   move            peerpb.MoveReceipt
 const (
@@ -28,9 +29,10 @@ const (
 )
 
 var (
-	headKey      = []byte{headKeyspace}
-	ownershipKey = append([]byte{stateKeyspace}, "ownership"...)
-	settingsKey  = append([]byte{stateKeyspace}, "settings"...)
+	headKey          = []byte{headKeyspace}
+	ownershipKey     = append([]byte{stateKeyspace}, "ownership"...)
+	settingsKey      = append([]byte{stateKeyspace}, "settings"...)
+	backupWritersKey = append([]byte{stateKeyspace}, "writers"...)
 )
 
 // initialTime keeps span times clear of 0, which means "no time" on the wire.

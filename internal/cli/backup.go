@@ -29,7 +29,7 @@ func newBackupCommand(env *environment) *cobra.Command {
 }
 
 func newBackupEnableCommand(env *environment) *cobra.Command {
-	var window, waitTimeout time.Duration
+	var window, uploadInterval, waitTimeout time.Duration
 	request := &cellindexv1.UpdateRetentionRequest{}
 	command := &cobra.Command{
 		Use:   "enable URL",
@@ -55,6 +55,9 @@ its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/cred
 			if command.Flags().Changed("restore-window") {
 				request.RestoreWindow = durationpb.New(window)
 			}
+			if command.Flags().Changed("upload-interval") {
+				request.UploadInterval = durationpb.New(uploadInterval)
+			}
 			response, err := updateRetention(command.Context(), env, request)
 			if err := cmp.Or(err, checkNoPendingCells(response)); err != nil {
 				return err
@@ -64,6 +67,8 @@ its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/cred
 	}
 	command.Flags().DurationVar(&window, "restore-window", 0,
 		"How far back a bucket can be restored (default: unchanged, initially 24h)")
+	command.Flags().DurationVar(&uploadInterval, "upload-interval", 0,
+		"How often each cell uploads its log, 1s to 1m; a restore loses that much (default: unchanged, initially 1s)")
 	command.Flags().DurationVar(&waitTimeout, "wait-timeout", time.Hour, "Maximum time to wait for the first snapshots")
 	addRetentionConfirmFlag(command, request)
 	addAbandonStoreFlag(command, request)
@@ -82,6 +87,9 @@ func waitUntilRestorable(ctx context.Context, env *environment, timeout time.Dur
 		})
 		if len(waiting) == 0 {
 			return printBackupStatus(env, status)
+		}
+		if i := slices.IndexFunc(waiting, (*cellindexv1.CellBackupStatus).GetDiverged); i >= 0 {
+			return fmt.Errorf("%s: %s. Stop that copy, or choose another URL", waiting[i].Cell, waiting[i].Problem)
 		}
 		progress := fmt.Sprintf("%d of %d cells are restorable", len(status.Cells)-len(waiting), len(status.Cells))
 		if first := waiting[0]; first.Problem != "" {
@@ -150,9 +158,12 @@ func printBackupStatus(env *environment, status *cellindexv1.BackupStatus) error
 		rows := table{{"CELL", "RESTORABLE FROM", "UNTIL", "LAG", "PROBLEM"}}
 		for _, cell := range status.Cells {
 			rows.addRow(cell.Cell, formatRestoreTime(cell.RestorableFrom), formatRestoreTime(cell.RestorableUntil),
-				cell.Lag.AsDuration().Round(100*time.Millisecond).String(), cmp.Or(cell.Problem, "-"))
+				cell.Lag.AsDuration().Round(100*time.Millisecond).String(), cmp.Or(cell.Problem, cell.Damage, "-"))
 		}
 		sections = append(sections, rows)
+	}
+	if status.RoutingMapProblem != "" {
+		sections = append(sections, table{{"The routing map is not backed up: " + status.RoutingMapProblem}})
 	}
 	return printResult(env, status, func(output io.Writer) error { return printSections(output, sections) })
 }

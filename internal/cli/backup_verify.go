@@ -76,14 +76,30 @@ func (v *backupVerifier) run(ctx context.Context) error {
 		return err
 	}
 	defer region.Close()
-	cells, err := v.selectCells(ctx, region)
+	directory, err := os.MkdirTemp("", "cellindex-backup-")
 	if err != nil {
 		return err
 	}
-	results, err := v.verifyCells(ctx, region, cells)
+	defer os.RemoveAll(directory)
+	engine := storage.NewEngine(storage.EngineConfig{Logger: v.env.logger})
+	defer engine.Close()
+	reader := backup.Reader{FS: vfs.Default, Engine: engine, Directory: directory}
+	verifier, err := backup.NewVerifier(ctx, reader, region)
 	if err != nil {
 		return err
 	}
+	results, err := v.verifyCells(ctx, verifier)
+	if err != nil {
+		return err
+	}
+	if err := v.printResults(results); err != nil || len(v.cellNames) > 0 {
+		return err
+	}
+	return verifier.VerifySpans(ctx)
+}
+
+// printResults fails if any cell has.
+func (v *backupVerifier) printResults(results []cellVerification) error {
 	rows, failureCount := table{{"CELL", "RESTORABLE UNTIL", "BUCKETS", "OBJECTS", "PROBLEM"}}, 0
 	for _, result := range results {
 		if result.Problem != "" {
@@ -94,14 +110,17 @@ func (v *backupVerifier) run(ctx context.Context) error {
 		rows.addRow(result.Cell.String(), result.Time.Format(time.RFC3339Nano),
 			strconv.FormatInt(result.BucketCount, 10), strconv.FormatInt(result.ObjectCount, 10), "-")
 	}
-	err = printResult(v.env, map[string][]cellVerification{"cells": results}, rows.print)
+	err := printResult(v.env, map[string][]cellVerification{"cells": results}, rows.print)
 	if err != nil || failureCount == 0 {
 		return err
 	}
 	return fmt.Errorf("the backups of %d of %d cells failed verification", failureCount, len(results))
 }
 
-func (v *backupVerifier) selectCells(ctx context.Context, region *backup.Region) (ids []routing.CellID, _ error) {
+func (v *backupVerifier) selectCells(ctx context.Context, verifier *backup.Verifier) (ids []routing.CellID, _ error) {
+	if len(v.cellNames) == 0 {
+		return verifier.ListCells(ctx)
+	}
 	for _, name := range v.cellNames {
 		id, err := routing.ParseCellID(name)
 		if err != nil {
@@ -109,31 +128,20 @@ func (v *backupVerifier) selectCells(ctx context.Context, region *backup.Region)
 		}
 		ids = append(ids, id)
 	}
-	routingMap, err := region.ReadNewestMap(ctx)
-	if err != nil || len(ids) > 0 {
-		return ids, err
-	}
-	for _, listed := range routingMap.DataCells() {
-		ids = append(ids, listed.ID)
-	}
 	return ids, nil
 }
 
 func (v *backupVerifier) verifyCells(
-	ctx context.Context, region *backup.Region, cells []routing.CellID,
+	ctx context.Context, verifier *backup.Verifier,
 ) (results []cellVerification, _ error) {
-	directory, err := os.MkdirTemp("", "cellindex-backup-")
+	cells, err := v.selectCells(ctx, verifier)
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(directory)
-	engine := storage.NewEngine(storage.EngineConfig{Logger: v.env.logger})
-	defer engine.Close()
-	reader := backup.Reader{FS: vfs.Default, Engine: engine, Directory: directory}
 	for i, id := range cells {
 		fmt.Fprintf(v.env.stderr, "Verifying %v (%d of %d)\n", id, i+1, len(cells))
 		result := cellVerification{Cell: id}
-		result.Verification, err = reader.VerifyCell(ctx, region, id)
+		result.Verification, err = verifier.VerifyCell(ctx, id)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}

@@ -41,7 +41,13 @@ refused in the same cases as 'cellindex cell recreate'.`,
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Accept the loss that the plan describes")
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
+	addAcceptLossFlag(command, &request.AcceptedLosses)
 	return command
+}
+
+func addAcceptLossFlag(command *cobra.Command, names *[]string) {
+	command.Flags().StringSliceVar(names, "accept-loss", nil,
+		"Restore only up to the gaps in the backup, `CELL:INDEX,...` as the refusal names them")
 }
 
 func restoreCell(

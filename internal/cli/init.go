@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,7 +65,7 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 			if region.Created {
 				verb = "Created"
 			}
-			return printResult(
+			err = printResult(
 				env,
 				region,
 				printLine(
@@ -72,6 +73,10 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 						verb, region.RegionId, region.CellCount, region.NodeCount),
 				),
 			)
+			if err != nil || len(region.UnacceptedLosses) == 0 {
+				return err
+			}
+			return fmt.Errorf("the region is restored and serves, but %s", strings.Join(region.UnacceptedLosses, "; "))
 		},
 	}
 	flags := command.Flags()
@@ -86,6 +91,7 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 	flags.StringVar(&request.BackupUrl, "from-backup", "", "Start from the end of the backup at `URL`")
 	addBackupRegionFlag(command, &request.BackupRegionId)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
+	addAcceptLossFlag(command, &request.AcceptedLosses)
 	command.MarkFlagsOneRequired("cells", "from-backup")
 	for _, restored := range []string{"cells", "shards-per-account", "garbage-grace-period"} {
 		command.MarkFlagsMutuallyExclusive("from-backup", restored)

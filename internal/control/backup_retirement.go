@@ -26,9 +26,13 @@ func newConfirmationRefusal(current, proposed *cellindexv1.RetentionSettings, lo
 }
 
 // retireBackups marks each backup whose garbage current withholds and proposed does not.
-func retireBackups(ctx context.Context, regionID string, current, proposed *cellindexv1.RetentionSettings) (err error) {
-	if current.BackupUrl != "" && proposed.BackupUrl != current.BackupUrl {
-		err = retireBackup(ctx, current.BackupUrl, regionID, proposed)
+func (r *region) retireBackups(ctx context.Context, current, proposed *cellindexv1.RetentionSettings) (err error) {
+	switch {
+	case current.BackupUrl == "" || proposed.BackupUrl == current.BackupUrl:
+	case r.hasDivergedBackup():
+		err = errors.New("the backup cannot be marked as retired, because another copy of the region writes it")
+	default:
+		err = retireBackup(ctx, current.BackupUrl, r.routingMap.RegionID(), proposed)
 	}
 	if current.SourceBackupUrl != proposed.SourceBackupUrl {
 		err = errors.Join(err, retireBackup(ctx, current.SourceBackupUrl, current.SourceRegionId, proposed))

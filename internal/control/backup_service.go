@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control/status"
@@ -22,9 +21,6 @@ const (
 	retentionTimeout = 5 * time.Second
 	// storeCheckTimeout limits a command's wait for the backup store.
 	storeCheckTimeout = 10 * time.Second
-
-	mapBackupInterval = time.Second
-	mapExpiryInterval = time.Minute
 )
 
 // BackupService implements cellindexv1.BackupServiceServer.
@@ -84,6 +80,9 @@ func (s BackupService) GetBackupStatus(
 	defer stored.Close()
 	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
 	defer cancel()
+	for _, report := range r.reports {
+		response.RoutingMapProblem = max(response.RoutingMapProblem, report.MapBackupFailure)
+	}
 	response.Cells = make([]*cellindexv1.CellBackupStatus, len(r.cells))
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentCellCalls)
@@ -135,11 +134,11 @@ func (s BackupService) attemptUpdate(
 		return nil, newConfirmationRefusal(previous, settings, losses)
 	}
 	if request.GetBackupUrl() != "" {
-		if err := s.initializeStore(ctx, settings, r.routingMap); err != nil {
+		if err := s.initializeStore(ctx, previous, settings, r.routingMap); err != nil {
 			return nil, grpcstatus.Errorf(codes.Unknown, "the backup store is not writable: %v", err)
 		}
 	}
-	if err := retireBackups(ctx, r.routingMap.RegionID(), previous, settings); err != nil && !request.AbandonStore {
+	if err := r.retireBackups(ctx, previous, settings); err != nil && !request.AbandonStore {
 		return nil, newRefusal(err.Error()+"; repair the store, or pass --abandon-store and never restore from it", nil)
 	}
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
@@ -161,49 +160,16 @@ func (r *region) findFirstServingCell() (routing.CellID, error) {
 }
 
 func (s BackupService) initializeStore(
-	ctx context.Context, settings *cellindexv1.RetentionSettings, routingMap *routing.Map,
+	ctx context.Context, previous, settings *cellindexv1.RetentionSettings, routingMap *routing.Map,
 ) error {
 	initialize := func(ctx context.Context, stored *backup.Region) error {
-		if err := stored.Initialize(ctx, routingMap, s.WallClock()); err != nil {
-			return err
+		// An absent backup at the current URL is more likely unmounted than deleted.
+		if settings.BackupUrl != previous.BackupUrl {
+			if err := stored.Initialize(ctx, routingMap, s.WallClock()); err != nil {
+				return err
+			}
 		}
 		return stored.RecordActivation(ctx, settings)
 	}
 	return updateStore(ctx, settings.BackupUrl, routingMap.RegionID(), initialize)
-}
-
-// BackUpMaps adds each routing map to the backup while the node leads the control cell, until ctx ends.
-func (s BackupService) BackUpMaps(ctx context.Context) {
-	var written *routing.Map
-	var writeTime time.Time
-	for concurrent.Sleep(ctx, mapBackupInterval) {
-		current := s.Controller.config.Maps.Current()
-		// During init, the control cell has a leader before any node has a map.
-		isResponsible := current != nil && s.Controller.leader.Load() != nil
-		if !isResponsible || (current == written && time.Since(writeTime) < mapExpiryInterval) {
-			continue
-		}
-		if err := s.backUpMap(ctx, current); err != nil {
-			s.Controller.config.Logger.Warn("backup of the routing map failed", "error", err)
-			concurrent.Sleep(ctx, storeCheckTimeout)
-			continue
-		}
-		written, writeTime = current, time.Now()
-	}
-}
-
-func (s BackupService) backUpMap(ctx context.Context, routingMap *routing.Map) error {
-	state, err := restoreBackup(routingMap)
-	if err != nil || state.Retention.GetBackupUrl() == "" {
-		return err
-	}
-	stored, err := backup.OpenRegion(state.Retention.BackupUrl, routingMap.RegionID())
-	if err != nil {
-		return err
-	}
-	defer stored.Close()
-	if err := stored.WriteMap(ctx, routingMap, s.WallClock()); err != nil {
-		return err
-	}
-	return stored.Expire(ctx, routingMap, state.Retention, s.WallClock())
 }

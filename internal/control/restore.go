@@ -31,6 +31,7 @@ type cellRestoration struct {
 	settings *cellindexv1.RetentionSettings
 	source   *backup.PastState
 	voters   []string
+	isStaged bool
 }
 
 // RestoreCell implements cellindexv1.BackupServiceServer.
@@ -45,6 +46,20 @@ func (s BackupService) RestoreCell(
 		return nil, err
 	}
 	defer stored.Close()
+	listed, _ := stored.FindEnd(ctx, restoration.id) // restoreCellFrom meets any error again.
+	plan, err := s.restoreCellFrom(ctx, stored, restoration)
+	if grpcstatus.Code(err) == codes.Unknown && !restoration.isStaged {
+		if _, hasChanged := stored.AvoidDamage(ctx, restoration.id, listed.Point); hasChanged {
+			return s.restoreCellFrom(ctx, stored, restoration)
+		}
+	}
+	return plan, err
+}
+
+func (s BackupService) restoreCellFrom(
+	ctx context.Context, stored *backup.Region, restoration *cellRestoration,
+) (_ *cellindexv1.CellRecoveryPlan, err error) {
+	request := restoration.request
 	restoration.source, err = s.Backups.ReadLastState(ctx, stored, restoration.id)
 	if errors.Is(err, backup.ErrNotRestorable) {
 		return nil, newRefusal(err.Error(), nil)
@@ -53,6 +68,10 @@ func (s BackupService) RestoreCell(
 		return nil, grpcstatus.Error(codes.Unknown, err.Error())
 	}
 	defer restoration.source.Close()
+	// The plan, which names the end of the restored state, suffices for a loss that is no gap.
+	if _, err := backup.CheckLosses(request.AcceptedLosses, restoration.source.Loss); err != nil {
+		return nil, newRefusal(err.Error(), nil)
+	}
 	reconnectToCell(ctx, s.Controller.config, restoration.id)
 	plan, err := runCommand(ctx, s.Controller, restoration.planPlacement)
 	if err != nil || request.DryRun {
@@ -61,6 +80,7 @@ func (s BackupService) RestoreCell(
 	if err := restoration.stageStores(ctx, s.Controller.config); err != nil {
 		return nil, grpcstatus.Error(codes.Unknown, err.Error())
 	}
+	restoration.isStaged = true
 	return runCommand(ctx, s.Controller, restoration.startCell)
 }
 
@@ -95,6 +115,9 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 	if c.source.Time.Before(enableTime) && !c.request.AcceptFreedLocations {
 		return nil, newRefusal(fmt.Sprintf("the backup of %v ends before it was last enabled, at %s, and %v",
 			c.id, enableTime.Format(time.RFC3339), backup.ErrRetired), nil)
+	}
+	if err := c.source.Loss.CheckWindow(c.settings); err != nil && !c.request.AcceptFreedLocations {
+		return nil, newRefusal(err.Error(), nil)
 	}
 	plan, _, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRestoration(ctx, c.source)
 	if err != nil {

@@ -45,6 +45,7 @@ type dataCell struct {
 func (c dataCell) Serve(ctx context.Context, running *replica.Replica) {
 	c.node.cells.Store(c.id, c.Cell)
 	defer c.node.cells.Delete(c.id)
+	defer c.node.backups.AddMember(c.id, running)()
 	c.Cell.Serve(ctx, running)
 }
 

@@ -14,6 +14,7 @@ func (n *Node) openBackups() (err error) {
 			GetDiskReport: n.host.DiskReport,
 		},
 		GetRegionID: n.directory.RegionID,
+		Pool:        n.pool,
 		WallClock:   n.config.WallClock,
 		Logger:      n.config.Logger,
 	})
@@ -22,6 +23,7 @@ func (n *Node) openBackups() (err error) {
 	}
 	cellindexv1.RegisterBackupServiceServer(n.server.GRPC(), commands)
 	peerpb.RegisterCellBackupServiceServer(n.server.GRPC(), n.backups)
-	n.runInBackground(commands.BackUpMaps)
+	n.mapBackup.Controller, n.mapBackup.WallClock = n.control, n.config.WallClock
+	n.runInBackground(n.mapBackup.Run)
 	return err
 }

@@ -65,6 +65,7 @@ type Node struct {
 	control   *control.Controller
 	moves     *move.Service
 	backups   *backup.Service
+	mapBackup control.MapBackup
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]
 

@@ -31,6 +31,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 		Replicas:          n.host.ReportReplicas(),
 		ProtocolVersion:   peerpb.CurrentProtocol,
 		Machine:           n.config.Load.Report(),
+		MapBackupFailure:  n.mapBackup.DescribeFailure(),
 		Process: &peerpb.ProcessReport{
 			BuildVersion:    n.config.BuildVersion,
 			UptimeSeconds:   uint64(time.Since(n.startTime).Seconds()),
@@ -124,6 +125,12 @@ func (s *nodeService) ChangeCell(
 	leader := s.node.host.FindReplica(cell)
 	if leader == nil {
 		return nil, convertReplicaError(cell, &replica.NotLeaderError{})
+	}
+	if replacement := request.GetReplaceMember(); replacement != nil {
+		old := leader.Descriptor().FindMember(replacement.OldReplicaId)
+		if err := s.node.backups.CheckReplacement(ctx, cell, old); err != nil {
+			return nil, convertReplicaError(cell, err)
+		}
 	}
 	if err := applyChange(ctx, leader, request); err != nil {
 		return nil, convertReplicaError(cell, err)

@@ -44,6 +44,7 @@ func TestBlockedReadCommitsItsEntryBeforeTheNextTick(t *testing.T) {
 
 func TestHeartbeatDescribesTheCommittedAndTheReplicatedEntry(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second) // A new leader retains the log like its predecessor.
 		sleepPastNextTick()
 		current, lagging := g.Nodes()[1], g.Nodes()[2]
 		replicatedIndex := lagging.Replica().Status().LastIndex

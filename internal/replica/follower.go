@@ -12,6 +12,8 @@ type follower struct {
 	readTerm, readRound uint64
 	// replicatedIndex is the last entry that, by the leader's account, no member needs.
 	replicatedIndex uint64
+	// heartbeatTerm is the term of the heartbeat that set replicatedIndex.
+	heartbeatTerm uint64
 	// isLogVerified is set once a leader's heartbeat has shown that the log lacks no entry which the
 	// replica has acknowledged. Until then its disk may be an old copy, whose end proves nothing.
 	isLogVerified bool

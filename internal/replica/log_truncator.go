@@ -56,6 +56,8 @@ func (t *logTruncator) getReplicatedIndexLocked() uint64 {
 	index := t.log.appliedIndex
 	if lead.firstRetainedIndex > 0 {
 		index = min(index, lead.firstRetainedIndex-1)
+	} else if lead.local.ticksSince(lead.startTick) < electionTicks {
+		index = min(index, t.follower.replicatedIndex) // The state machine may be about to call RetainLog.
 	}
 	for _, peer := range lead.peers.byID {
 		index = min(index, max(peer.matchIndex, peer.snapshotIndex))

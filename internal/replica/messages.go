@@ -86,7 +86,7 @@ func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
 	}
 	r.election.recordLeaderMessage()
 	if isHeartbeat {
-		r.follower.replicatedIndex = message.Index
+		r.follower.replicatedIndex, r.follower.heartbeatTerm = message.Index, message.Term
 		r.follower.isLogVerified = r.follower.isLogVerified || r.log.lastTerm == message.Term
 		r.speed.setProbing(message.RequestsRoundTrip)
 	}

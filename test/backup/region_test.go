@@ -93,7 +93,7 @@ func TestVerificationFindsEveryDamagedOrMissingBlob(t *testing.T) {
 	arguments := []string{"backup", "verify", store.url, "--cells", "cell-001"}
 	require.Contains(t, f.RequireCLI(arguments...), " 10000 ")
 
-	segments, tables := listBlobs(t, store, "log"), listBlobs(t, store, "tables")
+	segments, tables := listBlobs(t, store, "segments/*"), listBlobs(t, store, "tables")
 	require.NotEmpty(t, tables)
 	innerSegment := segments[len(segments)-2:][:1]
 	paths := slices.Concat(listBlobs(t, store, "snapshots"), listBlobs(t, store, "files"), tables, innerSegment)
@@ -122,7 +122,7 @@ func TestBackupExpiresWhatTheWindowNoLongerNeeds(t *testing.T) {
 		}))
 	}
 	files := listBlobs(t, store, "files")
-	others := append(listBlobs(t, store, "snapshots"), listBlobs(t, store, "log")...)
+	others := append(listBlobs(t, store, "snapshots"), listBlobs(t, store, "segments/*")...)
 	require.NotEmpty(t, others)
 	f.waitUntil(func() bool { return countExisting(others) == 0 && countExisting(files) < len(files) })
 	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1h")

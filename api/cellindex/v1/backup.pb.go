@@ -485,9 +485,11 @@ type CellBackupStatus struct {
 	// A missing or damaged file that makes a part of the restore window unrestorable.
 	Damage string `protobuf:"bytes,20,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The backup holds entries of another copy of the cell. The cell neither writes it nor restores from it.
-	Diverged      bool `protobuf:"varint,21,opt,name=diverged,proto3" json:"diverged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Diverged bool `protobuf:"varint,21,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// How long uploads, snapshots, expiry or checks have failed without a break.
+	ProblemDuration *durationpb.Duration `protobuf:"bytes,22,opt,name=problem_duration,json=problemDuration,proto3" json:"problem_duration,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellBackupStatus) Reset() {
@@ -567,6 +569,13 @@ func (x *CellBackupStatus) GetDiverged() bool {
 		return x.Diverged
 	}
 	return false
+}
+
+func (x *CellBackupStatus) GetProblemDuration() *durationpb.Duration {
+	if x != nil {
+		return x.ProblemDuration
+	}
+	return nil
 }
 
 type RestoreCellRequest struct {
@@ -925,7 +934,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12;\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x124\n" +
 	"\x05cells\x18\x03 \x03(\v2\x1e.cellindex.v1.CellBackupStatusR\x05cells\x12.\n" +
-	"\x13routing_map_problem\x18( \x01(\tR\x11routingMapProblem\"\xad\x02\n" +
+	"\x13routing_map_problem\x18( \x01(\tR\x11routingMapProblem\"\xf3\x02\n" +
 	"\x10CellBackupStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12C\n" +
 	"\x0frestorable_from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x0erestorableFrom\x12E\n" +
@@ -933,7 +942,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x03lag\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06damage\x18\x14 \x01(\tR\x06damage\x12\x1a\n" +
-	"\bdiverged\x18\x15 \x01(\bR\bdiverged\"\xa0\x01\n" +
+	"\bdiverged\x18\x15 \x01(\bR\bdiverged\x12D\n" +
+	"\x10problem_duration\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\x0fproblemDuration\"\xa0\x01\n" +
 	"\x12RestoreCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x124\n" +
@@ -1011,22 +1021,23 @@ var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
 	13, // 13: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
 	13, // 14: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
 	12, // 15: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	13, // 16: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	4,  // 17: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	1,  // 18: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	7,  // 19: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	8,  // 20: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	10, // 21: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	5,  // 22: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	3,  // 23: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	14, // 24: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	9,  // 25: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	11, // 26: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 16: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
+	13, // 17: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	4,  // 18: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	1,  // 19: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	7,  // 20: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	8,  // 21: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	10, // 22: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	5,  // 23: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	3,  // 24: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	14, // 25: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	9,  // 26: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	11, // 27: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	23, // [23:28] is the sub-list for method output_type
+	18, // [18:23] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }

@@ -178,6 +178,7 @@ func (m *CellBackupStatus) CloneVT() *CellBackupStatus {
 	r.Problem = m.Problem
 	r.Damage = m.Damage
 	r.Diverged = m.Diverged
+	r.ProblemDuration = (*durationpb.Duration)((*durationpb1.Duration)(m.ProblemDuration).CloneVT())
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -517,6 +518,9 @@ func (this *CellBackupStatus) EqualVT(that *CellBackupStatus) bool {
 		return false
 	}
 	if this.Diverged != that.Diverged {
+		return false
+	}
+	if !(*durationpb1.Duration)(this.ProblemDuration).EqualVT((*durationpb1.Duration)(that.ProblemDuration)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1152,6 +1156,18 @@ func (m *CellBackupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProblemDuration != nil {
+		size, err := (*durationpb1.Duration)(m.ProblemDuration).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Diverged {
 		i--
 		if m.Diverged {
@@ -1713,6 +1729,10 @@ func (m *CellBackupStatus) SizeVT() (n int) {
 	}
 	if m.Diverged {
 		n += 3
+	}
+	if m.ProblemDuration != nil {
+		l = (*durationpb1.Duration)(m.ProblemDuration).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3227,6 +3247,42 @@ func (m *CellBackupStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Diverged = bool(v != 0)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProblemDuration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ProblemDuration == nil {
+				m.ProblemDuration = &durationpb.Duration{}
+			}
+			if err := (*durationpb1.Duration)(m.ProblemDuration).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

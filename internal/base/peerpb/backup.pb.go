@@ -128,26 +128,128 @@ func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{1}
 }
 
+// CellLog identifies the log of one incarnation of a cell.
+type CellLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	CellId        uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLog) Reset() {
+	*x = CellLog{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLog) ProtoMessage() {}
+
+func (x *CellLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLog.ProtoReflect.Descriptor instead.
+func (*CellLog) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CellLog) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *CellLog) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+func (x *CellLog) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type LogStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogStart) Reset() {
+	*x = LogStart{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogStart) ProtoMessage() {}
+
+func (x *LogStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
+func (*LogStart) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogStart) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
 type ShipSegmentRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	RegionId  string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	CellId    uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	BackupUrl string                 `protobuf:"bytes,3,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
+	Log       *CellLog               `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	BackupUrl string                 `protobuf:"bytes,2,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
 	// The name of the volume that gets the segment.
-	Volume string `protobuf:"bytes,4,opt,name=volume,proto3" json:"volume,omitempty"`
+	Volume string `protobuf:"bytes,3,opt,name=volume,proto3" json:"volume,omitempty"`
 	// The segment starts at first_index, and ends at last_index or earlier.
-	FirstIndex   uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	LastIndex    uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	PreviousHash uint64 `protobuf:"fixed64,7,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
-	// Only check that the log reaches back to first_index.
-	DryRun        bool `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	FirstIndex    uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	PreviousHash  uint64 `protobuf:"fixed64,6,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShipSegmentRequest) Reset() {
 	*x = ShipSegmentRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +261,7 @@ func (x *ShipSegmentRequest) String() string {
 func (*ShipSegmentRequest) ProtoMessage() {}
 
 func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,21 +274,14 @@ func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ShipSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ShipSegmentRequest) GetRegionId() string {
+func (x *ShipSegmentRequest) GetLog() *CellLog {
 	if x != nil {
-		return x.RegionId
+		return x.Log
 	}
-	return ""
-}
-
-func (x *ShipSegmentRequest) GetCellId() uint32 {
-	if x != nil {
-		return x.CellId
-	}
-	return 0
+	return nil
 }
 
 func (x *ShipSegmentRequest) GetBackupUrl() string {
@@ -224,13 +319,6 @@ func (x *ShipSegmentRequest) GetPreviousHash() uint64 {
 	return 0
 }
 
-func (x *ShipSegmentRequest) GetDryRun() bool {
-	if x != nil {
-		return x.DryRun
-	}
-	return false
-}
-
 type ShipSegmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the segment.
@@ -241,7 +329,7 @@ type ShipSegmentResponse struct {
 
 func (x *ShipSegmentResponse) Reset() {
 	*x = ShipSegmentResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +341,7 @@ func (x *ShipSegmentResponse) String() string {
 func (*ShipSegmentResponse) ProtoMessage() {}
 
 func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +354,7 @@ func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentResponse.ProtoReflect.Descriptor instead.
 func (*ShipSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShipSegmentResponse) GetSegment() string {
@@ -286,7 +374,7 @@ type BackupWriters struct {
 
 func (x *BackupWriters) Reset() {
 	*x = BackupWriters{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +386,7 @@ func (x *BackupWriters) String() string {
 func (*BackupWriters) ProtoMessage() {}
 
 func (x *BackupWriters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +399,7 @@ func (x *BackupWriters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters.ProtoReflect.Descriptor instead.
 func (*BackupWriters) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupWriters) GetWriters() []*BackupWriters_Writer {
@@ -337,7 +425,7 @@ type RestorePoint struct {
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +437,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +450,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestorePoint) GetBackupUrl() string {
@@ -417,7 +505,7 @@ type StageRestoreResponse struct {
 
 func (x *StageRestoreResponse) Reset() {
 	*x = StageRestoreResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +517,7 @@ func (x *StageRestoreResponse) String() string {
 func (*StageRestoreResponse) ProtoMessage() {}
 
 func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +530,7 @@ func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreResponse.ProtoReflect.Descriptor instead.
 func (*StageRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StageRestoreResponse) GetState() []byte {
@@ -466,7 +554,7 @@ type RestoreBucketInCellRequest struct {
 
 func (x *RestoreBucketInCellRequest) Reset() {
 	*x = RestoreBucketInCellRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +566,7 @@ func (x *RestoreBucketInCellRequest) String() string {
 func (*RestoreBucketInCellRequest) ProtoMessage() {}
 
 func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +579,7 @@ func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketInCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketInCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreBucketInCellRequest) GetRegionId() string {
@@ -546,7 +634,7 @@ type BackupSnapshot struct {
 
 func (x *BackupSnapshot) Reset() {
 	*x = BackupSnapshot{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +646,7 @@ func (x *BackupSnapshot) String() string {
 func (*BackupSnapshot) ProtoMessage() {}
 
 func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +659,7 @@ func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
@@ -593,7 +681,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +693,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +706,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupSegment) GetFirstIndex() uint64 {
@@ -648,7 +736,7 @@ type BackupWriters_Writer struct {
 
 func (x *BackupWriters_Writer) Reset() {
 	*x = BackupWriters_Writer{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +748,7 @@ func (x *BackupWriters_Writer) String() string {
 func (*BackupWriters_Writer) ProtoMessage() {}
 
 func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +761,7 @@ func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters_Writer.ProtoReflect.Descriptor instead.
 func (*BackupWriters_Writer) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *BackupWriters_Writer) GetTerm() uint64 {
@@ -710,7 +798,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +810,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +823,7 @@ func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot_File.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *BackupSnapshot_File) GetName() string {
@@ -776,19 +864,24 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12;\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x12#\n" +
 	"\rbase_revision\x18\x04 \x01(\x04R\fbaseRevision\"\x16\n" +
-	"\x14SetRetentionResponse\"\xff\x01\n" +
-	"\x12ShipSegmentRequest\x12\x1b\n" +
+	"\x14SetRetentionResponse\"a\n" +
+	"\aCellLog\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
-	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1d\n" +
+	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"+\n" +
+	"\bLogStart\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\"\xde\x01\n" +
+	"\x12ShipSegmentRequest\x12,\n" +
+	"\x03log\x18\x01 \x01(\v2\x1a.cellindex.peer.v1.CellLogR\x03log\x12\x1d\n" +
 	"\n" +
-	"backup_url\x18\x03 \x01(\tR\tbackupUrl\x12\x16\n" +
-	"\x06volume\x18\x04 \x01(\tR\x06volume\x12\x1f\n" +
-	"\vfirst_index\x18\x05 \x01(\x04R\n" +
+	"backup_url\x18\x02 \x01(\tR\tbackupUrl\x12\x16\n" +
+	"\x06volume\x18\x03 \x01(\tR\x06volume\x12\x1f\n" +
+	"\vfirst_index\x18\x04 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rprevious_hash\x18\a \x01(\x06R\fpreviousHash\x12\x17\n" +
-	"\adry_run\x18\b \x01(\bR\x06dryRun\"/\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rprevious_hash\x18\x06 \x01(\x06R\fpreviousHash\"/\n" +
 	"\x13ShipSegmentResponse\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\"\xa5\x01\n" +
 	"\rBackupWriters\x12A\n" +
@@ -828,9 +921,10 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\rBackupSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries2\xfa\x03\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries2\xc2\x04\n" +
 	"\x11CellBackupService\x12_\n" +
-	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12\\\n" +
+	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12F\n" +
+	"\vGetLogStart\x12\x1a.cellindex.peer.v1.CellLog\x1a\x1b.cellindex.peer.v1.LogStart\x12\\\n" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
 	"\rRestoreBucket\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a\x1f.cellindex.v1.BucketRestorePlan\x12k\n" +
@@ -848,45 +942,50 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
-	(*ShipSegmentRequest)(nil),           // 2: cellindex.peer.v1.ShipSegmentRequest
-	(*ShipSegmentResponse)(nil),          // 3: cellindex.peer.v1.ShipSegmentResponse
-	(*BackupWriters)(nil),                // 4: cellindex.peer.v1.BackupWriters
-	(*RestorePoint)(nil),                 // 5: cellindex.peer.v1.RestorePoint
-	(*StageRestoreResponse)(nil),         // 6: cellindex.peer.v1.StageRestoreResponse
-	(*RestoreBucketInCellRequest)(nil),   // 7: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),               // 8: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),                // 9: cellindex.peer.v1.BackupSegment
-	(*BackupWriters_Writer)(nil),         // 10: cellindex.peer.v1.BackupWriters.Writer
-	(*BackupSnapshot_File)(nil),          // 11: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),         // 12: cellindex.v1.RetentionSettings
-	(*timestamppb.Timestamp)(nil),        // 13: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 14: cellindex.v1.BucketRestorePlan
-	(*v1.AllocateRestoreIDResponse)(nil), // 15: cellindex.v1.AllocateRestoreIDResponse
+	(*CellLog)(nil),                      // 2: cellindex.peer.v1.CellLog
+	(*LogStart)(nil),                     // 3: cellindex.peer.v1.LogStart
+	(*ShipSegmentRequest)(nil),           // 4: cellindex.peer.v1.ShipSegmentRequest
+	(*ShipSegmentResponse)(nil),          // 5: cellindex.peer.v1.ShipSegmentResponse
+	(*BackupWriters)(nil),                // 6: cellindex.peer.v1.BackupWriters
+	(*RestorePoint)(nil),                 // 7: cellindex.peer.v1.RestorePoint
+	(*StageRestoreResponse)(nil),         // 8: cellindex.peer.v1.StageRestoreResponse
+	(*RestoreBucketInCellRequest)(nil),   // 9: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),               // 10: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),                // 11: cellindex.peer.v1.BackupSegment
+	(*BackupWriters_Writer)(nil),         // 12: cellindex.peer.v1.BackupWriters.Writer
+	(*BackupSnapshot_File)(nil),          // 13: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),         // 14: cellindex.v1.RetentionSettings
+	(*timestamppb.Timestamp)(nil),        // 15: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 16: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 17: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	12, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
-	10, // 1: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	13, // 2: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	11, // 3: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	0,  // 4: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	2,  // 5: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	5,  // 6: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	7,  // 7: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	7,  // 8: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 9: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	3,  // 10: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	6,  // 11: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	14, // 12: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	15, // 13: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	14, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	2,  // 1: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
+	12, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
+	15, // 3: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	13, // 4: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	0,  // 5: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	2,  // 6: cellindex.peer.v1.CellBackupService.GetLogStart:input_type -> cellindex.peer.v1.CellLog
+	4,  // 7: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	7,  // 8: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	9,  // 9: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	9,  // 10: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 11: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	3,  // 12: cellindex.peer.v1.CellBackupService.GetLogStart:output_type -> cellindex.peer.v1.LogStart
+	5,  // 13: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	8,  // 14: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	16, // 15: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	17, // 16: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }
@@ -900,7 +999,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

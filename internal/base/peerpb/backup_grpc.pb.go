@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	CellBackupService_SetRetention_FullMethodName      = "/cellindex.peer.v1.CellBackupService/SetRetention"
+	CellBackupService_GetLogStart_FullMethodName       = "/cellindex.peer.v1.CellBackupService/GetLogStart"
 	CellBackupService_ShipSegment_FullMethodName       = "/cellindex.peer.v1.CellBackupService/ShipSegment"
 	CellBackupService_StageRestore_FullMethodName      = "/cellindex.peer.v1.CellBackupService/StageRestore"
 	CellBackupService_RestoreBucket_FullMethodName     = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
@@ -35,6 +36,7 @@ const (
 type CellBackupServiceClient interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*SetRetentionResponse, error)
+	GetLogStart(ctx context.Context, in *CellLog, opts ...grpc.CallOption) (*LogStart, error)
 	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
 	ShipSegment(ctx context.Context, in *ShipSegmentRequest, opts ...grpc.CallOption) (*ShipSegmentResponse, error)
 	// StageRestore builds a store from a backup, for a BootstrapReplica within the next hour.
@@ -58,6 +60,16 @@ func (c *cellBackupServiceClient) SetRetention(ctx context.Context, in *SetReten
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetRetentionResponse)
 	err := c.cc.Invoke(ctx, CellBackupService_SetRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *cellBackupServiceClient) GetLogStart(ctx context.Context, in *CellLog, opts ...grpc.CallOption) (*LogStart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogStart)
+	err := c.cc.Invoke(ctx, CellBackupService_GetLogStart_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +124,7 @@ func (c *cellBackupServiceClient) AllocateRestoreID(ctx context.Context, in *Res
 type CellBackupServiceServer interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
+	GetLogStart(context.Context, *CellLog) (*LogStart, error)
 	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
 	ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error)
 	// StageRestore builds a store from a backup, for a BootstrapReplica within the next hour.
@@ -133,6 +146,9 @@ type UnimplementedCellBackupServiceServer struct{}
 
 func (UnimplementedCellBackupServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
+}
+func (UnimplementedCellBackupServiceServer) GetLogStart(context.Context, *CellLog) (*LogStart, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLogStart not implemented")
 }
 func (UnimplementedCellBackupServiceServer) ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ShipSegment not implemented")
@@ -181,6 +197,24 @@ func _CellBackupService_SetRetention_Handler(srv interface{}, ctx context.Contex
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CellBackupServiceServer).SetRetention(ctx, req.(*SetRetentionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CellBackupService_GetLogStart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CellLog)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellBackupServiceServer).GetLogStart(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CellBackupService_GetLogStart_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellBackupServiceServer).GetLogStart(ctx, req.(*CellLog))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -267,6 +301,10 @@ var CellBackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRetention",
 			Handler:    _CellBackupService_SetRetention_Handler,
+		},
+		{
+			MethodName: "GetLogStart",
+			Handler:    _CellBackupService_GetLogStart_Handler,
 		},
 		{
 			MethodName: "ShipSegment",

@@ -2,152 +2,157 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"math"
-	"slices"
+	"encoding/binary"
+	"io"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// ErrNotRestorable is wrapped by the error for a state that a backup does not include.
-var ErrNotRestorable = errors.New("not restorable")
-
-const endOfTime wallTime = math.MaxInt64
-
 // archive is the backup of one cell.
 type archive struct {
-	cell                          routing.CellID
-	snapshots, files, log, tables directory
+	cell                              routing.CellID
+	snapshots, files, volumes, tables directory
+	// layout1Log holds the segments of layout1Writer.
+	layout1Log directory
 }
 
 func (r *Region) openCell(id routing.CellID) archive {
 	root := r.root.openSubdirectory(id.String())
 	return archive{
-		cell:      id,
-		snapshots: root.openSubdirectory("snapshots"),
-		files:     root.openSubdirectory("files"),
-		log:       root.openSubdirectory("log"),
-		tables:    root.openSubdirectory("tables"),
+		cell:       id,
+		snapshots:  root.openSubdirectory("snapshots"),
+		files:      root.openSubdirectory("files"),
+		volumes:    root.openSubdirectory("segments"),
+		tables:     root.openSubdirectory("tables"),
+		layout1Log: root.openSubdirectory("log"),
 	}
 }
 
-// chain is a snapshot and the log that follows it without a gap.
-type chain struct {
-	archive
-	snapshot snapshotName
-	// Segments of two leaders can overlap.
-	segments  []segmentName
-	lastIndex uint64
-	lastTime  wallTime
-	logSize   int64
+func (a archive) openVolume(name volumeName) directory {
+	if name.writer == layout1Writer {
+		return a.layout1Log
+	}
+	return a.volumes.openSubdirectory(name.String())
 }
 
-// findChain starts from the last snapshot that is not after instant.
-func (a archive) findChain(ctx context.Context, instant wallTime) (chain, error) {
-	snapshots, err := listParsedNames(ctx, a.snapshots, "", parseSnapshotName)
-	if err != nil {
-		return chain{}, err
+// listVolumes returns first and the volumes after it. The zero volumeName is that of layout 1.
+func (a archive) listVolumes(ctx context.Context, first volumeName) ([]volumeName, error) {
+	if first.writer != layout1Writer {
+		return listParsedNames(ctx, a.volumes, first.position.String(), parseVolumeName)
 	}
-	if len(snapshots) == 0 {
-		return chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", a.cell, ErrNotRestorable)
-	}
-	for _, snapshot := range slices.Backward(snapshots) {
-		if snapshot.time <= instant {
-			return a.followLog(ctx, snapshot)
-		}
-	}
-	return chain{}, fmt.Errorf("%s is %w: the backup of %v starts at %s",
-		formatTime(instant.toTime()), ErrNotRestorable, a.cell, formatTime(snapshots[0].time.toTime()))
+	volumes, err := listParsedNames(ctx, a.volumes, "", parseVolumeName)
+	return append([]volumeName{{}}, volumes...), err
 }
 
-func (a archive) followLog(ctx context.Context, snapshot snapshotName) (chain, error) {
-	segments, err := listParsedNames(ctx, a.log, snapshot.next().String(), parseSegmentName)
-	c := chain{archive: a, snapshot: snapshot, lastIndex: snapshot.index, lastTime: snapshot.time}
-	for _, segment := range segments {
-		if segment.incarnation == snapshot.incarnation && segment.firstIndex <= c.lastIndex+1 {
-			c.segments = append(c.segments, segment)
-			c.lastIndex, c.lastTime, c.logSize = segment.index, max(c.lastTime, segment.time), c.logSize+segment.size
-		}
-	}
-	return c, err
+func (a archive) listSnapshots(ctx context.Context) ([]snapshotName, error) {
+	return listParsedNames(ctx, a.snapshots, "", parseSnapshotName)
 }
 
-// scanEntries visits the entries after the snapshot up to lastIndex, until visit returns
-// an error or kv.ErrStopScan.
-func (c chain) scanEntries(ctx context.Context, visit func(position, kv.Batch) error) error {
-	current := c.snapshot.position
-	for names := range slices.Chunk(c.segments, maxConcurrentRequests) {
-		segments := make([]peerpb.BackupSegment, len(names))
-		readSegment := func(ctx context.Context, i int, name segmentName) error {
-			return c.readSegment(ctx, name, &segments[i])
-		}
-		err := concurrent.ForEach(ctx, maxConcurrentRequests, names, readSegment)
-		for i := range segments {
-			for err == nil && current.index < min(names[i].index, c.lastIndex) {
-				current = current.next()
-				err = visit(current, segments[i].Entries[current.index-segments[i].FirstIndex])
-			}
-		}
-		if errors.Is(err, kv.ErrStopScan) {
-			return nil
-		}
-		if err != nil || current.index == c.lastIndex {
-			return err
-		}
+// inventory is the snapshots of an archive, oldest first, and a later listing of its files.
+type inventory struct {
+	snapshots []snapshotName
+	files     listing
+}
+
+func (a archive) takeInventory(ctx context.Context) (stored inventory, err error) {
+	if stored.snapshots, err = a.listSnapshots(ctx); err != nil {
+		return stored, err
 	}
-	if current.index != c.lastIndex {
-		return fmt.Errorf("the backup of %v ends at entry %d, expected %d", c.cell, current.index, c.lastIndex)
+	stored.files, err = a.files.listEntries(ctx, "")
+	return stored, err
+}
+
+func (a archive) readFileList(ctx context.Context, name snapshotName) ([]*peerpb.BackupSnapshot_File, error) {
+	var snapshot peerpb.BackupSnapshot
+	err := a.snapshots.readMessage(ctx, name.String(), &snapshot)
+	return snapshot.Files, err
+}
+
+// checkSnapshot compares a snapshot with a listing of the files, and reads none of them.
+func (a archive) checkSnapshot(ctx context.Context, name snapshotName, stored listing) error {
+	files, err := a.readFileList(ctx, name)
+	for i := 0; err == nil && i < len(files); i++ {
+		err = a.checkFile(files[i], stored)
 	}
-	return nil
+	return err
+}
+
+func (a archive) checkFile(file *peerpb.BackupSnapshot_File, stored listing) error {
+	index, found := stored.findIndex(file.Blob)
+	if !found {
+		return a.files.newDamageError(file.Blob, "it is absent")
+	}
+	return a.files.checkEntry(stored[index], file.Size)
+}
+
+// verifyFile reads a file, and records whether it is damaged.
+func (a archive) verifyFile(ctx context.Context, file *peerpb.BackupSnapshot_File) error {
+	hash := xxhash.New()
+	err := a.files.readBlob(ctx, file.Blob, func(content io.Reader) error {
+		_, err := io.Copy(hash, content)
+		return err
+	})
+	if err == nil && hash.Sum64() != file.Checksum {
+		err = a.files.newDamageError(file.Blob, "checksum is %#x, expected %#x", hash.Sum64(), file.Checksum)
+	}
+	return a.files.recordOutcome(file.Blob, err)
+}
+
+func hashSegment(previousHash uint64, segment *peerpb.BackupSegment) uint64 {
+	hash := xxhash.NewWithSeed(previousHash)
+	var buffer [8]byte
+	_, _ = hash.Write(binary.BigEndian.AppendUint64(buffer[:0], segment.FirstIndex))
+	for _, effects := range segment.Entries {
+		_, _ = hash.Write(binary.BigEndian.AppendUint64(buffer[:0], uint64(len(effects))))
+		_, _ = hash.Write(effects)
+	}
+	return hash.Sum64()
 }
 
 func (a archive) readSegment(ctx context.Context, name segmentName, segment *peerpb.BackupSegment) error {
-	if err := a.log.readMessage(ctx, name.String(), segment); err != nil {
+	volume := a.openVolume(name.volume)
+	if err := volume.readMessage(ctx, name.String(), segment); err != nil {
 		return err
 	}
 	if segment.FirstIndex != name.firstIndex || segment.FirstIndex+uint64(len(segment.Entries)) != name.index+1 {
-		return fmt.Errorf("segment %v of %v has %d entries from index %d, expected entries %d to %d",
-			name, a.cell, len(segment.Entries), segment.FirstIndex, name.firstIndex, name.index)
+		return volume.newDamageError(name.String(), "it has %d entries from index %d, expected entries %d to %d",
+			len(segment.Entries), segment.FirstIndex, name.firstIndex, name.index)
+	}
+	if actual := hashSegment(name.previousHash, segment); actual != name.hash && name.volume.writer != layout1Writer {
+		return volume.newDamageError(name.String(), "the hash of its entries is %#x, expected %#x", actual, name.hash)
 	}
 	return nil
 }
 
-func formatTableName(entry position, table kv.Table) string {
-	return fmt.Sprintf("%v-%s", entry, table.FileName())
+// verifySegment reads a segment and its tables after snapshot, and records the segment as damaged if any of them is.
+func (a archive) verifySegment(ctx context.Context, name segmentName, snapshot snapshotName) error {
+	var segment peerpb.BackupSegment
+	err := a.readSegment(ctx, name, &segment)
+	entry := position{name.incarnation, max(name.firstIndex, snapshot.index+1)}
+	for ; err == nil && entry.index <= name.index; entry.index++ {
+		err = a.readTables(ctx, entry, segment.Entries[entry.index-name.firstIndex], func([]byte) error { return nil })
+	}
+	return a.openVolume(name.volume).recordOutcome(name.String(), err)
 }
 
 // readTables passes each table that an entry ingests to consume.
 func (a archive) readTables(ctx context.Context, entry position, effects kv.Batch, consume func([]byte) error) error {
 	for _, table := range effects.Tables() {
-		err := a.tables.readBytes(ctx, formatTableName(entry, table), func(encoded []byte) error {
-			if actual := xxhash.Sum64(encoded); actual != table.Hash {
-				return fmt.Errorf("checksum is %#x, expected %#x", actual, table.Hash)
-			}
-			return consume(encoded)
-		})
+		name := formatTableName(entry, table)
+		encoded, err := a.tables.readBytes(ctx, name)
 		if err != nil {
+			return err
+		}
+		if actual := xxhash.Sum64(encoded); actual != table.Hash {
+			return a.tables.newDamageError(name, "checksum is %#x, expected %#x", actual, table.Hash)
+		}
+		if err := consume(encoded); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// describeInterval returns the times to which settings permit a restore of a log without a gap.
-func describeInterval(settings *cellindexv1.RetentionSettings, first, last wallTime) *cellindexv1.CellBackupStatus {
-	first = max(first, last-wallTime(settings.RestoreWindow.AsDuration()))
-	first = max(first, newWallTime(settings.EarliestRestoreTime.AsTime()))
-	if first > last {
-		return &cellindexv1.CellBackupStatus{}
-	}
-	return &cellindexv1.CellBackupStatus{
-		RestorableFrom: timestamppb.New(first.toTime()), RestorableUntil: timestamppb.New(last.toTime()),
-	}
 }

@@ -1,10 +1,15 @@
 package backup
 
 import (
+	"context"
 	"encoding/binary"
 	"hash/crc32"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -12,81 +17,160 @@ import (
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
-func newArchive(t *testing.T) archive {
-	region, err := OpenRegion("file://"+t.TempDir(), "region")
+// testStore counts the entries that it lists, and syncs nothing.
+type testStore struct {
+	blob.Store
+	root        string
+	listedCount atomic.Int64
+}
+
+func (s *testStore) Put(_ context.Context, path string, content blob.Content) error {
+	data, path := make([]byte, content.Size), filepath.Join(s.root, path)
+	_, _ = content.Source.ReadAt(data, 0)
+	_ = os.MkdirAll(filepath.Dir(path), 0o700)
+	return os.WriteFile(path, data, 0o600)
+}
+
+func (s *testStore) List(ctx context.Context, directory, startAfter string) ([]blob.Entry, error) {
+	page, err := s.Store.List(ctx, directory, startAfter)
+	s.listedCount.Add(int64(len(page)))
+	return page, err
+}
+
+// testArchive holds entries whose time is their index.
+type testArchive struct {
+	archive
+	t     *testing.T
+	store *testStore
+}
+
+func newArchive(t *testing.T) testArchive {
+	store := &testStore{root: t.TempDir()}
+	var err error
+	store.Store, err = blob.Open("file://" + store.root)
 	require.NoError(t, err)
-	return region.openCell(1)
+	return testArchive{(&Region{root: newRootDirectory(store)}).openCell(1), t, store}
 }
 
-// addSegment stores entries whose content and time are their index.
-func (a archive) addSegment(t *testing.T, incarnation, firstIndex, lastIndex uint64) {
-	stored := &peerpb.BackupSegment{FirstIndex: firstIndex}
-	for index := firstIndex; index <= lastIndex; index++ {
-		stored.Entries = append(stored.Entries, []byte{byte(index)})
+func newVolume(firstIndex, term, nonce uint64) volumeName {
+	return volumeName{position{1, firstIndex}, writerID{term, nonce}}
+}
+
+// addSegment stores one entry for each byte of content.
+func (a testArchive) addSegment(volume volumeName, previous link, content string) segmentName {
+	next := newSegment(volume, previous)
+	for _, value := range []byte(content) {
+		next.addEntry(kv.Batch{value})
 	}
-	name := segmentName{position: position{incarnation, lastIndex}, firstIndex: firstIndex, time: wallTime(lastIndex)}
-	require.NoError(t, a.log.writeMessage(t.Context(), name.String(), stored))
+	next.name.time = wallTime(next.name.index)
+	require.NoError(a.t, next.writeEntries(a.t.Context(), a.archive))
+	return next.name
 }
 
-func (a archive) addSnapshot(t *testing.T, index uint64, blobs ...string) {
+func (a testArchive) addSegments(volume volumeName, previous link, contents ...string) (names []segmentName) {
+	for _, content := range contents {
+		names = append(names, a.addSegment(volume, previous, content))
+		previous = names[len(names)-1].getEnd()
+	}
+	return names
+}
+
+func (a testArchive) addSnapshot(volume volumeName, index uint64, blobs ...string) snapshotName {
 	stored := &peerpb.BackupSnapshot{}
 	for _, name := range blobs {
-		stored.Files = append(stored.Files, &peerpb.BackupSnapshot_File{Blob: name})
+		file := &peerpb.BackupSnapshot_File{Blob: name, Size: int64(len(name)), Checksum: xxhash.Sum64String(name)}
+		stored.Files = append(stored.Files, file)
 	}
-	name := snapshotName{position: position{1, index}, time: wallTime(index)}
-	require.NoError(t, a.snapshots.writeMessage(t.Context(), name.String(), stored))
-}
-
-func (a archive) addFile(t *testing.T, term uint64, suffix string) string {
-	name := position{1, term}.String() + suffix
-	require.NoError(t, a.files.writeBlob(t.Context(), name, blob.NewContent(nil)))
+	name := snapshotName{position: position{1, index}, time: wallTime(index), volume: volume}
+	require.NoError(a.t, a.snapshots.writeMessage(a.t.Context(), name.String(), stored))
 	return name
 }
 
-func (a archive) readEntriesFrom(t *testing.T, instant wallTime) (indexes []byte) {
-	found, err := a.findChain(t.Context(), instant)
-	require.NoError(t, err)
-	require.NoError(t, found.scanEntries(t.Context(), func(_ position, effects kv.Batch) error {
-		indexes = append(indexes, effects...)
-		return nil
-	}))
-	return indexes
+// addFile stores a file whose content is its name.
+func (a testArchive) addFile(term uint64, suffix string) string {
+	name := position{1, term}.String() + suffix
+	require.NoError(a.t, a.files.writeBlob(a.t.Context(), name, blob.NewContent([]byte(name))))
+	return name
 }
 
-func TestChainMergesOverlappingSegmentsAndEndsAtAGap(t *testing.T) {
-	a := newArchive(t)
-	a.addSnapshot(t, 2)
-	for _, bounds := range [][2]uint64{{1, 4}, {5, 6}, {5, 8}, {7, 7}, {10, 12}} {
-		a.addSegment(t, 1, bounds[0], bounds[1])
+func (a testArchive) getSegmentPath(name segmentName) string {
+	return filepath.Join(a.store.root, a.openVolume(name.volume).getPath(name.String()))
+}
+
+func (a testArchive) readContent(found chain, err error) (content string) {
+	require.NoError(a.t, err)
+	require.NoError(a.t, found.scanEntries(a.t.Context(), func(_ position, effects kv.Batch) error {
+		content += string(effects)
+		return nil
+	}))
+	return content
+}
+
+func (a testArchive) listNames(d directory) (names []string) {
+	entries, err := d.listEntries(a.t.Context(), "")
+	require.NoError(a.t, err)
+	for _, entry := range entries {
+		names = append(names, entry.Name)
 	}
-	a.addSegment(t, 2, 9, 9)
-	require.Equal(t, []byte{3, 4, 5, 6, 7, 8}, a.readEntriesFrom(t, endOfTime))
-	_, err := a.findChain(t.Context(), 1)
-	require.ErrorIs(t, err, ErrNotRestorable)
+	return names
+}
+
+func truncateFile(path string) error { return os.Truncate(path, 1) }
+
+func flipBit(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content[len(content)/2] ^= 1
+	return os.WriteFile(path, content, 0o600)
 }
 
 func TestExpiryKeepsTheWindowAndTheUploadsOfALaterLeader(t *testing.T) {
-	a := newArchive(t)
-	shared, unpublished := a.addFile(t, 4, "-shared"), a.addFile(t, 6, "-unpublished")
-	a.addFile(t, 5, "-abandoned")
-	a.addSnapshot(t, 1, shared, a.addFile(t, 4, "-expired"))
-	a.addSnapshot(t, 4, shared)
-	a.addSnapshot(t, 6)
-	a.addSegment(t, 1, 2, 3)
-	a.addSegment(t, 1, 4, 7)
+	a, layout1, first, second := newArchive(t), newVolume(1, 0, 0), newVolume(2, 4, 1), newVolume(3, 5, 1)
+	shared, unpublished := a.addFile(4, "-shared"), a.addFile(6, "-unpublished")
+	a.addFile(5, "-abandoned")
+	a.addSnapshot(layout1, 0, shared, a.addFile(4, "-expired"))
+	a.addSnapshot(second, 4, shared)
+	a.addSnapshot(second, 6)
+	end := a.addSegment(first, a.addSegment(layout1, link{}, "a").getEnd(), "b").getEnd()
+	kept := a.addSegments(second, end, "c", "defg")[1]
 	require.NoError(t, a.deleteExpired(t.Context(), 5, position{1, 5}))
 
-	require.Equal(t, []byte{5, 6, 7}, a.readEntriesFrom(t, 5))
-	files, err := a.files.listNames(t.Context(), "")
-	require.NoError(t, err)
-	require.Equal(t, []string{shared, unpublished}, files)
-	segments, err := a.log.listNames(t.Context(), "")
-	require.NoError(t, err)
-	require.Len(t, segments, 1)
+	require.Equal(t, "efg", a.readContent(a.findChain(t.Context(), 5)))
+	require.Equal(t, []string{shared, unpublished}, a.listNames(a.files))
+	require.Empty(t, a.listNames(a.layout1Log))
+	require.Equal(t, []string{second.String()}, a.listNames(a.volumes))
+	require.Equal(t, []string{kept.String()}, a.listNames(a.openVolume(second)))
+}
+
+func TestOldRestoresAndExpiryDoNotListTheLaterLog(t *testing.T) {
+	for name, writer := range map[string]writerID{"layout 1": layout1Writer, "layout 2": {1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			a, volume, end := newArchive(t), volumeName{}, link{}
+			for end.index < 5*blob.PageSize {
+				if end.index%maxVolumeSegmentCount == 0 {
+					volume = volumeName{position{1, end.index + 1}, writer}
+					a.addSnapshot(volume, end.index+10)
+				}
+				end = a.addSegment(volume, end, "a").getEnd()
+			}
+			require.Len(t, a.readContent(a.findChain(t.Context(), 20)), 11)
+			require.Less(t, a.store.listedCount.Swap(0), int64(2*blob.PageSize))
+			require.NoError(t, a.deleteExpired(t.Context(), 20, position{1, 1}))
+			require.Less(t, a.store.listedCount.Load(), int64(2*blob.PageSize))
+
+			snapshots, err := a.listSnapshots(t.Context())
+			require.NoError(t, err)
+			whole, err := a.followLog(t.Context(), snapshots[0])
+			require.NoError(t, err)
+			require.Equal(t, end.index, whole.lastIndex)
+		})
+	}
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	encoded := append([]byte(magic), formatVersion+1)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
-	require.EqualError(t, decodeMessage(encoded, &peerpb.BackupSegment{}), "format version is 2, expected 1")
+	require.ErrorContains(t, decodeMessage(encoded, &peerpb.BackupSegment{}), "format version is 2, expected 1")
 }

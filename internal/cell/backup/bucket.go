@@ -95,7 +95,7 @@ func (s *Service) RestoreBucket(
 	switch plan, err := attempt.run(attemptContext); {
 	case err != nil && t.ctx.Err() != nil:
 		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the node no longer leads %v", t.cell)
-	case errors.Is(err, ErrNotRestorable):
+	case errors.Is(err, ErrNotRestorable), errors.Is(err, errDiverged):
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, context.DeadlineExceeded):
 		// The caller must not take a timeout of the store for one of this node.
@@ -122,7 +122,10 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 		return nil, err
 	}
 	defer region.Close()
-	earlier, err := a.service.readBucket(ctx, region, a.order.Key, instant)
+	if _, err := a.findOwnChain(ctx, region.openCell(a.cell)); err != nil {
+		return nil, err
+	}
+	earlier, err := a.readBucket(ctx, region, a.order.Key, instant)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +148,7 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 func (a restoreAttempt) resumeRestore(
 	ctx context.Context, region *Region, restore *index.BucketRestore, startTime time.Time,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	initial, err := a.service.readBucket(ctx, region, a.order.Key, startTime)
+	initial, err := a.readBucket(ctx, region, a.order.Key, startTime)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +184,7 @@ func checkRestoreTime(settings *cellindexv1.RetentionSettings, instant, now time
 
 // readBucket returns the data of key in the cell that owned it at instant. The routing map
 // of that time is only a hint, so it follows the cells' own records like a client.
-func (s *Service) readBucket(
+func (a restoreAttempt) readBucket(
 	ctx context.Context, region *Region, key routing.Key, instant time.Time,
 ) (*PastState, error) {
 	routingMap, _, err := region.readMapAt(ctx, newWallTime(instant))
@@ -190,11 +193,11 @@ func (s *Service) readBucket(
 	}
 	var visited []routing.CellID
 	for id := routingMap.Lookup(key).Cell; ; {
-		source, err := s.waitForChain(ctx, region.openCell(id), instant)
+		source, err := a.waitForChain(ctx, region.openCell(id), instant)
 		if err != nil {
 			return nil, err
 		}
-		state, err := s.readState(ctx, source, newWallTime(instant), index.ListRestoredRanges(key)...)
+		state, err := a.service.readState(ctx, source, newWallTime(instant), index.ListRestoredRanges(key)...)
 		if err != nil {
 			return nil, err
 		}
@@ -229,15 +232,18 @@ func findNextOwner(state *ownership.State, key routing.Key) (_ routing.CellID, i
 }
 
 // waitForChain returns a chain that includes an entry after instant, and so every entry before it.
-func (s *Service) waitForChain(ctx context.Context, a archive, instant time.Time) (chain, error) {
-	for {
-		found, err := a.findChain(ctx, newWallTime(instant))
+func (a restoreAttempt) waitForChain(ctx context.Context, source archive, instant time.Time) (chain, error) {
+	maxDelay := getUploadInterval(a.leader.Retention.Settings()) + maxShippingDelay
+	for startTime := time.Now(); ; a.uploadRequests.addRequest() {
+		found, err := source.findChain(ctx, newWallTime(instant))
 		if err != nil || found.lastTime > newWallTime(instant) {
 			return found, err
 		}
-		if s.config.WallClock().Sub(instant) > maxShippingDelay || !concurrent.Sleep(ctx, shippingPollInterval) {
+		// A backup that merely lags may be about to catch up.
+		hasGap := found.isBroken() && a.service.config.WallClock().Sub(instant) > maxDelay
+		if hasGap || time.Since(startTime) > maxDelay || !concurrent.Sleep(ctx, shippingPollInterval) {
 			return found, fmt.Errorf("%s is %w: the backup of %v lacks the log after %s",
-				formatTime(instant), ErrNotRestorable, a.cell, formatTime(found.lastTime.toTime()))
+				formatTime(instant), ErrNotRestorable, source.cell, formatTime(found.lastTime.toTime()))
 		}
 	}
 }

@@ -2,12 +2,18 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
@@ -15,26 +21,70 @@ const (
 	// A write may take writeTimeout plus the time of its content at minWriteBytesPerSecond.
 	writeTimeout           = 10 * time.Second
 	minWriteBytesPerSecond = 256 << 10
-	// readTimeout applies to one blob or listing.
+	// readTimeout applies to one blob, or to one page of a listing.
 	readTimeout = 2 * time.Minute
 
 	maxConcurrentRequests = 8
 )
 
+// ErrDamaged is wrapped by the error for a blob that a working store has lost or changed.
+var ErrDamaged = errors.New("damaged")
+
 // directory is the blobs of one kind. Its calls have timeouts.
 type directory struct {
 	store blob.Store
 	path  string
+	// damage is shared with the parent and the subdirectories.
+	damage *damageRecord
+}
+
+// damageRecord holds the damage that reads have found, which a listing need not show.
+type damageRecord struct {
+	mutex       sync.Mutex
+	errorByPath map[string]error
+}
+
+func newRootDirectory(store blob.Store) directory {
+	return directory{store: store, damage: &damageRecord{errorByPath: map[string]error{}}}
 }
 
 func (d directory) openSubdirectory(name string) directory {
-	return directory{d.store, path.Join(d.path, name)}
+	d.path = d.getPath(name)
+	return d
+}
+
+func (d directory) getPath(name string) string { return path.Join(d.path, name) }
+
+func (d directory) newDamageError(name, format string, arguments ...any) error {
+	return fmt.Errorf("%s is %w: %s", d.getPath(name), ErrDamaged, fmt.Sprintf(format, arguments...))
+}
+
+// recordOutcome returns err, which is the result of reading or writing a whole blob.
+func (d directory) recordOutcome(name string, err error) error {
+	d.damage.mutex.Lock()
+	defer d.damage.mutex.Unlock()
+	if errors.Is(err, ErrDamaged) {
+		d.damage.errorByPath[d.getPath(name)] = err
+	} else if err == nil {
+		delete(d.damage.errorByPath, d.getPath(name))
+	}
+	return err
+}
+
+// checkEntry returns the damage of a listed blob that is known without reading it now.
+func (d directory) checkEntry(listed blob.Entry, expectedSize int64) error {
+	if listed.Size != expectedSize {
+		return d.newDamageError(listed.Name, "it has %d bytes, expected %d", listed.Size, expectedSize)
+	}
+	d.damage.mutex.Lock()
+	defer d.damage.mutex.Unlock()
+	return d.damage.errorByPath[d.getPath(listed.Name)]
 }
 
 func (d directory) writeBlob(ctx context.Context, name string, content blob.Content) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(content.Size/minWriteBytesPerSecond)*time.Second)
 	defer cancel()
-	return d.store.Put(ctx, path.Join(d.path, name), content)
+	return d.recordOutcome(name, d.store.Put(ctx, d.getPath(name), content))
 }
 
 func (d directory) writeMessage(ctx context.Context, name string, stored message) error {
@@ -45,76 +95,115 @@ func (d directory) writeMessage(ctx context.Context, name string, stored message
 	return d.writeBlob(ctx, name, blob.NewContent(encoded))
 }
 
+// readBlob reports an absent blob as damaged, because callers have its name from a listing or a reference.
 func (d directory) readBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	content, err := d.store.Get(ctx, path.Join(d.path, name))
+	content, err := d.store.Get(ctx, d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.newDamageError(name, "it is absent")
+	}
 	if err != nil {
 		return err
 	}
 	defer content.Close()
 	if err := consume(content); err != nil {
-		return fmt.Errorf("read %s: %w", path.Join(d.path, name), err)
+		return fmt.Errorf("read %s: %w", d.getPath(name), err)
 	}
 	return nil
 }
 
-func (d directory) readBytes(ctx context.Context, name string, consume func([]byte) error) error {
-	return d.readBlob(ctx, name, func(content io.Reader) error {
-		encoded, err := io.ReadAll(content)
-		if err != nil {
-			return err
-		}
-		return consume(encoded)
+func (d directory) readBytes(ctx context.Context, name string) (encoded []byte, err error) {
+	err = d.readBlob(ctx, name, func(content io.Reader) error {
+		encoded, err = io.ReadAll(content)
+		return err
 	})
+	return encoded, err
 }
 
 func (d directory) readMessage(ctx context.Context, name string, stored message) error {
-	return d.readBytes(ctx, name, func(encoded []byte) error { return decodeMessage(encoded, stored) })
+	encoded, err := d.readBytes(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := decodeMessage(encoded, stored); errors.Is(err, errUnknownFormat) {
+		return fmt.Errorf("read %s: %w", d.getPath(name), err)
+	} else if err != nil {
+		return d.newDamageError(name, "%v", err)
+	}
+	return nil
 }
 
-func (d directory) listNames(ctx context.Context, startAfter string) (names []string, _ error) {
+// scanPages visits the entries after startAfter, until visit returns an error or kv.ErrStopScan.
+func (d directory) scanPages(ctx context.Context, startAfter string, visit func([]blob.Entry) error) error {
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, readTimeout)
 		page, err := d.store.List(pageContext, d.path, startAfter)
 		cancel()
-		for _, entry := range page {
-			names, startAfter = append(names, entry.Name), entry.Name
+		if err != nil || len(page) == 0 {
+			return err
 		}
-		if err != nil || len(page) < blob.PageSize {
-			return names, err
+		startAfter = page[len(page)-1].Name
+		if err := visit(page); errors.Is(err, kv.ErrStopScan) {
+			return nil
+		} else if err != nil || len(page) < blob.PageSize {
+			return err
 		}
 	}
+}
+
+// listing is sorted by name.
+type listing []blob.Entry
+
+// findIndex returns the index at which name is, or would be.
+func (l listing) findIndex(name string) (_ int, found bool) {
+	return slices.BinarySearchFunc(l, name, func(entry blob.Entry, name string) int {
+		return strings.Compare(entry.Name, name)
+	})
+}
+
+func (d directory) listEntries(ctx context.Context, startAfter string) (entries listing, err error) {
+	err = d.scanPages(ctx, startAfter, func(page []blob.Entry) error {
+		entries = append(entries, page...)
+		return nil
+	})
+	return entries, err
 }
 
 // listParsedNames omits the files of other programs, whose names do not parse.
 func listParsedNames[Name fmt.Stringer](
 	ctx context.Context, d directory, startAfter string, parse func(string) (Name, error),
 ) (names []Name, err error) {
-	texts, err := d.listNames(ctx, startAfter)
-	for _, text := range texts {
-		if name, err := parse(text); err == nil && name.String() == text {
+	entries, err := d.listEntries(ctx, startAfter)
+	for _, entry := range entries {
+		if name, err := parse(entry.Name); err == nil && name.String() == entry.Name {
 			names = append(names, name)
 		}
 	}
 	return names, err
 }
 
-func (d directory) deleteBlobs(ctx context.Context, isExpired func(name string) bool) error {
-	names, err := d.listNames(ctx, "")
-	if err != nil {
-		return err
-	}
-	return concurrent.ForEach(ctx, maxConcurrentRequests, names, func(ctx context.Context, _ int, name string) error {
-		if !isExpired(name) {
-			return nil
-		}
-		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-		defer cancel()
-		return d.store.Delete(ctx, path.Join(d.path, name))
-	})
+func (d directory) deleteBlob(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	return d.recordOutcome(name, d.store.Delete(ctx, d.getPath(name)))
 }
 
+func (d directory) deleteBlobs(ctx context.Context, entries []blob.Entry) error {
+	deleteEntry := func(ctx context.Context, _ int, entry blob.Entry) error { return d.deleteBlob(ctx, entry.Name) }
+	return concurrent.ForEach(ctx, maxConcurrentRequests, entries, deleteEntry)
+}
+
+// afterEveryName sorts after the names of all blobs.
+const afterEveryName = "~"
+
+// deleteBlobsBefore lists at most one page of the blobs that it keeps.
 func (d directory) deleteBlobsBefore(ctx context.Context, firstKeptName string) error {
-	return d.deleteBlobs(ctx, func(name string) bool { return name < firstKeptName })
+	return d.scanPages(ctx, "", func(page []blob.Entry) error {
+		expiredCount, _ := listing(page).findIndex(firstKeptName)
+		if err := d.deleteBlobs(ctx, page[:expiredCount]); err != nil || expiredCount == len(page) {
+			return err
+		}
+		return kv.ErrStopScan
+	})
 }

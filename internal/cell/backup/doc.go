@@ -1,16 +1,20 @@
-// Package backup copies each cell's snapshots and log to a blob store, and restores from them.
+// Package backup copies each cell's snapshots and log to a blob store, checks them, and restores from them.
 //
 // The leader of a cell writes its backup, and needs no other cell for it. Only committed
 // entries are written, under names that identify their content, so a deposed leader that
 // continues for a while does no harm.
 //
-//	REGION/routing-maps/TIME
-//	REGION/CELL/snapshots/INCARNATION-INDEX-TIME-CONTINUOUS_SINCE   the files of a checkpoint
-//	REGION/CELL/files/INCARNATION-TERM-SIZE-CHECKSUM                one of them
-//	REGION/CELL/log/INCARNATION-INDEX-FIRST_INDEX-TIME-SIZE         a segment of the log
-//	REGION/CELL/tables/INCARNATION-INDEX-TABLE                      a table that an entry ingests
+//	REGION/routing-maps/TIME                           mapName
+//	REGION/CELL/snapshots/INCARNATION-INDEX-…          snapshotName: the files of a checkpoint
+//	REGION/CELL/files/INCARNATION-TERM-SIZE-CHECKSUM   one of them
+//	REGION/CELL/segments/VOLUME/INCARNATION-INDEX-…    volumeName, segmentName: a run of entries
+//	REGION/CELL/tables/INCARNATION-INDEX-TABLE         a table that an entry ingests
 //
-// Names sort in log order, so a listing finds any state without an index. A blob is
-// written after those that it references, and deleted before them.
-// See journal/continuous-backup.md.
+// Names sort in log order, and hold the writer, the size and the hash of the predecessor. A
+// listing therefore finds any state without an index, and shows a missing or truncated blob.
+// A blob is written after those that it references, and deleted before them.
+//
+// A restore reads one chain. The shipper extends the newest chain, unless writerHistory shows
+// that it belongs to another copy of the cell. The checker and the scrub find damage, which
+// the shipper repairs. See journal/continuous-backup.md and journal/backup-chain.md.
 package backup

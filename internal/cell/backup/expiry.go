@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 // maxExpiryDelay lets a restore from the start of the window finish.
@@ -17,54 +19,87 @@ func getExpiryTime(settings *cellindexv1.RetentionSettings, end time.Time) wallT
 	return newWallTime(end.Add(-window - min(window, maxExpiryDelay)))
 }
 
+// dropExpired returns the snapshots that restores from instant on start from.
+func dropExpired(snapshots []snapshotName, instant wallTime) []snapshotName {
+	for len(snapshots) > 1 && snapshots[1].time <= instant {
+		snapshots = snapshots[1:]
+	}
+	return snapshots
+}
+
 // deleteExpired deletes what only a restore to a time before expiryTime needs. It keeps the files
 // of terms after ownTerm, whose leader may not have written their snapshot yet.
 func (a archive) deleteExpired(ctx context.Context, expiryTime wallTime, ownTerm position) error {
-	snapshots, err := listParsedNames(ctx, a.snapshots, "", parseSnapshotName)
+	snapshots, err := a.listSnapshots(ctx)
 	if err != nil || len(snapshots) == 0 {
 		return err
 	}
-	for len(snapshots) > 1 && snapshots[1].time <= expiryTime {
-		snapshots = snapshots[1:]
-	}
+	snapshots = dropExpired(snapshots, expiryTime)
 	if err := a.snapshots.deleteBlobsBefore(ctx, snapshots[0].String()); err != nil {
 		return err
 	}
-	for _, entries := range []directory{a.log, a.tables} {
-		if err := entries.deleteBlobsBefore(ctx, snapshots[0].next().String()); err != nil {
+	if err := a.deleteLogBefore(ctx, snapshots[0]); err != nil {
+		return err
+	}
+	isReferenced := map[string]bool{}
+	for _, name := range snapshots {
+		files, err := a.readFileList(ctx, name)
+		if errors.Is(err, ErrDamaged) {
+			return nil // Any file may belong to it, until it expires. The checker reports it.
+		} else if err != nil {
 			return err
 		}
+		for _, file := range files {
+			isReferenced[file.Blob] = true
+		}
 	}
-	referenced, err := a.readFileLists(ctx, snapshots)
+	nextTerm := ownTerm.next().String()
+	isKept := func(file blob.Entry) bool { return isReferenced[file.Name] || file.Name >= nextTerm }
+	return a.files.scanPages(ctx, "", func(page []blob.Entry) error {
+		return a.files.deleteBlobs(ctx, slices.DeleteFunc(page, isKept))
+	})
+}
+
+func (a archive) deleteLogBefore(ctx context.Context, first snapshotName) error {
+	volumes, err := a.listVolumes(ctx, volumeName{})
 	if err != nil {
 		return err
 	}
-	nextTerm := ownTerm.next().String()
-	return a.files.deleteBlobs(ctx, func(name string) bool { return referenced[name] == nil && name < nextTerm })
-}
-
-// readFileLists returns the files of snapshots by blob name.
-func (a archive) readFileLists(
-	ctx context.Context, snapshots []snapshotName,
-) (map[string]*peerpb.BackupSnapshot_File, error) {
-	filesByBlob := map[string]*peerpb.BackupSnapshot_File{}
-	for _, name := range snapshots {
-		var snapshot peerpb.BackupSnapshot
-		if err := a.snapshots.readMessage(ctx, name.String(), &snapshot); err != nil {
-			return nil, err
+	for _, volume := range volumes {
+		switch {
+		case first.volume.isAfter(volume.position):
+			err = a.deleteVolume(ctx, volume)
+		case !volume.isAfter(first.position):
+			err = a.openVolume(volume).deleteBlobsBefore(ctx, first.next().String())
 		}
-		for _, file := range snapshot.Files {
-			filesByBlob[file.Blob] = file
-		}
-	}
-	return filesByBlob, nil
-}
-
-func (a archive) deleteAll(ctx context.Context) error {
-	for _, blobs := range []directory{a.snapshots, a.log, a.tables, a.files} {
-		if err := blobs.deleteBlobs(ctx, func(string) bool { return true }); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	if first.volume.writer == layout1Writer {
+		return a.tables.deleteBlobsBefore(ctx, first.next().String())
+	}
+	// The name of the segment that overlaps the snapshot counts all of its tables.
+	return a.tables.deleteBlobsBefore(ctx, first.volume.position.String())
+}
+
+func (a archive) deleteVolume(ctx context.Context, volume volumeName) error {
+	if err := a.openVolume(volume).deleteBlobsBefore(ctx, afterEveryName); err != nil || volume.writer == layout1Writer {
+		return err
+	}
+	return a.volumes.deleteBlob(ctx, volume.String())
+}
+
+func (a archive) deleteAll(ctx context.Context) error {
+	if err := a.snapshots.deleteBlobsBefore(ctx, afterEveryName); err != nil {
+		return err
+	}
+	volumes, err := a.listVolumes(ctx, volumeName{})
+	for i := 0; err == nil && i < len(volumes); i++ {
+		err = a.deleteVolume(ctx, volumes[i])
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(a.tables.deleteBlobsBefore(ctx, afterEveryName), a.files.deleteBlobsBefore(ctx, afterEveryName))
 }

@@ -2,34 +2,52 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"sync"
+	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell"
 )
 
 // progressState is how far a leader has written its backup.
 type progressState struct {
-	// lastIndex and lastTime describe the last entry in the store.
-	lastIndex uint64
-	lastTime  cell.EntryTime
-	// snapshot is the newest from which the log reaches lastIndex, or nil after a gap.
+	// lastIndex, lastHash and lastTime describe the last segment in the store.
+	lastIndex, lastHash uint64
+	lastTime            cell.EntryTime
+	// volume gets the next segment.
+	volume volumeName
+	// snapshot is the newest from which the log reaches lastIndex. It is nil after a gap, or if it is damaged.
 	snapshot *snapshotName
+	// continuousSince is that of the next snapshot, or 0 after a gap.
+	continuousSince wallTime
 	// logSize is the size of the log since snapshot.
 	logSize int64
+	// lagStart stands in for the end of the backup until that is known.
+	lagStart time.Time
 
-	logFailure, snapshotFailure error
+	// damage is the latest within the restore window. No state from intactSince on depends on it.
+	damage      error
+	intactSince wallTime
+
+	logFailure, snapshotFailure, checkFailure error
 }
 
 // progress shares a progressState between the tasks of a term, and publishes it to the leader.
 type progress struct {
-	leader *cell.Leader
-	url    string
+	retention *cell.Retention
+	url       string
 
 	mutex sync.Mutex
 	state progressState
 	// These describe the restorable interval, which stands still after a gap.
 	firstRestorable wallTime
 	lastRestorable  cell.EntryTime
+	// failureStart is zero while state has no failure.
+	failureStart time.Time
 }
 
 func (p *progress) getState() progressState {
@@ -45,13 +63,47 @@ func (p *progress) updateState(change func(*progressState)) {
 	if p.state.snapshot != nil {
 		p.firstRestorable, p.lastRestorable = p.state.snapshot.continuousSince, p.state.lastTime
 	}
-	status := describeInterval(p.leader.Retention.Settings(), p.firstRestorable, newWallTime(p.lastRestorable.Wall))
-	if failure := cmp.Or(p.state.logFailure, p.state.snapshotFailure); failure != nil {
-		status.Problem = failure.Error()
-	} else if p.state.snapshot == nil && status.RestorableUntil != nil {
-		status.Problem = "the log has a gap, which the next snapshot closes"
+	first, last := max(p.firstRestorable, p.state.intactSince), newWallTime(p.lastRestorable.Wall)
+	status := describeInterval(p.retention.Settings(), first, last)
+	if errors.Is(p.state.logFailure, errDiverged) {
+		status = &cellindexv1.CellBackupStatus{Diverged: true}
 	}
-	p.leader.Retention.SetBackupProgress(cell.BackupProgress{
-		URL: p.url, CellTime: p.lastRestorable.Cell, Status: status,
+	p.addProblemsLocked(status)
+	p.retention.SetBackupProgress(cell.BackupProgress{
+		URL:      p.url,
+		CellTime: p.lastRestorable.Cell,
+		LagStart: cmp.Or(p.lastRestorable.Wall, p.state.lagStart),
+		Status:   status,
 	})
+}
+
+func (p *progress) addProblemsLocked(status *cellindexv1.CellBackupStatus) {
+	if p.state.damage != nil {
+		status.Damage = p.state.damage.Error()
+	}
+	if failure := cmp.Or(p.state.logFailure, p.state.snapshotFailure, p.state.checkFailure); failure != nil {
+		p.failureStart = cmp.Or(p.failureStart, time.Now())
+		status.Problem, status.ProblemDuration = failure.Error(), durationpb.New(time.Since(p.failureStart))
+		return
+	}
+	p.failureStart = time.Time{}
+	if p.state.snapshot == nil && p.firstRestorable != 0 {
+		status.Problem = "later states are restorable only from the next snapshot on"
+	}
+}
+
+// getWindowStart returns the earliest time to which settings permit a restore of a backup that ends at last.
+func getWindowStart(settings *cellindexv1.RetentionSettings, last wallTime) wallTime {
+	return max(last-wallTime(settings.RestoreWindow.AsDuration()), newWallTime(settings.EarliestRestoreTime.AsTime()))
+}
+
+// describeInterval returns the times to which settings permit a restore of a log without a gap.
+func describeInterval(settings *cellindexv1.RetentionSettings, first, last wallTime) *cellindexv1.CellBackupStatus {
+	first = max(first, getWindowStart(settings, last))
+	if first > last {
+		return &cellindexv1.CellBackupStatus{}
+	}
+	return &cellindexv1.CellBackupStatus{
+		RestorableFrom: timestamppb.New(first.toTime()), RestorableUntil: timestamppb.New(last.toTime()),
+	}
 }

@@ -39,7 +39,7 @@ type PastState struct {
 	Time time.Time
 
 	// Only ReadLastState sets these.
-	Point   *peerpb.RestorePoint
+	End
 	Buckets *cellindexv1.AffectedBuckets
 }
 
@@ -47,7 +47,7 @@ type PastState struct {
 // It downloads only a few tables and the log since the last snapshot. The caller closes the result.
 func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.CellID) (_ *PastState, err error) {
 	defer containPanic(&err)
-	newest, err := region.openCell(id).findChain(ctx, endOfTime)
+	newest, err := region.openCell(id).findLastChain(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.Ce
 	if err != nil {
 		return nil, err
 	}
-	state.Point = region.describeEnd(newest)
+	state.End = region.describeEnd(newest)
 	state.Buckets, err = cell.DescribeContent(state, routing.FullSpan)
 	if err != nil {
 		return nil, errors.Join(err, state.Close())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
-
-const mapsDirectory = "routing-maps"
 
 // Region is the backup of one region. It is safe for concurrent use.
 type Region struct {
@@ -30,7 +27,8 @@ func OpenRegion(url, regionID string) (*Region, error) {
 	if err != nil {
 		return nil, err
 	}
-	root := directory{store, regionID}
+	// Only Initialize creates this root, so an empty mount point does not pass for the store.
+	root := newRootDirectory(store.OpenSubdirectory(regionID))
 	return &Region{url, regionID, root, root.openSubdirectory(mapsDirectory)}, nil
 }
 
@@ -58,119 +56,64 @@ func listRegions(ctx context.Context, url string) (ids []string, err error) {
 		return nil, err
 	}
 	defer store.Close()
-	names, err := directory{store: store}.listNames(ctx, "")
-	return slices.DeleteFunc(names, func(name string) bool {
-		maps, _ := directory{store, name}.openSubdirectory(mapsDirectory).listNames(ctx, "")
-		return len(maps) == 0 // Other files, such as lost+found, may be unreadable.
-	}), err
+	root := newRootDirectory(store)
+	entries, err := root.listEntries(ctx, "")
+	for _, entry := range entries {
+		// Other files, such as lost+found, may be unreadable.
+		if maps, _ := root.openSubdirectory(entry.Name).openSubdirectory(mapsDirectory).listEntries(ctx, ""); maps != nil {
+			ids = append(ids, entry.Name)
+		}
+	}
+	return ids, err
 }
 
 // Close releases the connections to the store.
 func (r *Region) Close() { r.root.store.Close() }
 
-// Initialize creates the backup if it is absent, and proves that it is writable.
+// Initialize creates the backup if it is absent. It adds no map to an existing backup,
+// which may belong to another copy of the region.
 func (r *Region) Initialize(ctx context.Context, routingMap *routing.Map, now time.Time) error {
 	if err := r.root.store.Prepare(ctx); err != nil {
 		return err
 	}
-	return r.addMap(ctx, routingMap, now)
-}
-
-// mapName is the time at which a routing map was written.
-type mapName wallTime
-
-func (n mapName) String() string { return fmt.Sprintf("%020d", int64(n)) }
-
-func parseMapName(text string) (mapName, error) {
-	nanoseconds, err := strconv.ParseInt(text, 10, 64)
-	return mapName(nanoseconds), err
-}
-
-// WriteMap records routingMap as the current one, unless it is recorded.
-func (r *Region) WriteMap(ctx context.Context, routingMap *routing.Map, now time.Time) error {
-	if newest, err := r.ReadNewestMap(ctx); err == nil && newest.Version().Compare(routingMap.Version()) >= 0 {
-		return nil
-	}
-	return r.addMap(ctx, routingMap, now)
-}
-
-func (r *Region) addMap(ctx context.Context, routingMap *routing.Map, now time.Time) error {
-	return r.maps.writeMessage(ctx, mapName(newWallTime(now)).String(), routingMap.Proto())
-}
-
-// ReadNewestMap returns the routing map that was written last.
-func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
-	routingMap, _, err := r.readMapAt(ctx, endOfTime)
-	return routingMap, err
-}
-
-// readMapAt returns the last map that was written before instant, or else the first.
-func (r *Region) readMapAt(ctx context.Context, instant wallTime) (_ *routing.Map, earlier []mapName, _ error) {
-	names, err := listParsedNames(ctx, r.maps, "", parseMapName)
-	if err != nil {
-		return nil, nil, err
-	}
-	if len(names) == 0 {
-		return nil, nil, fmt.Errorf("%s holds no routing map of region %s", r.url, r.id)
-	}
-	laterIndex, _ := slices.BinarySearch(names, mapName(instant))
-	index := max(laterIndex-1, 0)
-	routingMap, err := r.readMap(ctx, names[index])
-	return routingMap, names[:index], err
-}
-
-func (r *Region) readMap(ctx context.Context, name mapName) (*routing.Map, error) {
-	var stored cellindexv1.RoutingMap
-	if err := r.maps.readMessage(ctx, name.String(), &stored); err != nil {
-		return nil, err
-	}
-	return routing.ParseMap(&stored)
-}
-
-// Expire deletes the routing maps that no restore at now needs, and the backups of the
-// cells that only those maps list. Every other cell expires its own backup.
-func (r *Region) Expire(
-	ctx context.Context, current *routing.Map, settings *cellindexv1.RetentionSettings, now time.Time,
-) error {
-	kept, expiredNames, err := r.readMapAt(ctx, getExpiryTime(settings, now))
-	if err != nil || len(expiredNames) == 0 {
+	if names, err := r.listMaps(ctx); err != nil || len(names) > 0 {
 		return err
 	}
-	for _, name := range expiredNames {
-		expired, err := r.readMap(ctx, name)
-		if err != nil {
-			return err
-		}
-		for _, listed := range expired.DataCells() {
-			if kept.CellNodes(listed.ID) != nil || current.CellNodes(listed.ID) != nil {
-				continue
-			}
-			if err := r.openCell(listed.ID).deleteAll(ctx); err != nil {
-				return err
-			}
-		}
-	}
-	return r.maps.deleteBlobsBefore(ctx, (expiredNames[len(expiredNames)-1] + 1).String())
+	return r.WriteMap(ctx, routingMap, now)
 }
 
-// FindLastPoint returns the end of a cell's backup.
-func (r *Region) FindLastPoint(ctx context.Context, id routing.CellID) (*peerpb.RestorePoint, error) {
-	newest, err := r.openCell(id).findChain(ctx, endOfTime)
-	if err != nil {
-		return nil, err
-	}
-	return r.describeEnd(newest), nil
+// End is the last state that the backup of a cell can restore.
+type End struct {
+	Point *peerpb.RestorePoint
+	// Loss is nil if the backup has no later entry.
+	Loss *Loss
 }
 
-func (r *Region) describeEnd(c chain) *peerpb.RestorePoint {
-	return &peerpb.RestorePoint{
+// FindEnd relies on listings, so staging its result can still meet damage.
+func (r *Region) FindEnd(ctx context.Context, id routing.CellID) (End, error) {
+	newest, err := r.openCell(id).findLastChain(ctx)
+	return r.describeEnd(newest), err
+}
+
+// AvoidDamage follows a failed restore to failed. It downloads the last state of a cell until it
+// has one without damage, which later searches of r find too.
+func (r *Region) AvoidDamage(
+	ctx context.Context, id routing.CellID, failed *peerpb.RestorePoint,
+) (_ End, hasChanged bool) {
+	verified, err := r.openCell(id).findVerifiedChain(ctx)
+	end := r.describeEnd(verified)
+	return end, err == nil && (end.Point.Snapshot != failed.GetSnapshot() || end.Point.LastIndex < failed.GetLastIndex())
+}
+
+func (r *Region) describeEnd(c chain) End {
+	return End{Loss: c.findLoss(), Point: &peerpb.RestorePoint{
 		BackupUrl:   r.url,
 		RegionId:    r.id,
 		CellId:      uint32(c.cell),
 		Snapshot:    c.snapshot.String(),
 		LastIndex:   c.lastIndex,
 		Incarnation: c.snapshot.incarnation,
-	}
+	}}
 }
 
 // DescribeLeaderlessCell reads from the store what a leader would report.
@@ -183,5 +126,8 @@ func (r *Region) DescribeLeaderlessCell(
 	}
 	status := describeInterval(settings, newest.snapshot.continuousSince, newest.lastTime)
 	status.Lag, status.Problem = durationpb.New(now.Sub(newest.lastTime.toTime())), "no leader writes the backup"
+	if newest.isBroken() {
+		status.Damage = newest.describeBreak().Error()
+	}
 	return status
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,6 +18,8 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -29,6 +33,7 @@ type Config struct {
 	// The Directory of Reader is on the file system of the replicas. NewService empties it.
 	Reader      Reader
 	GetRegionID func() string
+	Pool        *transport.Pool
 	WallClock   func() time.Time
 	Logger      *slog.Logger
 }
@@ -39,15 +44,17 @@ type Service struct {
 	peerpb.UnimplementedCellBackupServiceServer
 	Reader
 
-	config Config
+	config    Config
+	startTime time.Time
 	// snapshotSlot limits a node to one checkpoint upload at a time.
-	snapshotSlot    *semaphore.Weighted
-	snapshotLimiter *rate.Limiter
+	snapshotSlot                  *semaphore.Weighted
+	snapshotLimiter, scrubLimiter *rate.Limiter
 	// stagingSlot limits a node to staging one store at a time, which saturates its disk's bandwidth.
 	stagingSlot *semaphore.Weighted
 
-	mutex sync.Mutex
-	terms map[routing.CellID]*term
+	mutex   sync.Mutex
+	terms   map[routing.CellID]*term
+	members map[routing.CellID]*member
 }
 
 // term is one leadership of a cell.
@@ -60,6 +67,26 @@ type term struct {
 	calls sync.WaitGroup
 	// restoreSlot admits one bucket restore at a time.
 	restoreSlot *semaphore.Weighted
+
+	start replica.TermStart
+	// nonce is that of the term's writerID, and not 0.
+	nonce uint64
+	// writers is nil until the first shipper has loaded it.
+	writers atomic.Pointer[writerHistory]
+	// firstRetainedIndex is the first entry that the members keep for the backup, or 0.
+	firstRetainedIndex atomic.Uint64
+	// A request ends the current upload interval, or check interval.
+	uploadRequests, checkRequests requests
+}
+
+// requests holds at most one pending request.
+type requests chan struct{}
+
+func (r requests) addRequest() {
+	select {
+	case r <- struct{}{}:
+	default:
+	}
 }
 
 // NewService returns a Service that leads no cell.
@@ -69,6 +96,9 @@ func NewService(config Config) (*Service, error) {
 		config:          config,
 		snapshotSlot:    semaphore.NewWeighted(1),
 		snapshotLimiter: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstSize),
+		scrubLimiter:    rate.NewLimiter(scrubBytesPerSecond, scrubBurstSize),
+		startTime:       time.Now(),
+		members:         map[routing.CellID]*member{},
 		stagingSlot:     semaphore.NewWeighted(1),
 		terms:           map[routing.CellID]*term{},
 	}, config.Reader.FS.RemoveAll(config.Reader.Directory)
@@ -77,7 +107,20 @@ func NewService(config Config) (*Service, error) {
 // Lead writes the backup of a cell whenever its settings enable that, until ctx ends with the term.
 func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.Store) {
 	state, _ := leader.Ownership()
-	t := &term{ctx: ctx, cell: state.Cell, leader: leader, store: store, restoreSlot: semaphore.NewWeighted(1)}
+	t := &term{
+		ctx:            ctx,
+		cell:           state.Cell,
+		leader:         leader,
+		store:          store,
+		restoreSlot:    semaphore.NewWeighted(1),
+		start:          leader.Replica().DescribeTermStart(),
+		nonce:          rand.Uint64() | 1,
+		uploadRequests: make(requests, 1),
+		checkRequests:  make(requests, 1),
+	}
+	if t.start.Term == 0 {
+		return
+	}
 	s.setTerm(t.cell, t)
 	defer t.calls.Wait()
 	defer s.setTerm(t.cell, nil)

@@ -28,6 +28,7 @@ func ValidateUpdate(request *cellindexv1.UpdateRetentionRequest) error {
 	}
 	return cmp.Or(
 		validatePeriod("restore window", request.RestoreWindow, minRestoreWindow),
+		validateUploadInterval(request.UploadInterval),
 		validatePeriod("garbage grace period", request.GarbageGracePeriod, 0),
 	)
 }
@@ -47,6 +48,7 @@ func UpdateSettings(
 	// The clock lets an update prevail over one that only unreachable cells have.
 	next.Revision = max(previous.Revision+1, uint64(now.UnixMicro()))
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
+	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
 	next.BackupEnableTime = GetEnableTime(previous)
 	if request.BackupUrl != nil && !blob.IsSameURL(*request.BackupUrl, previous.BackupUrl) {

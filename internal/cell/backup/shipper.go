@@ -1,33 +1,29 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 const (
-	// shipInterval bounds the writes that are lost with every replica, and sets the
-	// number of requests to the store.
-	shipInterval         = time.Second
 	settingsPollInterval = 500 * time.Millisecond
-	// A segment ends with the entry that reaches maxSegmentEffectsSize or maxSegmentTableCount.
-	maxSegmentEffectsSize = 8 << 20
-	maxSegmentTableCount  = 16
+	retryDelay           = time.Second
+	// An upload interval ends early at maxUnshippedSize, well before the replica would truncate its log.
+	maxUnshippedSize = 16 << 20
+	// maxVolumeSegmentCount lets one request list a volume, and keeps directories small.
+	maxVolumeSegmentCount = 990
 	// maxRetentionWithoutProgress bounds the ingested tables that the log keeps for a failed store.
 	maxRetentionWithoutProgress = 10 * time.Minute
+	// maxNoAnswerCount attempts outlast the restart of the only member that has an entry.
+	maxNoAnswerCount = 8
 )
-
-var errGap = errors.New("the replica no longer has an entry that the backup lacks")
 
 // runShippers follows the backup URL in the cell's settings until the term ends.
 func (s *Service) runShippers(t *term) {
@@ -36,9 +32,9 @@ func (s *Service) runShippers(t *term) {
 		if url == "" {
 			continue
 		}
-		tracker := &progress{leader: t.leader, url: url}
+		tracker := &progress{retention: t.leader.Retention, url: url}
 		region, err := OpenRegion(url, s.config.GetRegionID())
-		tracker.updateState(func(state *progressState) { state.logFailure = err })
+		tracker.updateState(func(state *progressState) { state.lagStart, state.logFailure = s.config.WallClock(), err })
 		if err != nil {
 			continue
 		}
@@ -47,7 +43,7 @@ func (s *Service) runShippers(t *term) {
 			term:       t,
 			service:    s,
 			replica:    running,
-			leadership: position{running.Descriptor().Incarnation, running.TermState().Term},
+			leadership: position{running.Descriptor().Incarnation, t.start.Term},
 			archive:    region.openCell(t.cell),
 			progress:   tracker,
 		}
@@ -67,186 +63,200 @@ type shipper struct {
 	leadership position
 	archive    archive
 	progress   *progress
+
+	// Only the goroutine of run accesses the fields below.
+
 	// lastSuccessTime is when the log in the store was last complete.
-	lastSuccessTime time.Time
+	lastSuccessTime    time.Time
+	volumeSegmentCount int
+	noAnswerCount      int
 }
 
 func (s *shipper) isCurrent(ctx context.Context) bool {
 	return ctx.Err() == nil && s.leader.Retention.Settings().BackupUrl == s.progress.url
 }
 
+func (s *shipper) retainLog(firstIndex uint64) {
+	s.firstRetainedIndex.Store(firstIndex)
+	s.replica.RetainLog(firstIndex)
+}
+
+// startTasks runs each task until stop is called or ctx ends.
+func (s *shipper) startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func()) {
+	var group sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	for _, task := range tasks {
+		s.leader.Go(&group, func() { task(ctx) })
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
 func (s *shipper) run(ctx context.Context) {
-	s.replica.RetainLog(1)
-	defer s.replica.RetainLog(0)
-	for s.lastSuccessTime = time.Now(); s.isCurrent(ctx); concurrent.Sleep(ctx, shipInterval) {
-		err := s.runAttempt(ctx)
-		if !s.isCurrent(ctx) {
-			return
+	s.retainLog(s.start.ReleasedIndex + 1)
+	defer s.retainLog(0)
+	defer s.startTasks(ctx, s.runScrubs)()
+	checks := newChecker(s)
+	for s.lastSuccessTime = time.Now(); s.isCurrent(ctx); concurrent.Sleep(ctx, retryDelay) {
+		err := s.runAttempt(ctx, checks)
+		if err == nil || !s.isCurrent(ctx) {
+			continue
 		}
-		if s.progress.getState().logFailure == nil {
+		state := s.progress.getState()
+		if state.logFailure == nil {
 			s.service.config.Logger.Warn("backup is interrupted", "cell", s.archive.cell, "error", err)
+			state.lagStart = cmp.Or(s.estimateBackupEnd(), state.lagStart)
 		}
-		s.progress.updateState(func(state *progressState) { state.logFailure = err })
+		s.progress.updateState(func(next *progressState) { next.lagStart, next.logFailure = state.lagStart, err })
 		if time.Since(s.lastSuccessTime) > maxRetentionWithoutProgress || s.service.IsDiskFull() {
-			s.replica.RetainLog(0)
+			s.retainLog(0)
 		}
 	}
 }
 
-// runAttempt continues from the state of the store, until an error or a change of the URL.
-func (s *shipper) runAttempt(ctx context.Context) error {
-	if err := s.resumeLog(ctx); err != nil {
+// estimateBackupEnd returns the time of the first entry that the previous leader retained, or zero.
+func (s *shipper) estimateBackupEnd() time.Time {
+	if s.start.ReleasedIndex == 0 {
+		return time.Time{}
+	}
+	page, _ := s.replica.ReadEffects(s.start.ReleasedIndex + 1) // An error only leaves the time unknown.
+	for _, effects := range page {
+		if logged, _ := cell.ParseEntryTime(effects); !logged.Wall.IsZero() {
+			return logged.Wall
+		}
+	}
+	return time.Time{}
+}
+
+// runAttempt continues from the state of the store, until an error or a change of the URL or the layout.
+func (s *shipper) runAttempt(ctx context.Context, checks *checker) error {
+	writer := s.getWriter()
+	if err := s.resumeLog(ctx, writer); err != nil {
 		return err
 	}
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s.leader.Go(&tasks, func() { s.runSnapshots(ctx) })
-	for ticks := time.Tick(shipInterval); s.isCurrent(ctx); {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer s.startTasks(ctx, s.runSnapshots, func(ctx context.Context) { cancel(checks.run(ctx)) })()
+	for s.isCurrent(ctx) && writer == s.getWriter() {
 		// A move waits for the backup of its activation.
 		_, ownershipChanged := s.leader.Ownership()
+		startTime := time.Now()
 		if err := s.shipLog(ctx); err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
-		select {
-		case <-ticks:
-		case <-ownershipChanged:
-		case <-ctx.Done():
-		}
+		s.waitUntilUploadIsDue(ctx, startTime, ownershipChanged)
 	}
-	return nil
+	return context.Cause(ctx)
 }
 
-// resumeLog extends the newest chain. If the replica's log does not reach back to its end,
-// it leaves a gap, and the backup needs a snapshot.
-func (s *shipper) resumeLog(ctx context.Context) error {
-	newest, err := s.archive.findChain(ctx, endOfTime)
-	if err != nil && !errors.Is(err, ErrNotRestorable) {
-		return err
+func (s *shipper) waitUntilUploadIsDue(ctx context.Context, lastUpload time.Time, ownershipChanged <-chan struct{}) {
+	log, _ := s.replica.Files()
+	shippedIndex := s.progress.getState().lastIndex
+	for s.isCurrent(ctx) && log.SizeBetween(shippedIndex, log.LastIndex()) < maxUnshippedSize {
+		remaining := getUploadInterval(s.leader.Retention.Settings()) - time.Since(lastUpload)
+		if remaining <= 0 {
+			return
+		}
+		select {
+		case <-time.After(min(remaining, settingsPollInterval)):
+		case <-ctx.Done():
+		case <-ownershipChanged:
+			return
+		case <-s.uploadRequests:
+			return
+		}
 	}
-	if newest.snapshot.incarnation > s.leadership.incarnation {
-		return fmt.Errorf("the backup has incarnation %d, expected at most %d",
-			newest.snapshot.incarnation, s.leadership.incarnation)
+	concurrent.Sleep(ctx, logPollInterval) // The size includes entries that cannot be shipped until they commit.
+}
+
+// resumeLog extends the newest chain, which replaces any segments after a damaged one. If no
+// member's log reaches back to the chain's end, it leaves a gap, and the backup needs a snapshot.
+func (s *shipper) resumeLog(ctx context.Context, writer writerID) error {
+	newest, err := s.claimBackup(ctx, writer)
+	if err != nil {
+		return err
 	}
 	startIndex, _ := s.store.Applied()
 	// Every later checkpoint then has a wall time, and so has the next segment.
 	if err := s.leader.LogTime(ctx); err != nil {
 		return err
 	}
+	// Entries that the store has lost are damage, which the next snapshot must not declare a mere gap.
+	var continuousSince wallTime
 	if newest.snapshot.incarnation == s.leadership.incarnation {
+		if previous := s.progress.getState(); previous.lastIndex > newest.lastIndex {
+			continuousSince = previous.continuousSince
+		} else if newest.isBroken() {
+			continuousSince = newest.snapshot.continuousSince
+		}
+		s.startVolume(writer, link{newest.lastIndex, newest.lastHash})
 		s.progress.updateState(func(state *progressState) {
-			state.snapshot, state.lastIndex, state.logSize = &newest.snapshot, newest.lastIndex, newest.logSize
-			state.lastTime = cell.EntryTime{Wall: newest.lastTime.toTime()}
+			state.snapshot, state.continuousSince = &newest.snapshot, newest.snapshot.continuousSince
+			state.lastTime, state.logSize = cell.EntryTime{Wall: newest.lastTime.toTime()}, newest.logSize
 		})
 		if err := s.shipLog(ctx); !errors.Is(err, errGap) {
 			return err
 		}
+		s.service.config.Logger.Warn("backup has a gap", "cell", s.cell, "last_index", s.progress.getState().lastIndex)
 	}
-	s.replica.RetainLog(startIndex + 1)
-	s.progress.updateState(func(state *progressState) { state.snapshot, state.lastIndex = nil, startIndex })
+	s.progress.updateState(func(state *progressState) { state.snapshot, state.continuousSince = nil, continuousSince })
+	s.startVolume(writer, link{index: startIndex})
 	// A store that refuses writes fails here, before a checkpoint has cost a flush.
 	return s.shipLog(ctx)
 }
 
+// startVolume makes the next segment the successor of previous, in a new directory.
+func (s *shipper) startVolume(writer writerID, previous link) {
+	s.retainLog(previous.index + 1)
+	s.volumeSegmentCount = 0
+	s.progress.updateState(func(state *progressState) {
+		state.volume = volumeName{position{s.leadership.incarnation, previous.index + 1}, writer}
+		state.lastIndex, state.lastHash = previous.index, previous.hash
+	})
+}
+
 // shipLog writes the entries that the replica has applied and synced.
 func (s *shipper) shipLog(ctx context.Context) error {
-	appliedIndex, _ := s.store.Applied()
+	appliedIndex, appliedTerm := s.store.Applied()
+	if appliedTerm > s.start.Term {
+		return &replica.NotLeaderError{}
+	}
 	for {
-		next, err := s.readSegment(appliedIndex)
-		if err != nil {
+		shipped := s.progress.getState()
+		next := newSegment(shipped.volume, link{shipped.lastIndex, shipped.lastHash})
+		if err := s.shipSegment(ctx, next, appliedIndex); err != nil {
 			return err
 		}
-		if len(next.Entries) == 0 {
+		if next.isEmpty() {
 			s.lastSuccessTime = time.Now()
 			return nil
 		}
-		if err := concurrent.ForEach(ctx, maxConcurrentRequests, next.tables, s.uploadTable); err != nil {
-			return err
-		}
-		if err := s.archive.log.writeMessage(ctx, next.name.String(), &next.BackupSegment); err != nil {
-			return err
-		}
-		s.replica.RetainLog(next.name.index + 1)
+		s.retainLog(next.name.index + 1)
 		s.progress.updateState(func(state *progressState) {
-			state.lastIndex, state.lastTime, state.logFailure = next.name.index, next.lastTime, nil
-			state.logSize += next.name.size
+			state.lastIndex, state.lastHash, state.logFailure = next.name.index, next.name.hash, nil
+			state.lastTime, state.logSize = cmp.Or(next.lastTime, state.lastTime), state.logSize+next.name.size
 		})
-	}
-}
-
-// segment is a run of entries on its way to the store.
-type segment struct {
-	peerpb.BackupSegment
-	name        segmentName
-	lastTime    cell.EntryTime
-	effectsSize int
-	tables      []loggedTable
-}
-
-type loggedTable struct {
-	entry position
-	table kv.Table
-}
-
-func (s *segment) addEntry(effects kv.Batch) {
-	s.Entries, s.name.position = append(s.Entries, effects), s.name.next()
-	s.effectsSize += len(effects)
-	s.name.size += int64(len(effects))
-	for _, table := range effects.Tables() {
-		s.tables = append(s.tables, loggedTable{s.name.position, table})
-		s.name.size += table.Size
-	}
-}
-
-func (s *segment) isFull() bool {
-	return s.effectsSize >= maxSegmentEffectsSize || len(s.tables) >= maxSegmentTableCount
-}
-
-// findLastTime decodes only the last entry that has a time.
-func (s *segment) findLastTime() error {
-	for i := len(s.Entries) - 1; i >= 0; i-- {
-		logged, err := cell.ParseEntryTime(s.Entries[i])
-		if err != nil || logged.Cell != 0 {
-			s.lastTime, s.name.time = logged, newWallTime(logged.Wall)
-			return err
+		if s.volumeSegmentCount++; s.volumeSegmentCount == maxVolumeSegmentCount {
+			s.startVolume(shipped.volume.writer, next.name.getEnd())
 		}
 	}
-	return nil
 }
 
-// readSegment returns the next entries that the store lacks, up to about lastIndex.
-func (s *shipper) readSegment(lastIndex uint64) (*segment, error) {
-	shipped := s.progress.getState()
-	next := &segment{lastTime: shipped.lastTime}
-	next.FirstIndex = shipped.lastIndex + 1
-	next.name.position, next.name.firstIndex = position{s.leadership.incarnation, shipped.lastIndex}, next.FirstIndex
-	for next.name.index < lastIndex && !next.isFull() {
-		page, err := s.replica.ReadEffects(next.name.index + 1)
-		if errors.Is(err, replica.ErrTruncated) {
-			return nil, errGap
-		}
-		if err != nil {
-			return nil, err
-		}
-		if len(page) == 0 {
-			break
-		}
-		for _, effects := range page {
-			if !next.isFull() {
-				next.addEntry(effects)
-			}
-		}
+// shipSegment uploads from the leader's log if it can, and else from that of another member.
+func (s *shipper) shipSegment(ctx context.Context, next *segment, lastIndex uint64) error {
+	if err := next.copyEntries(ctx, s.replica, lastIndex, s.archive); !errors.Is(err, errGap) {
+		return err
 	}
-	return next, next.findLastTime()
-}
-
-func (s *shipper) uploadTable(ctx context.Context, _ int, logged loggedTable) error {
-	file, err := s.store.Tables().Open(logged.table)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errGap, err)
+	err := s.copyFromMember(ctx, next, lastIndex)
+	if errors.Is(err, errNoAnswer) {
+		s.noAnswerCount++
+	} else {
+		s.noAnswerCount = 0
 	}
-	defer file.Close()
-	name, size := formatTableName(logged.entry, logged.table), logged.table.Size
-	return s.archive.tables.writeBlob(ctx, name, blob.Content{Source: file, Size: size})
+	if err != nil && (s.noAnswerCount >= maxNoAnswerCount || time.Since(s.lastSuccessTime) > maxRetentionWithoutProgress) {
+		return errGap
+	}
+	return err
 }

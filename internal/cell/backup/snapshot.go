@@ -1,11 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -27,20 +26,18 @@ const (
 	// attempt reuses the files that were uploaded.
 	snapshotTimeout    = 15 * time.Minute
 	snapshotRetryDelay = 10 * time.Second
-	// presenceCheckInterval is how soon a leader notices that the store was emptied.
-	presenceCheckInterval = time.Minute
-	logPollInterval       = 20 * time.Millisecond
+	logPollInterval    = 20 * time.Millisecond
 )
 
 // runSnapshots writes each snapshot when it is due, and then expires the backup.
 func (s *shipper) runSnapshots(ctx context.Context) {
-	for presenceChecks := time.Tick(presenceCheckInterval); ; concurrent.Sleep(ctx, shipInterval) {
-		var err error
-		select {
-		case <-presenceChecks:
-			err = s.checkSnapshotPresence(ctx)
-		default:
-			err = s.writeSnapshotIfDue(ctx)
+	for lastExpired := s.progress.getState().snapshot; ; concurrent.Sleep(ctx, settingsPollInterval) {
+		err := s.writeSnapshotIfDue(ctx)
+		if newest := s.progress.getState().snapshot; err == nil && newest != nil && newest != lastExpired {
+			expiryTime := getExpiryTime(s.leader.Retention.Settings(), newest.time.toTime())
+			if err = s.archive.deleteExpired(ctx, expiryTime, s.leadership); err == nil {
+				lastExpired = newest
+			}
 		}
 		if ctx.Err() != nil {
 			return
@@ -51,16 +48,6 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 			concurrent.Sleep(ctx, snapshotRetryDelay)
 		}
 	}
-}
-
-func (s *shipper) checkSnapshotPresence(ctx context.Context) error {
-	expected := s.progress.getState().snapshot
-	stored, err := listParsedNames(ctx, s.archive.snapshots, "", parseSnapshotName)
-	if err != nil || expected == nil || slices.Contains(stored, *expected) {
-		return err
-	}
-	s.progress.updateState(func(state *progressState) { state.snapshot = nil })
-	return fmt.Errorf("the store has lost snapshot %v", expected)
 }
 
 func (s *shipper) isSnapshotDue() bool {
@@ -77,13 +64,14 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 	if !s.isSnapshotDue() {
 		return nil
 	}
-	coveredLogSize := s.progress.getState().logSize
+	before := s.progress.getState()
 	name, snapshot, err := s.uploadCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
 	// A snapshot is valid only together with the log up to its time.
 	appliedIndex, _ := s.store.Applied()
+	s.uploadRequests.addRequest()
 	for s.progress.getState().lastIndex < appliedIndex {
 		if !concurrent.Sleep(ctx, logPollInterval) {
 			return ctx.Err()
@@ -93,17 +81,22 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 	if _, err := s.leader.Confirm(ctx); err != nil {
 		return err
 	}
-	if previous := s.progress.getState().snapshot; previous != nil {
-		name.continuousSince = previous.continuousSince
+	name.continuousSince = cmp.Or(before.continuousSince, name.time)
+	if before.volume.writer != layout1Writer {
+		name.volume = before.volume
 	}
 	if err := s.archive.snapshots.writeMessage(ctx, name.String(), snapshot); err != nil {
 		return err
 	}
 	s.progress.updateState(func(state *progressState) {
-		state.snapshot = &name
-		state.logSize -= coveredLogSize
+		state.snapshot, state.continuousSince = &name, name.continuousSince
+		state.intactSince = min(state.intactSince, name.time)
+		state.logSize -= before.logSize
 	})
-	return s.archive.deleteExpired(ctx, getExpiryTime(s.leader.Retention.Settings(), name.time.toTime()), s.leadership)
+	if before.snapshot == nil {
+		s.checkRequests.addRequest()
+	}
+	return nil
 }
 
 // uploadCheckpoint writes the files of a new checkpoint that the store lacks.
@@ -114,7 +107,7 @@ func (s *shipper) uploadCheckpoint(ctx context.Context) (name snapshotName, _ *p
 	defer s.service.snapshotSlot.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	blobsByContent, err := s.listReusableFiles(ctx)
+	reusable, err := s.listReusableFiles(ctx)
 	if err != nil {
 		return name, nil, err
 	}
@@ -130,14 +123,14 @@ func (s *shipper) uploadCheckpoint(ctx context.Context) (name snapshotName, _ *p
 
 	snapshot := &peerpb.BackupSnapshot{}
 	for _, fileName := range checkpoint.FileNames() {
-		file, err := s.uploadFile(ctx, checkpoint, fileName, blobsByContent)
+		file, err := s.uploadFile(ctx, checkpoint, fileName, reusable)
 		if err != nil {
 			return name, nil, err
 		}
 		snapshot.Files = append(snapshot.Files, file)
 	}
 	index, _ := checkpoint.Applied()
-	return snapshotName{position{s.leadership.incarnation, index}, instant, instant}, snapshot, nil
+	return snapshotName{position: position{s.leadership.incarnation, index}, time: instant}, snapshot, nil
 }
 
 // commitEntry returns the time of an applied entry that began after the call.
@@ -151,27 +144,30 @@ func (s *shipper) commitEntry(ctx context.Context) (wallTime, error) {
 	return newWallTime(logged.Wall), err
 }
 
-// listReusableFiles returns, by the part of their names after the term, the blobs that no
-// earlier leader would expire: those of this term and those of the newest snapshot.
-func (s *shipper) listReusableFiles(ctx context.Context) (map[string]string, error) {
-	snapshots, err := listParsedNames(ctx, s.archive.snapshots, "", parseSnapshotName)
-	if err != nil {
-		return nil, err
+// reusableFiles are the blobs that no earlier leader would expire: those of this term and
+// those of the newest snapshot.
+type reusableFiles struct {
+	// blobByContent has the part of each name after the term as its key.
+	blobByContent map[string]string
+	stored        listing
+}
+
+func (s *shipper) listReusableFiles(ctx context.Context) (reusableFiles, error) {
+	stored, err := s.archive.takeInventory(ctx)
+	reusable := reusableFiles{map[string]string{}, stored.files}
+	if err != nil || len(stored.snapshots) == 0 {
+		return reusable, err
 	}
 	// A damaged snapshot must not prevent its replacement.
-	newest, _ := s.archive.readFileLists(ctx, snapshots[max(len(snapshots)-1, 0):])
-	names, err := s.archive.files.listNames(ctx, "")
-	ownTerm, blobsByContent := s.leadership.String(), map[string]string{}
-	for _, name := range names {
-		if newest[name] != nil || strings.HasPrefix(name, ownTerm) {
-			blobsByContent[name[len(ownTerm):]] = name
-		}
+	files, _ := s.archive.readFileList(ctx, stored.snapshots[len(stored.snapshots)-1])
+	for _, file := range files {
+		reusable.blobByContent[file.Blob[len(s.leadership.String()):]] = file.Blob
 	}
-	return blobsByContent, err
+	return reusable, nil
 }
 
 func (s *shipper) uploadFile(
-	ctx context.Context, checkpoint *storage.Checkpoint, name string, blobsByContent map[string]string,
+	ctx context.Context, checkpoint *storage.Checkpoint, name string, reusable reusableFiles,
 ) (*peerpb.BackupSnapshot_File, error) {
 	if s.service.IsDiskFull() {
 		return nil, errors.New("the disk is full, and a checkpoint would keep deleted files on it")
@@ -182,9 +178,13 @@ func (s *shipper) uploadFile(
 	}
 	content := fmt.Sprintf("-%d-%016x", described.Size, described.Checksum)
 	stored := &peerpb.BackupSnapshot_File{
-		Name: name, Size: described.Size, Checksum: described.Checksum, Blob: blobsByContent[content],
+		Name:     name,
+		Size:     described.Size,
+		Checksum: described.Checksum,
+		Blob:     cmp.Or(reusable.blobByContent[content], s.leadership.String()+content),
 	}
-	if stored.Blob != "" {
+	// Writing a damaged blob again repairs the earlier snapshots that share it.
+	if s.archive.checkFile(stored, reusable.stored) == nil {
 		return stored, nil
 	}
 	file, err := checkpoint.OpenFile(name)
@@ -192,7 +192,6 @@ func (s *shipper) uploadFile(
 		return nil, err
 	}
 	defer file.Close()
-	stored.Blob = s.leadership.String() + content
 	limited := blob.Content{Source: file, Size: stored.Size, Limiter: s.service.snapshotLimiter}
 	return stored, s.archive.files.writeBlob(ctx, stored.Blob, limited)
 }

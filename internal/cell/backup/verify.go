@@ -4,19 +4,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 
-	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
+
+// maxOwnershipReadCount bounds the repetitions for spans that move between the reads of their two cells.
+const maxOwnershipReadCount = 3
+
+// Verifier proves that the backup of a region restores.
+type Verifier struct {
+	reader     Reader
+	region     *Region
+	routingMap *routing.Map
+	// ownershipByCell holds the last state of each cell that VerifyCell has restored.
+	ownershipByCell map[routing.CellID]ownership.ReplicaState
+}
 
 // Verification describes the last state in the backup of a cell.
 type Verification struct {
@@ -25,17 +35,47 @@ type Verification struct {
 	ObjectCount int64     `json:"object_count"`
 }
 
+// NewVerifier reads the routing map from which a restore of region would start.
+func NewVerifier(ctx context.Context, reader Reader, region *Region) (*Verifier, error) {
+	routingMap, err := region.ReadNewestMap(ctx)
+	return &Verifier{reader, region, routingMap, map[routing.CellID]ownership.ReplicaState{}}, err
+}
+
+// ListCells returns the cells of the region, and the removed ones that a restore to an earlier time reads.
+func (v *Verifier) ListCells(ctx context.Context) ([]routing.CellID, error) {
+	isNeeded := map[routing.CellID]bool{}
+	for _, listed := range v.routingMap.DataCells() {
+		isNeeded[listed.ID] = true
+	}
+	names, err := v.region.listMaps(ctx)
+	for _, name := range names {
+		earlier, err := v.region.readMap(ctx, name)
+		if errors.Is(err, ErrDamaged) && name != names[len(names)-1] {
+			continue // It has expired meanwhile, or its neighbors replace it.
+		} else if err != nil {
+			return nil, err
+		}
+		for route := range earlier.Routes() {
+			isNeeded[route.Cell] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isNeeded)), err
+}
+
 // VerifyCell restores the last state of a cell to the temporary directory, decodes its
 // versions and compares them with the buckets' usage. It also reads every blob that a
 // restore to an earlier time needs.
-func (r Reader) VerifyCell(ctx context.Context, region *Region, id routing.CellID) (Verification, error) {
-	newest, err := region.openCell(id).findChain(ctx, endOfTime)
+func (v *Verifier) VerifyCell(ctx context.Context, id routing.CellID) (Verification, error) {
+	newest, err := v.region.openCell(id).findLastChain(ctx)
 	if err != nil {
 		return Verification{}, err
 	}
-	parent := r.newTemporaryPath()
-	defer r.removeDirectory(parent)
-	store, err := r.buildStore(ctx, newest, r.FS.PathJoin(parent, "store"))
+	if newest.isBroken() {
+		return Verification{}, newest.describeBreak()
+	}
+	parent := v.reader.newTemporaryPath()
+	defer v.reader.removeDirectory(parent)
+	store, err := v.reader.buildStore(ctx, newest, v.reader.FS.PathJoin(parent, "store"))
 	if err != nil {
 		return Verification{}, err
 	}
@@ -46,6 +86,7 @@ func (r Reader) VerifyCell(ctx context.Context, region *Region, id routing.CellI
 	if err != nil {
 		return Verification{}, err
 	}
+	v.ownershipByCell[id] = state
 	result := Verification{Time: newest.lastTime.toTime()}
 	for _, record := range state.ListOwned() {
 		err = errors.Join(err, index.VerifyBuckets(view, record.Span, func(objectCount int64) {
@@ -53,77 +94,71 @@ func (r Reader) VerifyCell(ctx context.Context, region *Region, id routing.CellI
 			result.ObjectCount += objectCount
 		}))
 	}
-	return result, errors.Join(err, newest.verifyHistory(ctx))
+	return result, errors.Join(err, v.verifyHistory(ctx, newest))
 }
 
-// verifyHistory checks the snapshots before that of c, newest first, and the log between them.
-func (c chain) verifyHistory(ctx context.Context) error {
-	if err := c.verifyEnd(ctx); err != nil {
+// verifyHistory reads the blobs outside verified, and checks every snapshot and interval.
+func (v *Verifier) verifyHistory(ctx context.Context, verified chain) error {
+	a := verified.archive
+	if err := a.scrubBlobs(ctx, rate.NewLimiter(rate.Inf, 0), &verified.snapshot); err != nil {
 		return err
 	}
-	snapshots, err := listParsedNames(ctx, c.snapshots, "", parseSnapshotName)
-	if err != nil {
+	for {
+		stored, err := a.takeInventory(ctx)
+		if err != nil || len(stored.snapshots) == 0 {
+			return err
+		}
+		err = v.checkInventory(ctx, a, stored)
+		remaining, listErr := a.listSnapshots(ctx)
+		if hasExpired := listErr == nil && !slices.Contains(remaining, stored.snapshots[0]); err == nil || !hasExpired {
+			return err
+		}
+	}
+}
+
+func (v *Verifier) checkInventory(ctx context.Context, a archive, stored inventory) error {
+	newest := stored.snapshots[len(stored.snapshots)-1]
+	if err := a.checkSnapshot(ctx, newest, stored.files); err != nil {
 		return err
 	}
-	snapshots = snapshots[:slices.Index(snapshots, c.snapshot)+1]
-	for i := len(snapshots) - 2; i >= 0; i-- {
-		if err := c.verifyInterval(ctx, snapshots[i], snapshots[i+1]); err != nil {
-			remaining, listErr := listParsedNames(ctx, c.snapshots, "", parseSnapshotName)
-			if hasExpired := listErr == nil && !slices.Contains(remaining, snapshots[i]); hasExpired {
-				return nil
-			}
+	// The first map of a backup precedes its settings.
+	settings := peerpb.ReadSettings(v.routingMap.ControlBackup()).Retention
+	if settings.GetBackupUrl() != "" {
+		windowStart := getWindowStart(settings, newest.time)
+		stored.snapshots = dropExpired(stored.snapshots, windowStart)
+		if err := a.checkFirstSnapshot(stored.snapshots[0], windowStart); err != nil {
+			return err
+		}
+	}
+	for _, next := range slices.Backward(listIntervals(stored.snapshots)) {
+		if _, err := a.checkInterval(ctx, next, stored.files); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// verifyEnd reports segments that no restore can reach because an earlier one is missing.
-func (c chain) verifyEnd(ctx context.Context) error {
-	end := position{c.snapshot.incarnation, c.lastIndex}
-	later, err := listParsedNames(ctx, c.log, end.next().String(), parseSegmentName)
-	if err != nil || len(later) == 0 {
-		return err
-	}
-	current, err := c.findChain(ctx, endOfTime)
-	end = position{current.snapshot.incarnation, current.lastIndex}
-	if err == nil && end.String() < later[len(later)-1].position.String() {
-		err = fmt.Errorf("the log has a gap after entry %d at %s, and no later snapshot",
-			end.index, formatTime(current.lastTime.toTime()))
-	}
-	return err
-}
-
-// verifyInterval reads what a restore needs from snapshot until its verified successor.
-func (a archive) verifyInterval(ctx context.Context, snapshot, successor snapshotName) error {
-	files, err := a.readFileLists(ctx, []snapshotName{snapshot})
-	verifiedFiles, successorErr := a.readFileLists(ctx, []snapshotName{successor})
-	if err := errors.Join(err, successorErr); err != nil {
-		return err
-	}
-	maps.DeleteFunc(files, func(name string, _ *peerpb.BackupSnapshot_File) bool { return verifiedFiles[name] != nil })
-	distinctFiles := slices.Collect(maps.Values(files))
-	if err := concurrent.ForEach(ctx, maxConcurrentRequests, distinctFiles, a.verifyFile); err != nil {
-		return err
-	}
-	interval, err := a.followLog(ctx, snapshot)
-	if err != nil {
-		return err
-	}
-	if successor.continuousSince == snapshot.continuousSince {
-		interval.lastIndex = successor.index
-	}
-	return interval.scanEntries(ctx, func(entry position, effects kv.Batch) error {
-		return a.readTables(ctx, entry, effects, func([]byte) error { return nil })
-	})
-}
-
-func (a archive) verifyFile(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
-	return a.files.readBlob(ctx, file.Blob, func(content io.Reader) error {
-		hash := xxhash.New()
-		if _, err := io.Copy(hash, content); err != nil || hash.Sum64() == file.Checksum {
-			return err
+// VerifySpans checks that the verified cells together have a complete copy of every span.
+func (v *Verifier) VerifySpans(ctx context.Context) error {
+	for readCount := 1; ; readCount++ {
+		var states []ownership.ReplicaState
+		for _, listed := range v.routingMap.DataCells() {
+			state, isVerified := v.ownershipByCell[listed.ID]
+			if !isVerified || readCount > 1 {
+				last, err := v.reader.ReadLastState(ctx, v.region, listed.ID)
+				if err != nil {
+					return err
+				}
+				if state, err = last.Ownership, last.Close(); err != nil {
+					return err
+				}
+			}
+			states = append(states, state)
 		}
-		return fmt.Errorf("checksum is %#x, expected %#x", hash.Sum64(), file.Checksum)
-	})
+		if _, err := ownership.RecoverAll(states, slices.Collect(v.routingMap.Routes())); err == nil {
+			return nil
+		} else if readCount == maxOwnershipReadCount {
+			return fmt.Errorf("the backup is incomplete: %w", err)
+		}
+	}
 }

@@ -57,20 +57,23 @@ func (s *Service) InitializeRegion(
 	}
 	routingMap, err := fetchExistingMap(ctx, nodes)
 	isNew := routingMap == nil
+	plan := &regionPlan{routingMap: routingMap}
 	if err == nil && isNew {
-		routingMap, err = createCells(ctx, request, nodes)
+		plan, err = createCells(ctx, request, nodes)
 	}
 	if err == nil {
+		routingMap = plan.routingMap
 		err = distributeMap(ctx, routingMap, nodes)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return &cellindexv1.InitializeRegionResponse{
-		RegionId:  routingMap.RegionID(),
-		Created:   isNew,
-		NodeCount: uint32(len(routingMap.Nodes())),
-		CellCount: uint32(len(routingMap.DataCells())),
+		RegionId:         routingMap.RegionID(),
+		Created:          isNew,
+		NodeCount:        uint32(len(routingMap.Nodes())),
+		CellCount:        uint32(len(routingMap.DataCells())),
+		UnacceptedLosses: plan.unacceptedLosses,
 	}, nil
 }
 
@@ -117,7 +120,7 @@ func listReports(nodes []initialNode) []*peerpb.NodeReport {
 
 func createCells(
 	ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
-) (*routing.Map, error) {
+) (*regionPlan, error) {
 	var plan *regionPlan
 	var err error
 	if request.BackupUrl == "" {
@@ -144,7 +147,7 @@ func createCells(
 	if err := createReplicas(ctx, 0, nodes[0]); err != nil {
 		return nil, err
 	}
-	return plan.routingMap, concurrent.ForEach(ctx, maxConcurrentNodes, nodes, createReplicas)
+	return plan, concurrent.ForEach(ctx, maxConcurrentNodes, nodes, createReplicas)
 }
 
 func distributeMap(ctx context.Context, routingMap *routing.Map, nodes []initialNode) error {

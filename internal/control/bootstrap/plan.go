@@ -42,8 +42,9 @@ func ValidateRequest(request *cellindexv1.InitializeRegionRequest) error {
 // regionPlan is a function of the region ID, the request and the nodes, so a
 // repeated call arrives at the same one.
 type regionPlan struct {
-	routingMap     *routing.Map
-	replicasByNode map[string][]*peerpb.BootstrapReplicaRequest
+	routingMap       *routing.Map
+	replicasByNode   map[string][]*peerpb.BootstrapReplicaRequest
+	unacceptedLosses []string
 }
 
 // planRegion requires nodes to be sorted by name.
@@ -62,7 +63,7 @@ func planRegion(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.No
 func newRegionPlan(
 	routingMap *routing.Map, effectsByCell map[routing.CellID]kv.Batch, nodes []*peerpb.NodeReport,
 ) *regionPlan {
-	plan := &regionPlan{routingMap, map[string][]*peerpb.BootstrapReplicaRequest{}}
+	plan := &regionPlan{routingMap: routingMap, replicasByNode: map[string][]*peerpb.BootstrapReplicaRequest{}}
 	versionByNode := map[string]uint32{}
 	for _, node := range nodes {
 		versionByNode[node.Name] = node.ProtocolVersion

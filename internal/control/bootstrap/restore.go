@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/grpc/status"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -25,6 +23,7 @@ type restoredCell struct {
 	routing.Cell
 	// point is nil if the cell has no snapshot.
 	point *peerpb.RestorePoint
+	loss  *backup.Loss
 	// state reproduces cell.OwnershipKeyspaces as of point.
 	state kv.Batch
 }
@@ -41,15 +40,16 @@ func planRestoredRegion(
 	request = request.CloneVT()
 	request.ReplicaCount = cmp.Or(
 		request.ReplicaCount, peerpb.ReadSettings(sourceMap.ControlBackup()).ReplicaCount, control.MinReplicaCount)
-	routingMap, err := newRestoredMap(request, listReports(nodes), sourceMap, cells)
+	// Listings show most losses before the long staging, which finds the rest.
+	if _, err := checkLosses(request, cells); err != nil {
+		return nil, err
+	}
+	routingMap, err := stageRegion(ctx, request, nodes, sourceMap, cells)
 	if err != nil {
 		return nil, err
 	}
-	for i := range cells {
-		cells[i].Cell, _ = routingMap.Cell(cells[i].ID)
-	}
-	stage := func(ctx context.Context, _ int, node initialNode) error { return stageStores(ctx, node, cells) }
-	if err := concurrent.ForEach(ctx, maxConcurrentNodes, nodes, stage); err != nil {
+	unacceptedLosses, err := checkLosses(request, cells)
+	if err != nil {
 		return nil, err
 	}
 	if !request.AcceptFreedLocations {
@@ -71,6 +71,7 @@ func planRestoredRegion(
 		return nil, err
 	}
 	plan := newRegionPlan(routingMap, effectsByCell, listReports(nodes))
+	plan.unacceptedLosses = unacceptedLosses
 	for _, restored := range cells {
 		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
 			if order.Cell.CellId == uint32(restored.ID) {
@@ -97,12 +98,14 @@ func findRestorePoints(
 	for _, listed := range sourceMap.DataCells() {
 		cells = append(cells, restoredCell{Cell: listed})
 	}
-	findPoint := func(ctx context.Context, i int, _ restoredCell) (err error) {
-		cells[i].point, err = stored.FindLastPoint(ctx, cells[i].ID)
+	findPoint := func(ctx context.Context, i int, _ restoredCell) error {
+		end, err := stored.FindEnd(ctx, cells[i].ID)
 		if errors.Is(err, backup.ErrNotRestorable) {
 			// A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
 			cells[i].state, err = cell.InitialEffects(cells[i].ID, 0)
+			return err
 		}
+		cells[i].point, cells[i].loss = end.Point, end.Loss
 		return err
 	}
 	return sourceMap, cells, concurrent.ForEach(ctx, maxConcurrentNodes, cells, findPoint)
@@ -132,24 +135,6 @@ func newRestoredMap(
 		config.Routes = append(config.Routes, routing.Route{Span: route.Span, Cell: route.Cell, Epoch: route.Epoch})
 	}
 	return routing.NewMap(config)
-}
-
-// stageStores sets the state of the cells of which node is the first.
-func stageStores(ctx context.Context, node initialNode, cells []restoredCell) error {
-	for i := range cells {
-		restored := &cells[i]
-		if restored.point == nil || !slices.Contains(restored.Nodes, node.report.Name) {
-			continue
-		}
-		staged, err := peerpb.NewCellBackupServiceClient(node.connection).StageRestore(ctx, restored.point)
-		if err != nil {
-			return fmt.Errorf("restore %v on %s: %s", restored.ID, node.report.Name, status.Convert(err).Message())
-		}
-		if restored.Nodes[0] == node.report.Name {
-			restored.state = staged.State
-		}
-	}
-	return nil
 }
 
 // newRestoredEffects ends the moves of cells, and gives them settings.

@@ -56,6 +56,9 @@ func checkNotRetired(ctx context.Context, backupURL string, source *routing.Map,
 		if err != nil {
 			return err
 		}
+		if err := restored.loss.CheckWindow(settings.Retention); err != nil {
+			return err
+		}
 		isRetired := settings.Retention.GetRevision() < firstRevision || settings.Retention.GetBackupUrl() == ""
 		if restored.point != nil && isRetired {
 			return fmt.Errorf("the backup of %v ends where it was disabled, and %w", restored.ID, backup.ErrRetired)

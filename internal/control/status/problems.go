@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -30,6 +29,7 @@ const (
 // The rest is sorted by descending severity.
 func findProblems(
 	routingMap *routing.Map,
+	reports Reports,
 	cells []*CellView,
 	nodes []*cellindexv1.NodeStatus,
 	resultsByCell map[routing.CellID]*clientResults,
@@ -40,7 +40,7 @@ func findProblems(
 		nodeProblems,
 		findCallProblems(cells, resultsByCell),
 		findReplicaProblems(cells),
-		findBackupProblems(cells),
+		findBackupProblems(cells, reports),
 		findIsolationProblems(routingMap, cells))
 	slices.SortStableFunc(problems, func(a, b *cellindexv1.Problem) int { return cmp.Compare(b.Severity, a.Severity) })
 	return append(rackProblems, problems...)
@@ -149,19 +149,6 @@ func findReplicaProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 				)
 				problems = append(problems, newProblem(degraded, "replica_"+replica.State, cell.Status.Id, message))
 			}
-		}
-	}
-	return problems
-}
-
-// maxBackupLag is well above the few seconds of a working backup.
-const maxBackupLag = time.Minute
-
-func findBackupProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
-	for _, cell := range cells {
-		if lag := cell.Leader.GetCell().GetBackup().GetLag().AsDuration(); lag > maxBackupLag {
-			message := fmt.Sprintf("its backup is %v behind; run 'cellindex backup status'", lag.Round(time.Second))
-			problems = append(problems, newProblem(degraded, "backup_lagging", cell.Status.Id, message))
 		}
 	}
 	return problems

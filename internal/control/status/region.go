@@ -29,7 +29,7 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 		}
 	}
 	region.Nodes = evaluateNodes(routingMap, reports, cells)
-	region.Problems = findProblems(routingMap, cells, region.Nodes, resultsByCell)
+	region.Problems = findProblems(routingMap, reports, cells, region.Nodes, resultsByCell)
 	for _, problem := range region.Problems {
 		region.Health = max(region.Health, problem.Severity)
 	}

@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// ErrNotRestorable is wrapped by the error for a state that a backup does not include.
+var ErrNotRestorable = errors.New("not restorable")
+
+// chain is a snapshot and the segments that link to it, of which none is known to be damaged.
+type chain struct {
+	archive
+	snapshot snapshotName
+	// The first segment overlaps the snapshot. Those of layout 1 can overlap each other.
+	segments            []segmentName
+	lastIndex, lastHash uint64
+	lastTime            wallTime
+	logSize             int64
+
+	// The fields below describe every blob that the search listed, whether it links or not.
+
+	// lastListed has the highest position.
+	lastListed segmentName
+	// lastByWriter holds the highest position of each writer.
+	lastByWriter map[writerID]position
+	// damage is that of a blob without which the chain ends early. It is nil if that blob is absent.
+	damage error
+	// damagedSegments would link if they were intact.
+	damagedSegments []segmentName
+}
+
+func (c chain) getEnd() position { return position{c.snapshot.incarnation, c.lastIndex} }
+
+// isBroken reports whether the backup has entries that the chain does not reach.
+func (c chain) isBroken() bool { return c.lastListed.isAfter(c.getEnd()) }
+
+// describeBreak returns why the chain ends earlier than expected.
+func (c chain) describeBreak() error {
+	return cmp.Or(c.damage, fmt.Errorf("the log of %v is %w: it lacks the segment after entry %d at %s",
+		c.cell, ErrDamaged, c.lastIndex, formatTime(c.lastTime.toTime())))
+}
+
+// findChain starts from the last intact snapshot that is not after instant, and ends
+// with the first segment that is.
+func (a archive) findChain(ctx context.Context, instant wallTime) (chain, error) {
+	stored, err := a.takeInventory(ctx)
+	if err != nil {
+		return chain{}, err
+	}
+	if len(stored.snapshots) == 0 {
+		return chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", a.cell, ErrNotRestorable)
+	}
+	var skipped snapshotName
+	var skippedDamage error
+	for _, snapshot := range slices.Backward(stored.snapshots) {
+		if snapshot.time > instant || snapshot.incarnation < skipped.incarnation {
+			continue
+		}
+		if err := a.checkSnapshot(ctx, snapshot, stored.files); errors.Is(err, ErrDamaged) {
+			skipped, skippedDamage = cmp.Or(skipped, snapshot), cmp.Or(skippedDamage, err)
+			continue
+		} else if err != nil {
+			return chain{}, err
+		}
+		found, err := a.followLogUntil(ctx, snapshot, func(segment segmentName) bool { return segment.time > instant })
+		if skipped.isAfter(found.lastListed.position) {
+			found.lastListed = segmentName{position: skipped.position, time: skipped.time}
+		}
+		return found, err
+	}
+	return chain{}, cmp.Or(skippedDamage, fmt.Errorf("%s is %w: the backup of %v starts at %s",
+		formatTime(instant.toTime()), ErrNotRestorable, a.cell, formatTime(stored.snapshots[0].time.toTime())))
+}
+
+// findLastChain searches twice before it returns a broken chain, because a listing can miss a
+// segment that a leader is adding and show the next.
+func (a archive) findLastChain(ctx context.Context) (chain, error) {
+	if found, err := a.findChain(ctx, endOfTime); err != nil || !found.isBroken() {
+		return found, err
+	}
+	return a.findChain(ctx, endOfTime)
+}
+
+// findVerifiedChain is like findLastChain, but reads the chain and so avoids all damage.
+func (a archive) findVerifiedChain(ctx context.Context) (chain, error) {
+	for {
+		found, err := a.findLastChain(ctx)
+		if err != nil {
+			return found, err
+		}
+		// The next search omits the blob that this records as damaged.
+		if err := found.verifyBlobs(ctx); !errors.Is(err, ErrDamaged) {
+			return found, err
+		}
+	}
+}
+
+func (c chain) verifyBlobs(ctx context.Context) error {
+	files, err := c.readFileList(ctx, c.snapshot)
+	if err != nil {
+		return err
+	}
+	verifyFile := func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
+		return c.verifyFile(ctx, file)
+	}
+	if err := concurrent.ForEach(ctx, maxConcurrentRequests, files, verifyFile); err != nil {
+		return err
+	}
+	verifySegment := func(ctx context.Context, _ int, name segmentName) error {
+		return c.verifySegment(ctx, name, c.snapshot)
+	}
+	return concurrent.ForEach(ctx, maxConcurrentRequests, c.segments, verifySegment)
+}
+
+// scanEntries visits the entries after the snapshot up to lastIndex, until visit returns
+// an error or kv.ErrStopScan.
+func (c chain) scanEntries(ctx context.Context, visit func(position, kv.Batch) error) error {
+	current := c.snapshot.position
+	for names := range slices.Chunk(c.segments, maxConcurrentRequests) {
+		segments := make([]peerpb.BackupSegment, len(names))
+		readSegment := func(ctx context.Context, i int, name segmentName) error {
+			return c.readSegment(ctx, name, &segments[i])
+		}
+		err := concurrent.ForEach(ctx, maxConcurrentRequests, names, readSegment)
+		for i := range segments {
+			for err == nil && current.index < min(names[i].index, c.lastIndex) {
+				current = current.next()
+				err = visit(current, segments[i].Entries[current.index-segments[i].FirstIndex])
+			}
+		}
+		if errors.Is(err, kv.ErrStopScan) {
+			return nil
+		}
+		if err != nil || current.index == c.lastIndex {
+			return err
+		}
+	}
+	if current.index != c.lastIndex {
+		return fmt.Errorf("the backup of %v ends at entry %d, expected %d", c.cell, current.index, c.lastIndex)
+	}
+	return nil
+}

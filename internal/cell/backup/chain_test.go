@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+)
+
+var damageByName = map[string]func(path string) error{
+	"deleted": os.Remove, "truncated": truncateFile, "flipped bit": flipBit,
+}
+
+func TestLayout1ChainMergesOverlappingSegmentsAndEndsAtAGap(t *testing.T) {
+	a, volume := newArchive(t), newVolume(1, 0, 0)
+	a.addSnapshot(volume, 2)
+	a.addSegments(volume, link{}, "abcd", "ef", "g")
+	a.addSegment(volume, link{index: 4}, "efgh")
+	a.addSegment(volume, link{index: 9}, "jkl")
+	a.addSegment(volumeName{position: position{2, 9}}, link{index: 8}, "I")
+	found, err := a.findLastChain(t.Context())
+	require.Equal(t, "cdefgh", a.readContent(found, err))
+	require.True(t, found.findLoss().IsGap)
+	_, err = a.findChain(t.Context(), 1)
+	require.ErrorIs(t, err, ErrNotRestorable)
+}
+
+func TestChainIgnoresTheLateUploadsOfADeposedLeader(t *testing.T) {
+	a, deposed := newArchive(t), newVolume(1, 1, 1)
+	a.addSnapshot(deposed, 1)
+	shared := a.addSegments(deposed, link{}, "ab", "c", "de")[0]
+	a.addSegments(newVolume(3, 2, 1), shared.getEnd(), "cd", "ef")
+	found, err := a.findLastChain(t.Context())
+	require.Equal(t, "bcdef", a.readContent(found, err))
+	require.Nil(t, found.findLoss())
+}
+
+func TestChainDoesNotMixTheEntriesOfTwoCopiesOfACell(t *testing.T) {
+	a, original := newArchive(t), newVolume(1, 1, 1)
+	a.addSnapshot(original, 1)
+	shared := a.addSegments(original, link{}, "ab", "cd")[0]
+	cloned := a.addSegments(newVolume(3, 2, 7), shared.getEnd(), "CD", "EF")
+	require.Equal(t, "bCDEF", a.readContent(a.findLastChain(t.Context())))
+	require.NoError(t, os.Remove(a.getSegmentPath(cloned[0])))
+	require.Equal(t, "bcd", a.readContent(a.findLastChain(t.Context())))
+}
+
+func TestSegmentWithTheContentOfAnotherIsDamaged(t *testing.T) {
+	a := newArchive(t)
+	own, other := a.addSegment(newVolume(1, 1, 1), link{}, "ab"), a.addSegment(newVolume(1, 1, 7), link{}, "AB")
+	require.NoError(t, os.Rename(a.getSegmentPath(other), a.getSegmentPath(own)))
+	require.ErrorIs(t, a.verifySegment(t.Context(), own, snapshotName{}), ErrDamaged)
+}
+
+func TestDamagedSegmentIsANamedLoss(t *testing.T) {
+	for layout, volume := range map[string]volumeName{"1": newVolume(1, 0, 0), "2": newVolume(1, 1, 1)} {
+		for name, damage := range damageByName {
+			t.Run("layout "+layout+", "+name, func(t *testing.T) {
+				a := newArchive(t)
+				a.addSnapshot(volume, 1)
+				segments := a.addSegments(volume, link{}, "ab", "cd", "ef", "gh")
+				require.NoError(t, damage(a.getSegmentPath(segments[3])))
+				found, err := a.findVerifiedChain(t.Context())
+				require.Equal(t, "bcdef", a.readContent(found, err))
+				unaccepted, err := CheckLosses(nil, found.findLoss())
+				require.NoError(t, err)
+				require.Equal(t, name != "deleted", len(unaccepted) == 1)
+
+				require.NoError(t, damage(a.getSegmentPath(segments[1])))
+				found, err = a.findVerifiedChain(t.Context())
+				require.Equal(t, "b", a.readContent(found, err))
+				_, err = CheckLosses([]string{"cell-001:6"}, found.findLoss())
+				require.ErrorContains(t, err, "--accept-loss cell-001:2")
+				unaccepted, err = CheckLosses([]string{"cell-001:2"}, found.findLoss())
+				require.NoError(t, err)
+				require.Empty(t, unaccepted)
+			})
+		}
+	}
+}
+
+func TestDeletedVolumeIsAGap(t *testing.T) {
+	a, end := newArchive(t), link{}
+	a.addSnapshot(newVolume(1, 1, 1), 1)
+	for _, content := range []string{"ab", "cd", "ef"} {
+		end = a.addSegment(newVolume(end.index+1, 1, 1), end, content).getEnd()
+	}
+	require.NoError(t, a.deleteVolume(t.Context(), newVolume(3, 1, 1)))
+	found, err := a.findLastChain(t.Context())
+	require.Equal(t, "b", a.readContent(found, err))
+	require.True(t, found.findLoss().IsGap)
+}
+
+func TestRestoreReplaysTheLogAcrossADamagedSnapshot(t *testing.T) {
+	for name, damage := range damageByName {
+		t.Run(name, func(t *testing.T) {
+			a, volume := newArchive(t), newVolume(1, 1, 1)
+			file := a.addFile(1, "-new")
+			a.addSnapshot(volume, 1, a.addFile(1, "-old"))
+			a.addSnapshot(volume, 3, file)
+			a.addSegments(volume, link{}, "ab", "cd")
+			require.NoError(t, damage(filepath.Join(a.store.root, a.files.getPath(file))))
+			found, err := a.findVerifiedChain(t.Context())
+			require.Equal(t, "bcd", a.readContent(found, err))
+			require.Nil(t, found.findLoss())
+		})
+	}
+}
+
+func TestScrubFindsAFlippedBitInAnEarlierInterval(t *testing.T) {
+	a, volume := newArchive(t), newVolume(1, 1, 1)
+	earlier := interval{a.addSnapshot(volume, 1), a.addSnapshot(volume, 5)}
+	path := a.getSegmentPath(a.addSegments(volume, link{}, "ab", "cd", "ef")[1])
+	for _, expected := range []error{ErrDamaged, nil} {
+		require.NoError(t, flipBit(path))
+		require.NoError(t, a.scrubBlobs(t.Context(), rate.NewLimiter(rate.Inf, 0), nil))
+		_, err := a.checkInterval(t.Context(), earlier, nil)
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestWriterHistoryRecognizesOtherCopiesOfTheCell(t *testing.T) {
+	history := writerHistory{}.addWriter(layout1Writer).endLastWriter(5).
+		addWriter(writerID{2, 1}).endLastWriter(10).addWriter(writerID{3, 1})
+	for name, test := range map[string]struct {
+		writer   writerID
+		last     position
+		expected error
+	}{
+		"own term":                         {writerID{3, 1}, position{2, 99}, nil},
+		"previous leader":                  {writerID{2, 1}, position{2, 10}, nil},
+		"previous release":                 {layout1Writer, position{2, 5}, nil},
+		"earlier incarnation":              {writerID{9, 7}, position{1, 99}, nil},
+		"original after the copy":          {writerID{2, 1}, position{2, 11}, errDiverged},
+		"original of the previous release": {layout1Writer, position{2, 6}, errDiverged},
+		"other leader of the same term":    {writerID{3, 7}, position{2, 11}, errDiverged},
+		"later incarnation":                {writerID{3, 1}, position{3, 1}, errDiverged},
+	} {
+		found := chain{lastByWriter: map[writerID]position{test.writer: test.last}}
+		require.ErrorIs(t, history.checkWriters(found, 2), test.expected, name)
+	}
+	for term := range uint64(maxWriterCount) {
+		history = history.endLastWriter(20).addWriter(writerID{4 + term, 1})
+	}
+	require.Len(t, history, maxWriterCount)
+	require.True(t, history.includesEntry(writerID{2, 1}, 10), "a forgotten writer")
+	require.False(t, history.includesEntry(writerID{9, 7}, 10))
+}

@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// A leader checks its backup checksPerWindow times in a restore window, within these bounds.
+	minCheckInterval = time.Second
+	maxCheckInterval = 40 * time.Second
+	checksPerWindow  = 60
+	// A check ends with the earlier interval that brings its requests for those to maxHistoryRequestCount.
+	maxHistoryRequestCount = 12
+)
+
+// checker compares listings of the store with what its leader has written. Each check covers the
+// newest snapshot and its log, and continues a rotation through the earlier intervals.
+type checker struct {
+	shipper *shipper
+	// damageBySnapshot holds the result of the last check of each damaged interval.
+	damageBySnapshot map[snapshotName]error
+	// lastChecked starts the interval that was checked last. The rotation runs from new to old.
+	lastChecked position
+}
+
+func newChecker(s *shipper) *checker {
+	return &checker{shipper: s, damageBySnapshot: map[snapshotName]error{}}
+}
+
+// run returns once ctx ends, or once the log must be resumed from the store.
+func (c *checker) run(ctx context.Context) error {
+	for {
+		err := c.checkBackup(ctx)
+		if ctx.Err() != nil || errors.Is(err, ErrDamaged) || errors.Is(err, errDiverged) {
+			return err
+		}
+		c.shipper.progress.updateState(func(state *progressState) { state.checkFailure = err })
+		// The jitter spreads the requests of cells whose backups began together.
+		interval := c.shipper.getCheckInterval()
+		select {
+		case <-time.After(interval - rand.N(interval/4)):
+		case <-c.shipper.checkRequests:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *shipper) getCheckInterval() time.Duration {
+	window := s.leader.Retention.Settings().RestoreWindow.AsDuration()
+	return min(max(window/checksPerWindow, minCheckInterval), maxCheckInterval)
+}
+
+func (c *checker) checkBackup(ctx context.Context) error {
+	s := c.shipper
+	expected := s.progress.getState()
+	if expected.snapshot == nil {
+		return nil
+	}
+	newest, err := s.archive.followLog(ctx, *expected.snapshot)
+	if err != nil {
+		return err
+	}
+	if err := s.checkWriters(ctx, newest); err != nil {
+		return err
+	}
+	stored, err := s.archive.takeInventory(ctx)
+	if err != nil {
+		return err
+	}
+	switch err := s.archive.checkSnapshot(ctx, newest.snapshot, stored.files); {
+	case s.progress.getState().snapshot != expected.snapshot:
+		return nil // Its successor may have expired it.
+	case newest.lastIndex < expected.lastIndex:
+		return newest.describeBreak()
+	case errors.Is(err, ErrDamaged):
+		s.service.config.Logger.Warn("replacing a damaged backup snapshot", "cell", s.cell, "error", err)
+		s.progress.updateState(func(state *progressState) {
+			state.snapshot, state.damage, state.intactSince = nil, err, endOfTime
+		})
+		return nil
+	case err != nil:
+		return err
+	}
+	stored.snapshots = slices.DeleteFunc(stored.snapshots, func(name snapshotName) bool {
+		return !newest.snapshot.isAfter(name.position)
+	})
+	stored.snapshots = append(stored.snapshots, newest.snapshot)
+	return c.checkHistory(ctx, stored, getWindowStart(s.leader.Retention.Settings(), newest.lastTime))
+}
+
+// checkHistory checks some intervals before the last snapshot of stored, and publishes the latest damage.
+func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStart wallTime) error {
+	stored.snapshots = dropExpired(stored.snapshots, windowStart)
+	intervals := listIntervals(stored.snapshots)
+	index := slices.IndexFunc(intervals, func(next interval) bool { return next.start.position == c.lastChecked })
+	for requestCount, remaining := 0, len(intervals); remaining > 0 && requestCount < maxHistoryRequestCount; remaining-- {
+		if index--; index < 0 {
+			index = len(intervals) - 1
+		}
+		checked := intervals[index]
+		found, err := c.shipper.archive.checkInterval(ctx, checked, stored.files)
+		if errors.Is(err, ErrDamaged) && index > 0 && c.removeIfRedundant(ctx, intervals[index-1], checked, stored) {
+			return nil // The next check lists the intervals that remain.
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		c.damageBySnapshot[checked.start], c.lastChecked = err, checked.start.position
+		requestCount += 3 + len(found.segments)/maxVolumeSegmentCount
+	}
+	maps.DeleteFunc(c.damageBySnapshot, func(name snapshotName, damage error) bool {
+		return damage == nil || !slices.Contains(stored.snapshots, name)
+	})
+	damage, intactSince := c.shipper.archive.checkFirstSnapshot(stored.snapshots[0], windowStart), stored.snapshots[0].time
+	for _, next := range intervals {
+		if err := c.damageBySnapshot[next.start]; err != nil {
+			damage, intactSince = err, next.end.time
+		}
+	}
+	c.shipper.progress.updateState(func(state *progressState) {
+		// A later snapshot may have expired a blob during the check.
+		if state.snapshot != nil && *state.snapshot == stored.snapshots[len(intervals)] {
+			state.damage, state.intactSince = damage, intactSince
+		}
+	})
+	return nil
+}
+
+// removeIfRedundant deletes the snapshot between two intervals if a restore can replay the log across it.
+func (c *checker) removeIfRedundant(ctx context.Context, previous, damaged interval, stored inventory) bool {
+	a, merged := c.shipper.archive, interval{previous.start, damaged.end}
+	if !merged.isContinuous() {
+		return false
+	}
+	_, err := a.checkInterval(ctx, merged, stored.files)
+	return err == nil && a.snapshots.deleteBlob(ctx, damaged.start.String()) == nil
+}

@@ -1,0 +1,147 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+const mapsDirectory = "routing-maps"
+
+// mapName is the time at which a routing map was written.
+type mapName wallTime
+
+func (n mapName) String() string { return fmt.Sprintf("%020d", int64(n)) }
+
+func parseMapName(text string) (mapName, error) {
+	nanoseconds, err := strconv.ParseInt(text, 10, 64)
+	return mapName(nanoseconds), err
+}
+
+func (r *Region) listMaps(ctx context.Context) ([]mapName, error) {
+	return listParsedNames(ctx, r.maps, "", parseMapName)
+}
+
+// WriteMap records routingMap as the current one, unless the newest map is intact and as recent.
+// It also reads one earlier map at random, and deletes it if it is damaged: its neighbors replace it.
+func (r *Region) WriteMap(ctx context.Context, routingMap *routing.Map, now time.Time) error {
+	names, err := r.listMaps(ctx)
+	if err != nil {
+		return err
+	}
+	name := mapName(newWallTime(now))
+	if len(names) == 0 {
+		return r.maps.writeMessage(ctx, name.String(), routingMap.Proto())
+	}
+	lastName, sampledName := names[len(names)-1], names[rand.N(len(names))]
+	switch newest, err := r.readMap(ctx, lastName); {
+	case errors.Is(err, ErrDamaged):
+		if err := r.maps.writeMessage(ctx, max(name, lastName+1).String(), routingMap.Proto()); err != nil {
+			return err
+		}
+		return r.maps.deleteBlob(ctx, lastName.String())
+	case err != nil:
+		return err
+	case newest.Version().Compare(routingMap.Version()) < 0:
+		return r.maps.writeMessage(ctx, max(name, lastName+1).String(), routingMap.Proto())
+	case sampledName == lastName:
+		return nil
+	}
+	if _, err := r.readMap(ctx, sampledName); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return r.maps.deleteBlob(ctx, sampledName.String())
+}
+
+// ReadNewestMap returns the intact routing map that was written last, together with the cells that
+// have a backup and that no stored map lists. Those were added while uploads of the map failed.
+// Their nodes in the result are arbitrary, and their own records say which spans they own.
+func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
+	unlisted, err := listParsedNames(ctx, r.root, "", routing.ParseCellID)
+	if err != nil {
+		return nil, err
+	}
+	newest, earlierNames, err := r.readMapAt(ctx, endOfTime)
+	if err != nil {
+		return nil, err
+	}
+	omitCellsOf := func(listing *routing.Map) {
+		unlisted = slices.DeleteFunc(unlisted, func(id routing.CellID) bool { return listing.CellNodes(id) != nil })
+	}
+	omitCellsOf(newest)
+	for i := len(earlierNames) - 1; i >= 0 && len(unlisted) > 0; i-- {
+		if earlier, err := r.readMap(ctx, earlierNames[i]); err == nil {
+			omitCellsOf(earlier)
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	if len(unlisted) == 0 {
+		return newest, nil
+	}
+	var addition routing.Change
+	for _, id := range unlisted {
+		addition.SetCells = append(addition.SetCells, routing.Cell{ID: id, Nodes: newest.DataCells()[0].Nodes})
+	}
+	return newest.Apply(addition)
+}
+
+// readMapAt returns the last intact map that was written before instant, or else the first.
+func (r *Region) readMapAt(ctx context.Context, instant wallTime) (_ *routing.Map, earlier []mapName, _ error) {
+	names, err := r.listMaps(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(names) == 0 {
+		return nil, nil, fmt.Errorf("%s holds no routing map of region %s", r.url, r.id)
+	}
+	laterIndex, _ := slices.BinarySearch(names, mapName(instant))
+	for index := max(laterIndex-1, 0); ; index-- {
+		if routingMap, err := r.readMap(ctx, names[index]); index == 0 || !errors.Is(err, ErrDamaged) {
+			return routingMap, names[:index], err
+		}
+	}
+}
+
+func (r *Region) readMap(ctx context.Context, name mapName) (*routing.Map, error) {
+	var stored cellindexv1.RoutingMap
+	if err := r.maps.readMessage(ctx, name.String(), &stored); err != nil {
+		return nil, err
+	}
+	return routing.ParseMap(&stored)
+}
+
+// Expire deletes the routing maps that no restore at now needs, and the backups of the
+// cells that only those maps list. Every other cell expires its own backup.
+func (r *Region) Expire(
+	ctx context.Context, current *routing.Map, settings *cellindexv1.RetentionSettings, now time.Time,
+) error {
+	kept, expiredNames, err := r.readMapAt(ctx, getExpiryTime(settings, now))
+	if err != nil || len(expiredNames) == 0 {
+		return err
+	}
+	for _, name := range expiredNames {
+		expired, err := r.readMap(ctx, name)
+		if errors.Is(err, ErrDamaged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, listed := range expired.DataCells() {
+			if kept.CellNodes(listed.ID) != nil || current.CellNodes(listed.ID) != nil {
+				continue
+			}
+			if err := r.openCell(listed.ID).deleteAll(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return r.maps.deleteBlobsBefore(ctx, (expiredNames[len(expiredNames)-1] + 1).String())
+}

@@ -1,0 +1,200 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+)
+
+// The log of a new member starts at the snapshot from which it was built, which can be after
+// the end of the backup. If it then leads, an older member uploads the entries between them.
+
+const (
+	// logStartTimeout is well below the timeout of the order that CheckReplacement delays.
+	logStartTimeout = 300 * time.Millisecond
+	// memberUploadTimeout applies to one segment with its tables.
+	memberUploadTimeout = 30 * time.Second
+)
+
+var errNoAnswer = errors.New("it does not answer")
+
+// member is a running replica of the node.
+type member struct {
+	ctx     context.Context
+	replica *replica.Replica
+	// calls counts the RPCs that use replica.
+	calls sync.WaitGroup
+}
+
+// AddMember lets the leader of a cell upload from the log of running, until remove returns.
+func (s *Service) AddMember(id routing.CellID, running *replica.Replica) (remove func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	added := &member{ctx: ctx, replica: running}
+	s.setMember(id, added)
+	return func() {
+		s.setMember(id, nil)
+		cancel()
+		added.calls.Wait()
+	}
+}
+
+func (s *Service) setMember(id routing.CellID, served *member) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.members[id] = served
+}
+
+// acquireMember returns a member whose calls the caller must mark as done.
+func (s *Service) acquireMember(log *peerpb.CellLog) (*member, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	found := s.members[routing.CellID(log.GetCellId())]
+	if found == nil || log.RegionId != s.config.GetRegionID() ||
+		log.Incarnation != found.replica.Descriptor().GetIncarnation() {
+		return nil, status.Errorf(codes.NotFound, "the node runs no replica of %v", log)
+	}
+	found.calls.Add(1)
+	return found, nil
+}
+
+// GetLogStart implements peerpb.CellBackupServiceServer.
+func (s *Service) GetLogStart(_ context.Context, request *peerpb.CellLog) (*peerpb.LogStart, error) {
+	source, err := s.acquireMember(request)
+	if err != nil {
+		return nil, err
+	}
+	defer source.calls.Done()
+	log, _ := source.replica.Files()
+	if log.LastIndex() == 0 {
+		return nil, status.Error(codes.NotFound, "the replica has not received its snapshot")
+	}
+	return &peerpb.LogStart{FirstIndex: log.FirstIndex()}, nil
+}
+
+// ShipSegment implements peerpb.CellBackupServiceServer.
+func (s *Service) ShipSegment(
+	ctx context.Context, request *peerpb.ShipSegmentRequest,
+) (*peerpb.ShipSegmentResponse, error) {
+	volume, err := parseVolumeName(request.Volume)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "volume %q: %v", request.Volume, err)
+	}
+	source, err := s.acquireMember(request.Log)
+	if err != nil {
+		return nil, err
+	}
+	defer source.calls.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(source.ctx, cancel)()
+	region, err := OpenRegion(request.BackupUrl, request.Log.RegionId)
+	if err != nil {
+		return nil, err
+	}
+	defer region.Close()
+	next := newSegment(volume, link{request.FirstIndex - 1, request.PreviousHash})
+	err = next.copyEntries(ctx, source.replica, request.LastIndex, region.openCell(routing.CellID(request.Log.CellId)))
+	if err == nil && next.isEmpty() {
+		err = fmt.Errorf("the replica has not applied entry %d", request.FirstIndex)
+	}
+	return &peerpb.ShipSegmentResponse{Segment: next.name.String()}, err
+}
+
+func (s *Service) identifyLog(t *term) *peerpb.CellLog {
+	incarnation := t.leader.Replica().Descriptor().Incarnation
+	return &peerpb.CellLog{RegionId: s.config.GetRegionID(), CellId: uint32(t.cell), Incarnation: incarnation}
+}
+
+// fetchLogStarts returns the first index in the log of each member that answers, by address.
+func (s *Service) fetchLogStarts(ctx context.Context, t *term) map[string]uint64 {
+	var nodes []routing.Node
+	for _, listed := range t.leader.Replica().Descriptor().Members {
+		nodes = append(nodes, routing.Node{Name: listed.Address, Address: listed.Address})
+	}
+	return peer.CallAll(ctx, s.config.Pool, nodes, logStartTimeout,
+		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (uint64, error) {
+			start, err := peerpb.NewCellBackupServiceClient(connection).GetLogStart(ctx, s.identifyLog(t))
+			return start.GetFirstIndex(), err
+		})
+}
+
+// copyFromMember is like segment.copyEntries for any other member. It returns errGap
+// if every member has answered that it lacks the first entry.
+func (s *shipper) copyFromMember(ctx context.Context, next *segment, lastIndex uint64) error {
+	starts, failure := s.service.fetchLogStarts(ctx, s.term), errGap
+	for _, listed := range s.replica.Descriptor().Members {
+		switch start, hasAnswered := starts[listed.Address]; {
+		case listed.ReplicaId == s.replica.TermState().ReplicaID || start > next.FirstIndex:
+		case !hasAnswered:
+			failure = fmt.Errorf("%s may have entry %d, but %w", listed.Node, next.FirstIndex, errNoAnswer)
+		default:
+			err := s.requestSegment(ctx, listed.Address, next, lastIndex)
+			if err == nil {
+				return nil
+			}
+			failure = fmt.Errorf("upload entry %d from %s: %w", next.FirstIndex, listed.Node, err)
+		}
+	}
+	return failure
+}
+
+func (s *shipper) requestSegment(ctx context.Context, address string, next *segment, lastIndex uint64) error {
+	connection, err := s.service.config.Pool.Get(address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberUploadTimeout)
+	defer cancel()
+	response, err := peerpb.NewCellBackupServiceClient(connection).ShipSegment(ctx, &peerpb.ShipSegmentRequest{
+		Log:          s.service.identifyLog(s.term),
+		BackupUrl:    s.progress.url,
+		Volume:       next.name.volume.String(),
+		FirstIndex:   next.FirstIndex,
+		LastIndex:    lastIndex,
+		PreviousHash: next.name.previousHash,
+	})
+	if err != nil {
+		return err
+	}
+	next.name, err = next.name.volume.parseSegmentName(response.Segment)
+	return err
+}
+
+// CheckReplacement refuses to replace a running member while only its log has entries that the
+// backup lacks. The refusals end with the next upload, or after maxRetentionWithoutProgress.
+func (s *Service) CheckReplacement(ctx context.Context, id routing.CellID, old *peerpb.Member) error {
+	t, _ := s.acquireTerm(s.config.GetRegionID(), uint32(id))
+	if t == nil {
+		return nil // The control cell has no backup, and a follower refuses the order itself.
+	}
+	defer t.calls.Done()
+	log, _ := t.leader.Replica().Files()
+	neededIndex := t.firstRetainedIndex.Load()
+	isLeader := old.GetReplicaId() == t.leader.Replica().TermState().ReplicaID
+	if neededIndex == 0 || (!isLeader && log.FirstIndex() <= neededIndex) {
+		return nil
+	}
+	starts := s.fetchLogStarts(ctx, t)
+	oldStart, isRunning := starts[old.GetAddress()]
+	delete(starts, old.GetAddress())
+	neededIndex = max(neededIndex, oldStart)
+	if !isRunning || len(starts) == 0 || slices.Min(slices.Collect(maps.Values(starts))) <= neededIndex {
+		return nil
+	}
+	t.uploadRequests.addRequest()
+	return fmt.Errorf("%w: only %s has entry %d, which the backup of %v lacks",
+		replica.ErrRefused, old.Node, neededIndex, id)
+}

@@ -1,0 +1,87 @@
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/backup"
+)
+
+// stagingError is the failure of a node to stage the cell at cellIndex.
+type stagingError struct {
+	error
+	cellIndex int
+}
+
+// stageRegion places cells and has their nodes stage them. If that meets damage, it moves the
+// point of the cell to the last state that avoids it.
+func stageRegion(
+	ctx context.Context,
+	request *cellindexv1.InitializeRegionRequest,
+	nodes []initialNode,
+	sourceMap *routing.Map,
+	cells []restoredCell,
+) (*routing.Map, error) {
+	stored, err := backup.OpenRegion(request.BackupUrl, sourceMap.RegionID())
+	if err != nil {
+		return nil, err
+	}
+	defer stored.Close()
+	for {
+		routingMap, err := newRestoredMap(request, listReports(nodes), sourceMap, cells)
+		if err != nil {
+			return nil, err
+		}
+		for i := range cells {
+			cells[i].Cell, _ = routingMap.Cell(cells[i].ID)
+		}
+		stage := func(ctx context.Context, _ int, node initialNode) error { return stageStores(ctx, node, cells) }
+		err = concurrent.ForEach(ctx, maxConcurrentNodes, nodes, stage)
+		failure, hasFailed := errors.AsType[stagingError](err)
+		if !hasFailed {
+			return routingMap, err
+		}
+		failed := &cells[failure.cellIndex]
+		end, hasChanged := stored.AvoidDamage(ctx, failed.ID, failed.point)
+		if !hasChanged {
+			return nil, err
+		}
+		failed.point, failed.loss = end.Point, end.Loss
+	}
+}
+
+// stageStores sets the state of the cells of which node is the first.
+func stageStores(ctx context.Context, node initialNode, cells []restoredCell) error {
+	for i := range cells {
+		restored := &cells[i]
+		if restored.point == nil || !slices.Contains(restored.Nodes, node.report.Name) {
+			continue
+		}
+		staged, err := peerpb.NewCellBackupServiceClient(node.connection).StageRestore(ctx, restored.point)
+		if err != nil {
+			err = fmt.Errorf("restore %v on %s: %s", restored.ID, node.report.Name, status.Convert(err).Message())
+			return stagingError{err, i}
+		}
+		if restored.Nodes[0] == node.report.Name {
+			restored.state = staged.State
+		}
+	}
+	return nil
+}
+
+// checkLosses is backup.CheckLosses for cells.
+func checkLosses(request *cellindexv1.InitializeRegionRequest, cells []restoredCell) (unaccepted []string, _ error) {
+	var losses []*backup.Loss
+	for _, restored := range cells {
+		losses = append(losses, restored.loss)
+	}
+	return backup.CheckLosses(request.AcceptedLosses, losses...)
+}

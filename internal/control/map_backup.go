@@ -1,0 +1,103 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+const (
+	mapBackupInterval = time.Second
+	// mapCheckInterval is how often the backup of an unchanged map is checked and expired.
+	mapCheckInterval = 30 * time.Second
+	// A failure is retried after mapRetryDelay, and reported once it has lasted mapFailureReportDelay.
+	mapRetryDelay         = 2 * time.Second
+	mapFailureReportDelay = 5 * time.Second
+)
+
+// MapBackup adds each routing map to the backup while its node leads the control cell.
+type MapBackup struct {
+	Controller *Controller
+	WallClock  func() time.Time
+
+	failure atomic.Pointer[string]
+}
+
+// DescribeFailure returns why the backup may lack the current map, or "".
+func (b *MapBackup) DescribeFailure() string {
+	if failure := b.failure.Load(); failure != nil {
+		return *failure
+	}
+	return ""
+}
+
+// Run returns once ctx ends.
+func (b *MapBackup) Run(ctx context.Context) {
+	var written *routing.Map
+	var writeTime, failureStart time.Time
+	for concurrent.Sleep(ctx, mapBackupInterval) {
+		current := b.Controller.config.Maps.Current()
+		var err error
+		if b.isResponsible() && (current != written || time.Since(writeTime) >= mapCheckInterval) {
+			failureStart = cmp.Or(failureStart, time.Now())
+			if err = b.writeMap(ctx, current); err == nil {
+				written, writeTime = current, time.Now()
+			}
+		}
+		if err == nil {
+			failureStart = time.Time{}
+			b.failure.Store(nil)
+			continue
+		}
+		b.Controller.config.Logger.Warn("backup of the routing map failed", "error", err)
+		if time.Since(failureStart) >= mapFailureReportDelay {
+			b.failure.Store(new(err.Error()))
+		}
+		concurrent.Sleep(ctx, mapRetryDelay)
+	}
+}
+
+func (b *MapBackup) isResponsible() bool {
+	current := b.Controller.leader.Load()
+	if current == nil {
+		return false
+	}
+	published := current.published.Load()
+	return published != nil && published.ownsBackup
+}
+
+// ownsBackup reports whether the data cells have found that no other copy of the region writes their backup.
+func (r *region) ownsBackup() bool {
+	return !r.hasDivergedBackup() && slices.ContainsFunc(r.cells, func(cell *status.CellView) bool {
+		return cell.Leader.GetCell().GetBackup().GetRestorableUntil() != nil
+	})
+}
+
+func (r *region) hasDivergedBackup() bool {
+	return slices.ContainsFunc(r.cells, func(cell *status.CellView) bool {
+		return cell.Leader.GetCell().GetBackup().GetDiverged()
+	})
+}
+
+func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map) error {
+	state, err := restoreBackup(routingMap)
+	if err != nil || state.Retention.GetBackupUrl() == "" {
+		return err
+	}
+	stored, err := backup.OpenRegion(state.Retention.BackupUrl, routingMap.RegionID())
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	if err := stored.WriteMap(ctx, routingMap, b.WallClock()); err != nil {
+		return err
+	}
+	return stored.Expire(ctx, routingMap, state.Retention, b.WallClock())
+}

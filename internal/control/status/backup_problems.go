@@ -1,0 +1,46 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+const (
+	// maxBackupLag is well above the few seconds of a working backup. A long upload interval raises it.
+	maxBackupLag = time.Minute
+	// maxBackupFailureDuration outlasts several retries.
+	maxBackupFailureDuration = 30 * time.Second
+)
+
+// findBackupProblems reports the most serious problem of each cell's backup.
+func findBackupProblems(cells []*CellView, reports Reports) (problems []*cellindexv1.Problem) {
+	addProblem := func(code, subject, message string) {
+		problems = append(problems, newProblem(degraded, code, subject, message))
+	}
+	for _, cell := range cells {
+		backup, name := cell.Leader.GetCell().GetBackup(), cell.Status.Id
+		maxLag := max(maxBackupLag, 3*cell.Leader.GetCell().GetRetention().GetUploadInterval().AsDuration())
+		switch lag := backup.GetLag().AsDuration(); {
+		case backup.GetDiverged():
+			addProblem("backup_diverged", name,
+				"another copy of the cell has written its backup; see 'A backup is broken' in the runbook")
+		case lag > maxLag:
+			addProblem("backup_lagging", name,
+				fmt.Sprintf("its backup is %v behind; run 'cellindex backup status'", lag.Round(time.Second)))
+		case backup.GetProblemDuration().AsDuration() > maxBackupFailureDuration:
+			addProblem("backup_failing", name, "its backup fails: "+backup.Problem)
+		case backup.GetDamage() != "":
+			addProblem("backup_damaged", name, "a part of the restore window is lost; run 'cellindex backup status'")
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(reports)) {
+		if failure := reports[node].MapBackupFailure; failure != "" {
+			addProblem("backup_failing", node, "it cannot back up the routing map: "+failure)
+		}
+	}
+	return problems
+}

@@ -1,0 +1,29 @@
+package replica
+
+// TermStart is what a leader knew when it was elected.
+type TermStart struct {
+	Term uint64
+	// PreviousIndex is the last entry of the earlier terms.
+	PreviousIndex uint64
+	// FollowedTerm is the last term whose leader sent this replica a heartbeat since it started,
+	// and ReleasedIndex the last entry that this leader no longer retained. Both are 0 without one.
+	FollowedTerm, ReleasedIndex uint64
+}
+
+// DescribeTermStart returns the zero TermStart unless the replica leads and serves.
+func (r *Replica) DescribeTermStart() (start TermStart) {
+	r.executor.readState(func() {
+		lead := r.role.leading
+		if lead == nil || !lead.serving {
+			return
+		}
+		start = TermStart{lead.term, r.log.appliedIndex, r.follower.heartbeatTerm, r.follower.replicatedIndex}
+		for ; start.PreviousIndex >= r.log.firstIndex; start.PreviousIndex-- {
+			// An applied entry that is not synced yet is from this term.
+			if term, err := r.log.Term(start.PreviousIndex); err == nil && term < lead.term {
+				break
+			}
+		}
+	})
+	return start
+}
