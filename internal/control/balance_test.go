@@ -89,23 +89,6 @@ func TestLeadersLeaveAMachineThatAnotherProcessSaturatesUnlessPaused(t *testing.
 	})
 }
 
-func TestReplicasOfAHotCellMoveToTheStrongestNodes(t *testing.T) {
-	runInRegion(t, topology{nodeCount: 24, rackCount: 6, cellCount: 12}, func(t *testing.T, r *testRegion) {
-		r.startLoad(300)
-		r.SetMachine(controltest.Machine{CoreCount: 1, CoreSpeed: 1}, r.ListNodeNames()...)
-		strong := subtract(r.ListNodeNames()[17:], union(r.listFirstCellVoters(), nil))
-		r.SetMachine(standardMachine, strong...)
-		r.SetCallRate(1, 10_000)
-		r.countActions(45 * time.Second)
-		require.Subset(t, strong, r.listFirstCellVoters())
-		r.requireNoOscillation()
-
-		r.StopNodes(r.ListNodeNames(r.DescribeNode(r.ListCells()[1].Leader).Rack)...)
-		r.countActions(time.Second)
-		require.Less(t, r.getMaxDemand(), 1.0)
-	})
-}
-
 func TestIntermittentLoadOnMachinesWithFlatUtilizationCausesFewActions(t *testing.T) {
 	runInRegion(t, quarterTopology, func(t *testing.T, r *testRegion) {
 		r.startLoad(0)
@@ -168,21 +151,25 @@ func TestLeaderBalancerCountsTheWorkOfRunningMovesAtTheirDestination(t *testing.
 	require.Equal(t, expected, l.leaders.sumIncomingWork())
 }
 
-func TestOperatorsCellChangeReplacesThatOfTheBalancer(t *testing.T) {
-	runInRegion(t, threeRackTopology, func(t *testing.T, r *testRegion) {
+func TestOperatorsCellChangeReplacesThoseOfTheBalancer(t *testing.T) {
+	runInRegion(t, quarterTopology, func(t *testing.T, r *testRegion) {
 		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
 		startDedicatedCell := func(ctx context.Context, l *leader) (*peerpb.ControlState, error) {
 			err := l.resizer.startDedicatedCell(ctx, l.findCell(1), balancer.Bucket{Account: "acme", Name: "hot"})
 			return l.state, err
 		}
+		_, err := runCommand(t.Context(), r.controller, startDedicatedCell)
+		require.NoError(t, err)
 		state, err := runCommand(t.Context(), r.controller, startDedicatedCell)
 		require.NoError(t, err)
+		require.Len(t, state.PendingCells, 2)
 
 		request := r.newRequest(cellindexv1.Operation_ADD_CELLS)
 		request.CellCount = 1
 		_, err = r.controller.StartOperation(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, cellindexv1.Operation_CANCELED, r.findOperation(state.Operations[0].Id).State)
+		require.Equal(t, cellindexv1.Operation_CANCELED, r.findOperation(state.Operations[1].Id).State)
 		_, err = runCommand(t.Context(), r.controller, startDedicatedCell)
 		require.ErrorContains(t, err, request.Id+" must finish first")
 	})

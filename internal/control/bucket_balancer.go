@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -16,13 +17,7 @@ import (
 )
 
 const (
-	// maxCellUtilization is the share of its strongest node that one cell may use. The
-	// rest is for the node's other replicas, and for the leaders that it may inherit.
-	maxCellUtilization = 0.6
-	// A cell may always have minLoadSkew times the work of the median cell, since moving buckets
-	// cannot help a region that is overloaded everywhere.
-	minLoadSkew = 3
-	// overloadPeriod keeps a burst from causing a move. It restarts after each move of a cell.
+	// overloadPeriod gives the cheaper remedies time. It restarts after each copy or move of a cell.
 	overloadPeriod = 5 * time.Second
 	// A cell that stays overloaded waits up to maxSourceDelay between moves, which also
 	// lets its periodic count of records reflect the last one.
@@ -30,8 +25,9 @@ const (
 	maxSourceDelay = 2 * time.Minute
 	// bucketCooldown keeps a bucket whose load varies from moving back and forth.
 	bucketCooldown = time.Hour
-	// The balancer starts no move while maxBalancerMoves moves of any origin run.
-	maxBalancerMoves = 2
+	// The balancer starts moves up to one per nodesPerMove nodes, and at least minMoveLimit, of any origin.
+	nodesPerMove = 16
+	minMoveLimit = 2
 	// balancerBytesPerSecond limits what a move adds to a cell that is already busy.
 	balancerBytesPerSecond = 20 << 20
 )
@@ -41,37 +37,48 @@ type bucketBalancer struct {
 	*region
 	mover           *mover
 	resizer         *resizer
+	replacer        *replacer
 	overloadedCells conditionTimer[routing.CellID]
 	sourceCells     backoff[routing.CellID]
 }
 
-func newBucketBalancer(region *region, mover *mover, resizer *resizer) *bucketBalancer {
+func newBucketBalancer(region *region, mover *mover, resizer *resizer, replacer *replacer) *bucketBalancer {
 	sourceCells := newBackoff[routing.CellID](minSourceDelay, maxSourceDelay)
-	return &bucketBalancer{region: region, mover: mover, resizer: resizer, sourceCells: sourceCells}
+	return &bucketBalancer{region: region, mover: mover, resizer: resizer, replacer: replacer, sourceCells: sourceCells}
 }
 
 func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
-	var overloaded []routing.CellID
-	for _, cell := range b.describeIdleCells() {
-		// A move costs too much to rest on a prediction alone.
-		if !b.costs.IsSaturated(b.findCell(cell.ID).Status.Leader) {
-			cell.Usage[balancer.Cores] = 0
-		}
-		if cell.IsOverloaded() {
-			overloaded = append(overloaded, cell.ID)
-		}
-	}
-	for _, id := range b.overloadedCells.filterSustained(overloaded, overloadPeriod) {
+	moveLimit := max(minMoveLimit, len(b.reports)/nodesPerMove)
+	for _, id := range b.overloadedCells.filterSustained(b.listOverloadedCells(), overloadPeriod) {
 		if b.sourceCells.isDelayed(id) {
 			continue
 		}
-		if b.mover.countRunningMoves() >= maxBalancerMoves || b.mover.countFreeMoveSlots() <= 0 {
+		if b.mover.countRunningMoves()+len(b.state.PendingCells) >= moveLimit || b.mover.countFreeMoveSlots() <= 0 {
 			break
 		}
 		b.sourceCells.recordAction(id)
 		err = errors.Join(err, b.reduceUsage(ctx, b.findCell(id)))
 	}
 	return err
+}
+
+// listOverloadedCells returns the cell that is furthest above its limits first.
+func (b *bucketBalancer) listOverloadedCells() (overloaded []routing.CellID) {
+	cells := slices.DeleteFunc(b.describeIdleCells(), func(cell balancer.CellLoad) bool {
+		// A move takes far more CPU than the copy of a replica, too much to rest on an estimate alone.
+		isRelocating := slices.Contains(b.replacer.relocatingCells, cell.ID)
+		if isRelocating || !b.costs.IsSaturated(b.findCell(cell.ID).Status.Leader) {
+			cell.Usage[balancer.Cores] = 0
+		}
+		return !cell.IsOverloaded()
+	})
+	slices.SortStableFunc(cells, func(x, y balancer.CellLoad) int {
+		return cmp.Compare(y.SumFractions(), x.SumFractions())
+	})
+	for _, cell := range cells {
+		overloaded = append(overloaded, cell.ID)
+	}
+	return overloaded
 }
 
 // describeIdleCells returns the cells that may take part in a new move.
@@ -114,12 +121,12 @@ func describeUsage(r *region, cell *status.CellView) balancer.CellLoad {
 		ID:          cell.ID,
 		BucketCount: report.GetContents().GetBucketCount(),
 		Usage: balancer.Usage{
-			balancer.Cores:          capacity.EstimateDemand(report.GetLoad()),
+			balancer.Cores:          capacity.EstimateCellWork(report.GetLoad()).Total(),
 			balancer.CallsPerSecond: cell.Status.CallsPerSecond,
 			balancer.Records:        float64(report.GetContents().GetRecordCount()),
 		},
 		Limits: balancer.Usage{
-			balancer.Cores:          minLoadSkew * r.costs.GetMedianCellWork(),
+			balancer.Cores:          r.costs.GetWorkLimit(cell.Status.Leader),
 			balancer.CallsPerSecond: math.Inf(1),
 			balancer.Records:        float64(r.state.Automation.MaxCellRecordCount),
 		},
@@ -128,8 +135,7 @@ func describeUsage(r *region, cell *status.CellView) balancer.CellLoad {
 		described.Limits[balancer.CallsPerSecond] = float64(limit)
 	}
 	for _, voter := range cell.Status.Voters {
-		limit := maxCellUtilization / r.costs.GetNodeCost(voter)
-		described.Limits[balancer.Cores] = max(described.Limits[balancer.Cores], limit)
+		described.Limits[balancer.Cores] = max(described.Limits[balancer.Cores], r.costs.GetWorkLimit(voter))
 	}
 	return described
 }

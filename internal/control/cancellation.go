@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -11,6 +12,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // CancelOperation implements cellindexv1.AdminServiceServer.
@@ -33,9 +35,9 @@ func cancelOperation(state *peerpb.ControlState, operation *cellindexv1.Operatio
 	if !isRunning(operation) {
 		return
 	}
-	if changesCells(operation) {
-		state.PendingCells = nil
-	}
+	state.PendingCells = slices.DeleteFunc(state.PendingCells, func(pending *cellindexv1.RoutingCell) bool {
+		return slices.Contains(operation.Cells, routing.CellID(pending.Id).String())
+	})
 	operation.State = cellindexv1.Operation_CANCELED
 	if movesReplicas(operation.Kind) {
 		readmitNodes(state, operation.Nodes)

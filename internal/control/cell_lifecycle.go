@@ -56,7 +56,6 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 func (r *resizer) replanPendingCells(ctx context.Context, isPlaceable func(*cellindexv1.RoutingCell) bool) error {
 	layout := r.newPlanner().dataLayout
 	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
-		names := state.Operations[slices.IndexFunc(state.Operations, changesCells)].Cells
 		for _, pending := range state.PendingCells {
 			if isPlaceable(pending) {
 				continue
@@ -67,7 +66,12 @@ func (r *resizer) replanPendingCells(ctx context.Context, isPlaceable func(*cell
 				r.blockReasons[oldName] = []string{err.Error()}
 				return
 			}
-			names[slices.Index(names, oldName)], pending.Id, pending.Nodes = newID.String(), uint32(newID), nodes
+			for _, operation := range state.Operations {
+				if index := slices.Index(operation.Cells, oldName); index >= 0 {
+					operation.Cells[index] = newID.String()
+				}
+			}
+			pending.Id, pending.Nodes = uint32(newID), nodes
 			state.NextCellId++
 		}
 	})

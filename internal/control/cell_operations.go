@@ -67,7 +67,7 @@ func (r *resizer) commitCellAddition(
 		operation.Cells = append(operation.Cells, routing.CellID(cell.Id).String())
 	}
 	return r.commitCellOperation(ctx, operation, func(state *peerpb.ControlState) {
-		state.PendingCells = pending
+		state.PendingCells = append(state.PendingCells, pending...)
 		state.NextCellId += uint32(len(pending))
 	})
 }
@@ -108,9 +108,9 @@ func (r *resizer) startCellRemoval(
 func (r *resizer) commitCellOperation(
 	ctx context.Context, operation *cellindexv1.Operation, edit func(*peerpb.ControlState),
 ) error {
-	// An operator's request replaces the balancer's.
+	// The balancer's operations run in parallel. An operator's runs alone, and replaces them.
 	index := slices.IndexFunc(r.state.Operations, changesCells)
-	if index >= 0 && (r.state.Operations[index].Bucket == "" || operation.Bucket != "") {
+	if index >= 0 && r.state.Operations[index].Bucket == "" {
 		return newRefusal(r.state.Operations[index].Id+" must finish first", nil)
 	}
 	operation.TotalCount = uint32(len(operation.Cells))
@@ -118,8 +118,10 @@ func (r *resizer) commitCellOperation(
 		return nil
 	}
 	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
-		if index >= 0 {
-			cancelOperation(state, state.Operations[index])
+		for _, other := range state.Operations {
+			if changesCells(other) && operation.Bucket == "" {
+				cancelOperation(state, other)
+			}
 		}
 		addOperation(state, operation)
 		edit(state)
@@ -128,11 +130,16 @@ func (r *resizer) commitCellOperation(
 
 // advanceCellOperations starts the moves that fill new cells or empty leaving ones.
 func (r *resizer) advanceCellOperations(ctx context.Context) error {
-	index := slices.IndexFunc(r.state.Operations, changesCells)
-	if index < 0 {
-		return nil
+	var steps []step
+	for _, operation := range r.state.Operations {
+		if changesCells(operation) {
+			steps = append(steps, func(ctx context.Context) error { return r.advanceCellOperation(ctx, operation) })
+		}
 	}
-	operation := r.state.Operations[index]
+	return runSteps(ctx, steps...)
+}
+
+func (r *resizer) advanceCellOperation(ctx context.Context, operation *cellindexv1.Operation) error {
 	var cells, leavingCells []routing.CellID
 	for _, name := range operation.Cells {
 		id, err := routing.ParseCellID(name)
@@ -176,9 +183,10 @@ func (r *resizer) advanceCellOperations(ctx context.Context) error {
 		}
 	}
 	return r.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
-		state.Operations[index].DoneCount = uint32(doneCount)
+		updated := findOperation(state.Operations, operation.Id)
+		updated.DoneCount = uint32(doneCount)
 		if doneCount == len(cells) {
-			state.Operations[index].State, change.RemovedCells = cellindexv1.Operation_SUCCEEDED, leavingCells
+			updated.State, change.RemovedCells = cellindexv1.Operation_SUCCEEDED, leavingCells
 		}
 	})
 }

@@ -24,7 +24,7 @@ const cellsPerDedicatedCell = 8
 // headroom. As an operation, it can be listed, paused and canceled.
 func (r *resizer) startDedicatedCell(ctx context.Context, source *status.CellView, bucket balancer.Bucket) error {
 	limit := max(1, len(r.listDataCells())/cellsPerDedicatedCell)
-	if countDedicatedCells(r.routingMap) >= limit {
+	if countDedicatedCells(r.routingMap)+len(r.state.PendingCells) >= limit {
 		return fmt.Errorf("the region has its limit of %d dedicated cells", limit)
 	}
 	layout := r.newPlanner().dataLayout
@@ -33,12 +33,15 @@ func (r *resizer) startDedicatedCell(ctx context.Context, source *status.CellVie
 	}
 	recordShare := min(1, bucket.Usage[balancer.Records]/float64(max(1, source.Leader.Cell.Contents.RecordCount)))
 	sizeBytes, id := int64(recordShare*float64(source.Status.DiskBytes)), routing.CellID(r.state.NextCellId)
-	nodes, err := layout.PlaceBusyCell(id, sizeBytes, estimateBucketWork(source, bucket.Account, bucket.Name))
+	nodes, err := layout.PlaceBusyCell(id, sizeBytes, estimateBucketWork(source, bucket.Account, bucket.Name).Total())
 	if err != nil {
 		return err
 	}
 	if len(union(nodes, source.Status.Voters)) == len(nodes) {
 		return fmt.Errorf("a new cell would have the nodes of %s", source.ID)
+	}
+	if r.sumCores(nodes) < r.sumCores(source.Status.Voters) {
+		return fmt.Errorf("a new cell would have fewer cores than %s", source.ID)
 	}
 	operation := &cellindexv1.Operation{
 		Id:        "hot-bucket-" + strings.ToLower(rand.Text()[:10]),
@@ -49,6 +52,26 @@ func (r *resizer) startDedicatedCell(ctx context.Context, source *status.CellVie
 		Bucket:    bucket.Name,
 	}
 	return r.commitCellAddition(ctx, operation, &cellindexv1.RoutingCell{Id: uint32(id), Nodes: nodes})
+}
+
+func (r *resizer) sumCores(nodes []string) (coreCount float64) {
+	for _, node := range nodes {
+		coreCount += r.costs.GetCoreCount(node)
+	}
+	return coreCount
+}
+
+// estimateDedicatedWork returns, by name, the work that each new cell of a hot bucket will have.
+func (r *region) estimateDedicatedWork() map[string]float64 {
+	workByCell := map[string]float64{}
+	for _, operation := range r.state.Operations {
+		if changesCells(operation) && operation.Bucket != "" {
+			key := r.routingMap.Hasher().Key(operation.Account, operation.Bucket)
+			source := r.findCell(r.routingMap.Lookup(key).Cell)
+			workByCell[operation.Cells[0]] = estimateBucketWork(source, operation.Account, operation.Bucket).Total()
+		}
+	}
+	return workByCell
 }
 
 // countDedicatedCells counts the cells that own no more than single buckets.

@@ -13,7 +13,7 @@
 //
 //	guard           majority checks and permits
 //	nodeOperator    drains, removals and maintenance
-//	replacer        replica copies for repairs, drains and balance
+//	replacer        replica copies for repairs, drains, hot cells and balance
 //	mover           moves of spans between cells
 //	resizer         additions and removals of cells
 //	leaderBalancer  leadership transfers

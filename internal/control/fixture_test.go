@@ -55,6 +55,9 @@ type topology struct {
 	replicaCount, replicasPerDisk int
 	// copyDuration defaults to testCopyDuration.
 	copyDuration time.Duration
+	// The last strongNodeCount nodes have four times the cores of machine.
+	machine         controltest.Machine
+	strongNodeCount int
 }
 
 // testRegion runs a real leader against simulated nodes, on a simulated clock and network.
@@ -132,7 +135,13 @@ func (r *testRegion) newRoutingMap() *routing.Map {
 	for index := range r.nodeCount {
 		node := r.addRunningNode(formatNodeName(index), fmt.Sprint("rack-", index%r.rackCount+1))
 		config.Nodes = append(config.Nodes, node)
-		nodes = append(nodes, placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true})
+		machine := r.machine
+		if index >= r.nodeCount-r.strongNodeCount {
+			machine.CoreCount *= 4
+		}
+		r.SetMachine(machine, node.Name)
+		placed := placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true, CoreCount: machine.CoreCount}
+		nodes = append(nodes, placed)
 	}
 	config.Cells = []routing.Cell{{ID: routing.ControlCell, Nodes: r.ListNodeNames()[:r.replicaCount]}}
 	cells, err := placement.PlaceRegion(nodes, r.cellCount, r.replicaCount)

@@ -72,7 +72,7 @@ func newLeader(config Config, log replicatedLog) *leader {
 	}
 	l.nodeOperator = &nodeOperator{region: region, guard: l.guard, leaders: l.leaders}
 	l.resizer = &resizer{region: region, mover: l.mover}
-	l.buckets = newBucketBalancer(region, l.mover, l.resizer)
+	l.buckets = newBucketBalancer(region, l.mover, l.resizer, l.replacer)
 	return l
 }
 

@@ -18,12 +18,14 @@ const (
 	// idleLeaderWork is added to each leader's work, so that the leaders of nearly idle
 	// cells are spread by number and do not follow small changes in their load.
 	idleLeaderWork = 0.03
-	// These bound the backoff of a transferred cell, and of a node that a cell has refused.
+	// These bound the backoff of a node that a cell has left or refused.
 	minTransferDelay = 20 * time.Second
 	maxTransferDelay = 5 * time.Minute
 	// minLeaderUptime keeps leaders off a node that restarts repeatedly, or to which
 	// clients may not have reconnected after a partition.
 	minLeaderUptime = 10 * time.Second
+	// minLeadershipAge lets clients find a new leader, and that leader work off its backlog and report its load.
+	minLeadershipAge = 10 * time.Second
 	// A round transfers one leader per nodesPerTransfer nodes, and at least minTransferLimit.
 	nodesPerTransfer = 4
 	minTransferLimit = 8
@@ -32,16 +34,28 @@ const (
 // leaderBalancer transfers the leadership of data cells.
 type leaderBalancer struct {
 	*region
-	transferredCells backoff[routing.CellID]
+	terms conditionTimer[cellTerm]
+	// formerLeaders are the sources of transfers.
+	formerLeaders backoff[cellNode]
 	// refusedNodes are the destinations of failed transfers.
 	refusedNodes backoff[string]
 }
 
+type cellTerm struct {
+	cell routing.CellID
+	term uint64
+}
+
+type cellNode struct {
+	cell routing.CellID
+	node string
+}
+
 func newLeaderBalancer(region *region) *leaderBalancer {
 	return &leaderBalancer{
-		region:           region,
-		transferredCells: newBackoff[routing.CellID](minTransferDelay, maxTransferDelay),
-		refusedNodes:     newBackoff[string](minTransferDelay, maxTransferDelay),
+		region:        region,
+		formerLeaders: newBackoff[cellNode](minTransferDelay, maxTransferDelay),
+		refusedNodes:  newBackoff[string](minTransferDelay, maxTransferDelay),
 	}
 }
 
@@ -72,38 +86,63 @@ func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
 	return nil
 }
 
-// spreadLeaders evens out the predicted utilization of the nodes.
+// spreadLeaders evens out the load of the nodes.
 func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
+	isSettled := b.recordTerms()
 	if b.isPaused() {
 		return nil
 	}
+	transfers := placement.PlanLeaderTransfers(b.describeLeaderships(isSettled), b.costs.GetNodeCost)
+	transfers = transfers[:min(len(transfers), max(minTransferLimit, len(b.reports)/nodesPerTransfer))]
+	for _, transfer := range transfers {
+		b.formerLeaders.recordAction(cellNode{transfer.Cell, transfer.From})
+	}
+	b.transferLeaders(ctx, transfers)
+	return nil
+}
+
+// recordTerms returns the cells whose term has lasted for minLeadershipAge.
+func (b *leaderBalancer) recordTerms() (isSettled map[routing.CellID]bool) {
+	var terms []cellTerm
+	for _, cell := range b.listDataCells() {
+		terms = append(terms, cellTerm{cell.ID, cell.Status.Term})
+	}
+	isSettled = map[routing.CellID]bool{}
+	for _, term := range b.terms.filterSustained(terms, minLeadershipAge) {
+		isSettled[term.cell] = true
+	}
+	return isSettled
+}
+
+func (b *leaderBalancer) describeLeaderships(isSettled map[routing.CellID]bool) (cells []placement.CellLeadership) {
 	reserved, incomingWork := b.listReservations(), b.sumIncomingWork()
-	var leaderships []placement.CellLeadership
+	hotCells := b.costs.ListHotCells(b.listDataCells())
 	for _, cell := range b.listDataCells() {
 		if !cell.Status.Serving || reserved[cell.Status.Leader] != nil {
 			continue
 		}
-		work := b.costs.GetCellWork(cell.ID)
-		work.Leader += idleLeaderWork + incomingWork[cell.Status.Id].Leader
-		work.Voter += incomingWork[cell.Status.Id].Voter
-		next := placement.CellLeadership{
-			ID:     cell.ID,
-			Leader: cell.Status.Leader,
-			Voters: cell.Status.Voters,
-			Work:   work,
+		next := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Work: b.costs.GetCellWork(cell.ID)}
+		// All replicas of a hot cell serve its reads, so other leaders leave all of its nodes.
+		isHot := slices.Contains(hotCells, cell.ID)
+		if isHot {
+			next.Work.Voter = next.Work.Total()
 		}
-		if !b.transferredCells.isDelayed(cell.ID) && cell.Descriptor.Replacement == nil && !hasMoves(cell) {
-			next.Candidates = b.listCandidates(cell, reserved, minLeaderUptime)
+		next.Work.Leader += idleLeaderWork + incomingWork[cell.Status.Id].Leader
+		next.Work.Voter += incomingWork[cell.Status.Id].Voter
+		// Learners count, so that their nodes have headroom once they vote.
+		for _, member := range cell.Status.Replicas {
+			if b.reports[member.Node] != nil {
+				next.Voters = append(next.Voters, member.Node)
+			}
 		}
-		leaderships = append(leaderships, next)
+		if isSettled[cell.ID] && (isHot || cell.Descriptor.Replacement == nil) && !hasMoves(cell) {
+			hasLeft := func(node string) bool { return b.formerLeaders.isDelayed(cellNode{cell.ID, node}) }
+			next.Candidates = slices.DeleteFunc(b.listCandidates(cell, reserved, minLeaderUptime), hasLeft)
+			next.Candidates = subtract(next.Candidates, []string{findLeavingNode(cell)})
+		}
+		cells = append(cells, next)
 	}
-	transfers := placement.PlanLeaderTransfers(leaderships, b.costs.GetNodeCost)
-	transfers = transfers[:min(len(transfers), max(minTransferLimit, len(b.reports)/nodesPerTransfer))]
-	for _, transfer := range transfers {
-		b.transferredCells.recordAction(transfer.Cell)
-	}
-	b.transferLeaders(ctx, transfers)
-	return nil
+	return cells
 }
 
 func (b *leaderBalancer) transferLeaders(ctx context.Context, transfers []placement.LeaderTransfer) {

@@ -17,6 +17,13 @@ type pendingReplacement struct {
 
 func (n pendingReplacement) isRepair() bool { return !n.old.GetHealthy() }
 
+func (n pendingReplacement) describeReason() string {
+	if n.isRepair() {
+		return "repair"
+	}
+	return "drain"
+}
+
 // listPendingReplacements returns at most one replacement per cell, the cells at most risk first.
 func (r *replacer) listPendingReplacements(reserved reservations) (pending []pendingReplacement) {
 	for _, cell := range r.cells {

@@ -32,9 +32,11 @@ func (r *region) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes
 			FreeBytes:       getFreeBytes(report.GetDisk()) - uncopiedBytes[node.Name],
 			MaxReplicaCount: replicaLimits[node.Name],
 			ProtocolVersion: report.GetProtocolVersion(),
+			CoreCount:       r.costs.GetCoreCount(node.Name),
+			IsSaturated:     r.costs.IsSaturated(node.Name),
 		})
 		if r.costs.HasSeveralMachines() {
-			nodes[len(nodes)-1].Cost = r.costs.GetNodeCost(node.Name)
+			nodes[len(nodes)-1].WorkLimit = r.costs.GetWorkLimit(node.Name)
 		}
 	}
 	return nodes
@@ -71,17 +73,26 @@ func listFinalNodes(cell *status.CellView) (nodes []string) {
 	return nodes
 }
 
-func describePlacement(cell *status.CellView, reserved reservations, work placement.Work) placement.CellPlacement {
-	isStable := cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 &&
+// findLeavingNode returns "" unless cell has a running replacement.
+func findLeavingNode(cell *status.CellView) string {
+	return cell.Descriptor.FindMember(cell.Descriptor.GetReplacement().GetOldReplicaId()).GetNode()
+}
+
+func isStable(cell *status.CellView) bool {
+	return cell.Status.Serving && cell.Descriptor.Replacement == nil && len(cell.Status.Learners) == 0 &&
 		!hasMoves(cell)
+}
+
+func describePlacement(cell *status.CellView, reserved reservations, work float64) placement.CellPlacement {
 	return placement.CellPlacement{
 		ID:              cell.ID,
 		Nodes:           listFinalNodes(cell),
+		LeavingNode:     findLeavingNode(cell),
 		SizeBytes:       int64(cell.Status.DiskBytes),
 		ProtocolVersion: cell.Descriptor.GetProtocolVersion(),
 		Leader:          cell.Status.Leader,
 		Work:            work,
-		Pinned:          !isStable || len(reserved.listUnavailableVoters(cell)) > 0,
+		Pinned:          !isStable(cell) || len(reserved.listUnavailableVoters(cell)) > 0,
 	}
 }
 
@@ -94,15 +105,17 @@ type planner struct {
 }
 
 func (r *region) newPlanner(leavingNodes ...string) *planner {
-	reserved := r.listReservations()
+	reserved, dedicatedWork := r.listReservations(), r.estimateDedicatedWork()
 	var cells []placement.CellPlacement
 	for _, cell := range r.cells {
-		cells = append(cells, describePlacement(cell, reserved, r.costs.GetCellWork(cell.ID)))
+		work := max(r.costs.GetCellWork(cell.ID).Total(), dedicatedWork[cell.Status.Id])
+		cells = append(cells, describePlacement(cell, reserved, work))
 	}
 	for _, pending := range r.state.PendingCells {
 		cells = append(cells, placement.CellPlacement{
 			ID:     routing.CellID(pending.Id),
 			Nodes:  pending.Nodes,
+			Work:   dedicatedWork[routing.CellID(pending.Id).String()],
 			Pinned: true,
 		})
 	}

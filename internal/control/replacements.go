@@ -3,7 +3,8 @@ package control
 import (
 	"context"
 	"fmt"
-	"slices"
+	"iter"
+	"maps"
 	"strings"
 	"time"
 
@@ -15,15 +16,8 @@ import (
 const (
 	// lostLearnerTimeout is how long a replacement waits for an unreachable destination.
 	lostLearnerTimeout = 10 * time.Second
-	// nodeOverloadPeriod gives leadership transfers and bucket moves, which are cheaper, the time to end an overload.
-	nodeOverloadPeriod = 10 * time.Second
-	// weakFollowerFactor is above the difference between machines with equal numbers of cores.
-	weakFollowerFactor = 3
-	// Copies for load add to it, so they start only below one running copy per nodesPerLoadCopy nodes.
-	nodesPerLoadCopy = 16
-	// These bound the backoff of a cell whose replica has moved for load.
-	minLoadCopyDelay = 5 * time.Second
-	maxLoadCopyDelay = time.Hour
+	// For minReplicaAge after a copy, other replicas move to even out what a drain or repair has left.
+	minReplicaAge = time.Hour
 )
 
 // replacer moves replicas between nodes, for repairs, drains and balance.
@@ -32,12 +26,15 @@ type replacer struct {
 	blockReasons       blockReasons
 	pendingRepairCount int
 	repairs            repairHistory
-	overloadedNodes    conditionTimer[string]
-	movedCells         backoff[routing.CellID]
+	hotCells           conditionTimer[routing.CellID]
+	// relocatingCells are the hot cells that are moving to other nodes.
+	relocatingCells []routing.CellID
+	// copyTimes holds when each replica that is younger than minReplicaAge was ordered.
+	copyTimes map[cellNode]time.Time
 }
 
 func newReplacer(region *region) *replacer {
-	return &replacer{region: region, movedCells: newBackoff[routing.CellID](minLoadCopyDelay, maxLoadCopyDelay)}
+	return &replacer{region: region, copyTimes: map[cellNode]time.Time{}}
 }
 
 // replacementRound collects the membership changes of one round.
@@ -49,8 +46,8 @@ type replacementRound struct {
 	orders   []order
 }
 
-// replaceReplicas starts the replacements that repairs and drains need. When
-// none can proceed, it moves replicas off overloaded nodes, and evens out the rest.
+// replaceReplicas starts the replacements that repairs and drains need, and then
+// those of hot cells. When none can proceed, it evens out the rest.
 func (r *replacer) replaceReplicas(ctx context.Context) error {
 	round := &replacementRound{
 		region:   r.region,
@@ -66,7 +63,7 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 			r.pendingRepairCount++
 		}
 	}
-	overloaded := r.overloadedNodes.filterSustained(round.listOverloadedNodes(), nodeOverloadPeriod)
+	hotCells := r.hotCells.filterSustained(r.costs.ListHotCells(r.listDataCells()), hotCellPeriod)
 	if r.isPaused() {
 		return nil
 	}
@@ -82,12 +79,22 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 			blockedCount++
 		}
 	}
-	if blockedCount == len(pending) {
+	r.relocatingCells = round.relieveHotCells(hotCells)
+	if blockedCount == len(pending) && len(r.relocatingCells) == 0 {
 		round.moveControlCellOffDataNodes()
-		round.reduceLoad(overloaded, r.movedCells)
-		round.spreadReplicas()
+		round.spreadReplicas(maps.Keys(r.copyTimes))
 	}
+	r.recordCopies(round.orders)
 	return r.sendOrders(ctx, round.orders)
+}
+
+func (r *replacer) recordCopies(orders []order) {
+	maps.DeleteFunc(r.copyTimes, func(_ cellNode, at time.Time) bool { return time.Since(at) > minReplicaAge })
+	for _, next := range orders {
+		if target := next.request.GetReplaceMember().GetTarget(); target != nil {
+			r.copyTimes[cellNode{next.cell.ID, target.Node}] = time.Now()
+		}
+	}
 }
 
 // cancelIfObsolete cancels a replacement whose destination is lost, reserved or leaving.
@@ -129,8 +136,11 @@ func (r *replacementRound) startReplacement(next pendingReplacement) error {
 		return err
 	}
 	destination, err := r.planner.chooseNode(next.cell.ID, next.old.GetNode())
+	if err == nil {
+		r.planner.dataLayout.PinCell(next.cell.ID)
+	}
 	if err == nil && r.budget.canReceive(destination) {
-		r.addOrder(next, destination)
+		r.addOrder(next, destination, next.describeReason())
 	}
 	return err
 }
@@ -146,78 +156,46 @@ func (r *replacementRound) moveControlCellOffDataNodes() {
 			continue
 		}
 		if destination, err := r.planner.chooseControlNode(isControlNode, member.Node); err == nil {
-			r.addOrder(pendingReplacement{cell, member}, destination)
+			r.addOrder(pendingReplacement{cell, member}, destination, "leave a data node")
 			return
 		}
 	}
 }
 
-// listOverloadedNodes requires evidence besides the prediction, because a copy disturbs
-// calls: the node is saturated, or far too weak to take over a busy cell from its leader.
-func (r *replacementRound) listOverloadedNodes() []string {
-	isTooWeak := map[string]bool{}
-	for _, cell := range r.listDataCells() {
-		work, leaderCost := r.costs.GetCellWork(cell.ID).Total(), r.costs.GetNodeCost(cell.Status.Leader)
-		for _, voter := range cell.Status.Voters {
-			if cost := r.costs.GetNodeCost(voter); cost*work > 1 && cost > weakFollowerFactor*leaderCost {
-				isTooWeak[voter] = true
-			}
-		}
+// spreadReplicas stops at the first move that must wait, because later moves assume that one.
+func (r *replacementRound) spreadReplicas(recentCopies iter.Seq[cellNode]) {
+	for copied := range recentCopies {
+		r.planner.dataLayout.MarkRecentCopy(copied.cell, copied.node)
 	}
-	return slices.DeleteFunc(r.planner.dataLayout.ListOverloadedNodes(), func(node string) bool {
-		return !r.costs.IsSaturated(node) && !isTooWeak[node]
-	})
-}
-
-// reduceLoad moves at most one replica off each of the overloaded nodes.
-func (r *replacementRound) reduceLoad(overloaded []string, movedCells backoff[routing.CellID]) {
-	for _, cell := range r.listDataCells() {
-		if movedCells.isDelayed(cell.ID) || !r.canMoveSpans(cell) {
-			r.planner.dataLayout.PinCell(cell.ID)
-		}
-	}
-	for _, node := range overloaded {
-		if r.budget.runningCount >= min(max(1, len(r.reports)/nodesPerLoadCopy), r.budget.limit/2) {
-			return
-		}
-		move, found := r.planner.dataLayout.ReduceLoad(node)
-		if found && r.canStartMove(move) {
-			r.startMove(move)
-			movedCells.recordAction(move.Cell)
-		}
-	}
-}
-
-// spreadReplicas uses at most half of the budget, so that a repair can start at once.
-// It stops at the first move that must wait, because later moves assume that one.
-func (r *replacementRound) spreadReplicas() {
-	for r.budget.runningCount < r.budget.limit/2 {
+	for {
 		move, found := r.planner.dataLayout.FindRebalance()
 		if !found || !r.canStartMove(move) {
 			return
 		}
-		r.startMove(move)
+		r.startMove(move, "rebalance")
 	}
 }
 
+// canStartMove leaves half of the budget unused, so that a repair can start at once.
 func (r *replacementRound) canStartMove(move placement.ReplicaMove) bool {
-	return r.budget.canSend(r.findCell(move.Cell)) && r.budget.canReceive(move.To)
+	return r.budget.runningCount < r.budget.limit/2 &&
+		r.budget.canSend(r.findCell(move.Cell)) && r.budget.canReceive(move.To)
 }
 
-func (r *replacementRound) startMove(move placement.ReplicaMove) {
+func (r *replacementRound) startMove(move placement.ReplicaMove, reason string) {
 	cell := r.findCell(move.Cell)
 	r.planner.dataLayout.PinCell(cell.ID)
 	for _, member := range cell.Status.Replicas {
 		if member.Node == move.From {
-			r.addOrder(pendingReplacement{cell, member}, move.To)
+			r.addOrder(pendingReplacement{cell, member}, move.To, reason)
 		}
 	}
 }
 
-func (r *replacementRound) addOrder(next pendingReplacement, destination string) {
+func (r *replacementRound) addOrder(next pendingReplacement, destination, reason string) {
 	target, _ := r.routingMap.Node(destination)
 	r.Logger.Info("replacing a replica",
-		"cell", next.cell.ID, "source", next.old.GetNode(), "destination", destination, "repair", next.isRepair())
+		"cell", next.cell.ID, "source", next.old.GetNode(), "destination", destination, "reason", reason)
 	r.budget.chargeCopy(next.cell, destination)
 	r.orders = append(r.orders, newReplaceOrder(next.cell, next.old.GetId(), target))
 }

@@ -30,10 +30,11 @@ func (r Resource) formatAmount(amount float64) string {
 // Usage is an amount of each Resource.
 type Usage [resourceCount]float64
 
+// minReductionFractions are the shares of its source's usage that a move must gain. They
+// exceed the measurement noise, and for Cores also what the move itself takes from the source.
+var minReductionFractions = Usage{Cores: 0.2, Records: 0.05, CallsPerSecond: 0.05}
+
 const (
-	// minReductionFraction of the source's usage must be gained by a move, which
-	// keeps measurement noise from causing one.
-	minReductionFraction = 0.05
 	// moveOverheadRecords is the fixed cost of a move, as a number of copied records.
 	moveOverheadRecords = 100_000
 	// A bucket with hotFraction of a cell's limit of load would overload most other
@@ -132,7 +133,7 @@ func PlanBucketMove(source CellLoad, destinations []CellLoad) (best BucketMove, 
 			}
 			reduction := before - max(source.getFraction(resource, -moved), destination.getFraction(resource, moved))
 			cost := (bucket.Usage[Records] + moveOverheadRecords) / min(reduction, before-1)
-			if reduction < minReductionFraction*before || cost >= lowestCost {
+			if reduction < minReductionFractions[resource]*before || cost >= lowestCost {
 				continue
 			}
 			format := resource.formatAmount

@@ -43,10 +43,15 @@ func describeNodes(nodes []*peerpb.NodeReport) (dataNodes, controlOnlyNodes []pl
 	for _, node := range nodes {
 		reports[node.Name] = node
 	}
-	replicaLimits := capacity.GetReplicaLimits(reports)
+	replicaLimits, coreCounts := capacity.GetReplicaLimits(reports), capacity.GetCoreCounts(reports)
 	for _, report := range nodes {
-		name := report.Name
-		node := placement.Node{Name: name, Rack: report.Rack, Accepting: true, MaxReplicaCount: replicaLimits[name]}
+		node := placement.Node{
+			Name:            report.Name,
+			Rack:            report.Rack,
+			Accepting:       true,
+			MaxReplicaCount: replicaLimits[report.Name],
+			CoreCount:       coreCounts[report.Name],
+		}
 		if report.ControlOnly {
 			controlOnlyNodes = append(controlOnlyNodes, node)
 		} else {

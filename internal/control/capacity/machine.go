@@ -3,6 +3,7 @@
 package capacity
 
 import (
+	"cmp"
 	"net"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -36,4 +37,24 @@ func getHost(address string) string {
 		return "localhost"
 	}
 	return host
+}
+
+// GetCoreCounts returns, by data node, its share of its machine's cores. A node that
+// does not report its machine gets the median of the others, or 1.
+func GetCoreCounts(reports map[string]*peerpb.NodeReport) map[string]float64 {
+	coreCounts := make(map[string]float64, len(reports))
+	var reported []float64
+	for _, machine := range GroupByMachine(reports) {
+		for _, node := range machine {
+			coreCounts[node.Name] = node.Machine.GetCoreCount() / float64(len(machine))
+			if coreCounts[node.Name] > 0 {
+				reported = append(reported, coreCounts[node.Name])
+			}
+		}
+	}
+	median := findMedian(reported)
+	for name, coreCount := range coreCounts {
+		coreCounts[name] = cmp.Or(coreCount, median, 1)
+	}
+	return coreCounts
 }

@@ -2,10 +2,11 @@ package capacity
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
@@ -15,146 +16,154 @@ const (
 	// riseTime is short to end an overload. fallTime is long so that its cause does not return.
 	riseTime = 5 * time.Second
 	fallTime = 30 * time.Second
-	// costTolerance is the factor by which a machine's cost must change before decisions see it.
+	// A cell is not hot once its latest work is cooledFactor below the limit, whatever its average.
+	cooledFactor = 1.5
+	// costTolerance is the factor by which a node's cost must change before decisions see it.
 	costTolerance = 1.2
-	// A machine's utilization corrects its cost by at most these factors. The lower one is
-	// close to 1, since a saturated machine looks efficient only because its utilization cannot rise.
-	minCorrection, maxCorrection = 0.8, 5.0
-	// The bounds of Model.overhead exclude the utilization that does not grow with the calls.
-	minOverhead, maxOverhead = 0.5, 2.0
-	// maxCoresPerCell is the most that one leader can use.
-	maxCoresPerCell = 4
+	// saturatedCostFactor applies to a saturated node without a hot cell. It stands for
+	// load that no cell accounts for, such as another process.
+	saturatedCostFactor = 3
 )
 
-// Model predicts the utilization of a node as its cost times the work of its replicas.
-// The zero Model knows no work, and takes all nodes to be equal.
+// The bounds of Model.GetWorkLimit.
+const (
+	// minWorkLimitPerCore keeps the cells of a nearly idle region from being hot.
+	minWorkLimitPerCore = 0.1
+	// maxWorkLimit is 60% of the four cores that one leader can use.
+	maxWorkLimit = 2.4
+	// A cell may always have minWorkSkew times the work of the median cell, since
+	// nothing can relieve a region that is overloaded everywhere.
+	minWorkSkew = 3
+)
+
+// Model holds moving averages of the work of each cell and the cost of each node. The
+// zero Model knows no work, and takes all nodes to be equal.
 //
-// cost = overhead × correction / (cores × speed). The overhead is common to the region,
-// and covers what no cell accounts for, such as the network stack. The correction makes
-// the prediction match the machine's utilization, the more so the busier it is: an idle
-// machine's utilization says nothing about what it can do.
+// It compares cells and nodes with the region's medians and predicts no utilization,
+// because the same calls use five times more CPU on some machines than on others.
 type Model struct {
 	saturationDetector
-	medianWork float64
-	cells      map[routing.CellID]placement.Work
-	nodes      map[string]nodeCost
-	overhead   float64
-	updatedAt  time.Time
-	// defaultCost applies to the nodes that are absent from nodes.
-	defaultCost float64
+	cells        map[routing.CellID]cellWork
+	costs        map[string]coreCost
+	coreCounts   map[string]float64
+	machineCount int
+	// medianWorkPerCore counts the total work of each cell on all of its voters.
+	medianCellWork, medianWorkPerCore float64
+	updatedAt                         time.Time
 }
 
-// nodeCost excludes the overhead. effective follows average in steps of costTolerance.
-type nodeCost struct{ average, effective float64 }
+type cellWork struct{ latest, average placement.Work }
 
-// measuredMachine has the report of one of its nodes, and the work of all of them.
-type measuredMachine struct {
-	*peerpb.MachineReport
-	nodes Machine
-	work  float64
-}
-
-func (m measuredMachine) getReferenceCores() float64 { return m.CoreCount * m.CoreSpeed }
+// coreCost.effective follows average in steps of costTolerance.
+type coreCost struct{ average, effective float64 }
 
 // GetCellWork returns the moving average of a cell's work.
-func (m *Model) GetCellWork(id routing.CellID) placement.Work { return m.cells[id] }
+func (m *Model) GetCellWork(id routing.CellID) placement.Work { return m.cells[id].average }
 
-// GetMedianCellWork returns the total work of a typical cell.
-func (m *Model) GetMedianCellWork() float64 { return m.medianWork }
-
-// GetNodeCost returns the utilization that one reference core of work adds to a node.
+// GetNodeCost returns the load that one reference core of work adds to a node.
 func (m *Model) GetNodeCost(name string) float64 {
-	return cmp.Or(m.overhead*m.nodes[name].effective, m.defaultCost, 1)
+	return cmp.Or(m.costs[name].effective, 1) / m.GetCoreCount(name)
 }
 
+// GetCoreCount returns a node's share of its machine's cores.
+func (m *Model) GetCoreCount(name string) float64 { return cmp.Or(m.coreCounts[name], 1) }
+
 // HasSeveralMachines reports whether moving a replica can gain any capacity.
-func (m *Model) HasSeveralMachines() bool { return len(m.nodes) > 0 }
+func (m *Model) HasSeveralMachines() bool { return m.machineCount > 1 }
+
+// GetWorkLimit returns the work above which a cell is hot on a node: that of all
+// replicas together on a typical node with as many cores.
+func (m *Model) GetWorkLimit(node string) float64 {
+	nodeWork := m.GetCoreCount(node) * max(m.medianWorkPerCore, minWorkLimitPerCore)
+	return max(min(nodeWork, maxWorkLimit), minWorkSkew*m.medianCellWork)
+}
+
+// ListHotCells returns the cells whose work exceeds the limit
+// of a reachable voter, the one with the largest excess first.
+func (m *Model) ListHotCells(cells []*status.CellView) []routing.CellID {
+	excessWork := map[routing.CellID]float64{}
+	for _, cell := range cells {
+		for _, voter := range cell.Status.Voters {
+			if excess := m.getExcessWork(cell.ID, voter); m.coreCounts[voter] > 0 && excess > excessWork[cell.ID] {
+				excessWork[cell.ID] = excess
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(excessWork), func(a, b routing.CellID) int {
+		return cmp.Or(cmp.Compare(excessWork[b], excessWork[a]), cmp.Compare(a, b))
+	})
+}
+
+func (m *Model) getExcessWork(id routing.CellID, node string) float64 {
+	return min(cooledFactor*m.cells[id].latest.Total(), m.cells[id].average.Total()) - m.GetWorkLimit(node)
+}
 
 // Update adds an observation of the data cells.
 func (m *Model) Update(cells []*status.CellView, reports status.Reports, now time.Time) {
 	// The first interval is long enough to replace every average.
 	elapsed := now.Sub(m.updatedAt)
-	m.updatedAt = now
+	m.updatedAt, m.coreCounts, m.machineCount = now, GetCoreCounts(reports), len(GroupByMachine(reports))
 	m.addObservation(cells, reports, elapsed)
 	m.updateCells(cells, elapsed)
-	machines := m.measureMachines(cells, reports)
-	switch len(machines) {
-	case 0:
-	case 1:
-		// Whatever else runs on a shared machine slows all of its nodes alike.
-		m.nodes, m.defaultCost = nil, 1/min(machines[0].CoreCount, maxCoresPerCell)
-	default:
-		m.updateNodes(machines, chooseUtilizationLimit(reports), elapsed)
-	}
+	m.updateMedians(cells)
+	m.updateCosts(cells, reports, elapsed)
 }
 
 func (m *Model) updateCells(cells []*status.CellView, elapsed time.Duration) {
-	var totals []float64
 	previous := m.cells
-	m.cells = make(map[routing.CellID]placement.Work, len(cells))
+	m.cells = make(map[routing.CellID]cellWork, len(cells))
 	for _, cell := range cells {
 		work := previous[cell.ID]
 		// A new leader reports no load at first.
 		if load := cell.Leader.GetCell().GetLoad(); load != nil {
-			sample := EstimateCellWork(load, len(cell.Status.Voters))
-			work.Leader = addSample(work.Leader, sample.Leader, elapsed)
-			work.Voter = addSample(work.Voter, sample.Voter, elapsed)
+			work.latest = EstimateCellWork(load)
+			work.average.Leader = addSample(work.average.Leader, work.latest.Leader, elapsed)
+			work.average.Voter = addSample(work.average.Voter, work.latest.Voter, elapsed)
 		}
-		m.cells[cell.ID], totals = work, append(totals, work.Total())
+		m.cells[cell.ID] = work
 	}
-	m.medianWork = findMedian(totals)
 }
 
-func (m *Model) measureMachines(cells []*status.CellView, reports status.Reports) (machines []measuredMachine) {
+func (m *Model) updateMedians(cells []*status.CellView) {
+	var cellWorks, worksPerCore []float64
 	workByNode := map[string]float64{}
 	for _, cell := range cells {
-		work := m.cells[cell.ID]
-		workByNode[cell.Status.Leader] += work.Leader
+		work := m.GetCellWork(cell.ID).Total()
+		cellWorks = append(cellWorks, work)
 		for _, voter := range cell.Status.Voters {
-			workByNode[voter] += work.Voter
+			workByNode[voter] += work
 		}
 	}
-	for _, nodes := range GroupByMachine(reports) {
-		machine := measuredMachine{MachineReport: nodes[0].Machine, nodes: nodes}
-		for _, node := range nodes {
-			machine.work += workByNode[node.Name]
-		}
-		if machine.MachineReport != nil && machine.getReferenceCores() > 0 {
-			machines = append(machines, machine)
-		}
+	for name, coreCount := range m.coreCounts {
+		worksPerCore = append(worksPerCore, workByNode[name]/coreCount)
 	}
-	return machines
+	m.medianCellWork, m.medianWorkPerCore = findMedian(cellWorks), findMedian(worksPerCore)
 }
 
-func (m *Model) updateNodes(machines []measuredMachine, utilizationLimit float64, elapsed time.Duration) {
-	var usedCores, totalCores, totalWork float64
-	for _, machine := range machines {
-		usedCores += machine.Utilization * machine.getReferenceCores()
-		totalCores += machine.getReferenceCores()
-		totalWork += machine.work
+func (m *Model) updateCosts(cells []*status.CellView, reports status.Reports, elapsed time.Duration) {
+	previous := m.costs
+	m.costs = make(map[string]coreCost, len(previous))
+	if !m.HasSeveralMachines() {
+		return // Whatever else runs on a shared machine slows all of its nodes alike.
 	}
-	overhead := clampRatio(usedCores, totalWork, minOverhead, maxOverhead)
-	m.overhead = addSample(cmp.Or(m.overhead, overhead), overhead, elapsed)
-
-	previous := m.nodes
-	m.nodes = make(map[string]nodeCost, len(previous))
-	for _, machine := range machines {
-		actual, predicted := machine.Utilization, overhead*machine.work/machine.getReferenceCores()
-		saturation := 0.0
-		if actual > utilizationLimit || m.IsSaturated(machine.nodes[0].Name) {
-			saturation = max(0, actual-saturatedUtilization) / (1 - saturatedUtilization)
-		}
-		lowest, highest := max(1-actual, minCorrection), math.Pow(maxCorrection, saturation)
-		coresPerNode := machine.getReferenceCores() / float64(len(machine.nodes))
-		sample := clampRatio(actual, predicted, lowest, highest) / coresPerNode
-		for _, node := range machine.nodes {
-			m.nodes[node.Name] = previous[node.Name].addSample(sample, elapsed)
+	hasHotCell := map[string]bool{}
+	for _, cell := range cells {
+		for _, voter := range cell.Status.Voters {
+			hasHotCell[voter] = hasHotCell[voter] || m.getExcessWork(cell.ID, voter) > 0
 		}
 	}
-	m.defaultCost = m.overhead * float64(len(m.nodes)) / totalCores
+	for name := range m.coreCounts {
+		sample := 1 / cmp.Or(reports[name].Machine.GetCoreSpeed(), 1)
+		if m.IsSaturated(name) && !hasHotCell[name] {
+			sample *= saturatedCostFactor
+		} else if m.shares[name] > maxRecoveredShare {
+			sample = max(sample, previous[name].average)
+		}
+		m.costs[name] = previous[name].addSample(sample, elapsed)
+	}
 }
 
-func (c nodeCost) addSample(sample float64, elapsed time.Duration) nodeCost {
+func (c coreCost) addSample(sample float64, elapsed time.Duration) coreCost {
 	c.average = addSample(cmp.Or(c.average, sample), sample, elapsed)
 	if c.average > c.effective*costTolerance || c.average < c.effective/costTolerance {
 		c.effective = c.average
@@ -169,8 +178,4 @@ func addSample(average, sample float64, elapsed time.Duration) float64 {
 		timeConstant = riseTime
 	}
 	return sample + (average-sample)*math.Exp(-float64(elapsed)/float64(timeConstant))
-}
-
-func clampRatio(dividend, divisor, lowest, highest float64) float64 {
-	return min(max(dividend/max(divisor, 1e-9), lowest), highest)
 }

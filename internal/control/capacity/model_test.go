@@ -9,6 +9,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -23,7 +24,7 @@ func newReports(addressFormat string, nodeCount int) status.Reports {
 }
 
 func TestNodesOfOneMachineHaveEqualCostsWhateverTheyMeasure(t *testing.T) {
-	for addressFormat, expectedRatio := range map[string]float64{"127.0.0.%d:1": 1, "host:%d": 1, "host-%d:1": 10} {
+	for addressFormat, expectedRatio := range map[string]float64{"127.0.0.%d:1": 1, "host:%d": 1, "host-%d:1": 2} {
 		reports := newReports(addressFormat, 3)
 		reports["node-0"].Machine.Utilization, reports["node-0"].Machine.CoreSpeed = 1, 0.5
 		var model Model
@@ -54,7 +55,7 @@ func TestNodesOfOneMachineShareItsReplicaLimit(t *testing.T) {
 func TestListingsCostMoreThanTheSameNumberOfGets(t *testing.T) {
 	gets := &peerpb.CellLoad{ReadsPerSecond: 3600, ReadCores: 3600 * 10e-6}
 	listings := &peerpb.CellLoad{ReadsPerSecond: 3600, ReadCores: 3600 * 900e-6}
-	require.Greater(t, EstimateCellWork(listings, 3).Leader, 10*EstimateCellWork(gets, 3).Leader)
+	require.Greater(t, EstimateCellWork(listings).Leader, 10*EstimateCellWork(gets).Leader)
 }
 
 func TestSaturationNeedsSustainedUtilizationOrCallDelay(t *testing.T) {
@@ -78,4 +79,22 @@ func TestSaturationNeedsSustainedUtilizationOrCallDelay(t *testing.T) {
 	}
 	require.True(t, model.IsSaturated("node-1"))
 	require.True(t, model.IsSaturated("node-2"))
+}
+
+func TestListHotCells_OrdersByExcessAndDropsCooledCells(t *testing.T) {
+	reports := newReports("host-%d:1", 9)
+	var cells []*status.CellView
+	for index, readCores := range []float64{3, 5, 4, 2, 0, 0, 0, 0, 0} {
+		cells = append(cells, &status.CellView{
+			ID:     routing.CellID(index + 1),
+			Status: &cellindexv1.CellStatus{Voters: []string{fmt.Sprint("node-", index)}},
+			Leader: &peerpb.ReplicaReport{Cell: &peerpb.CellReport{Load: &peerpb.CellLoad{ReadCores: readCores}}},
+		})
+	}
+	var model Model
+	model.Update(cells, reports, time.Unix(0, 0))
+	require.Equal(t, []routing.CellID{2, 3, 1}, model.ListHotCells(cells))
+	cells[2].Leader.Cell.Load.ReadCores = 0
+	model.Update(cells, reports, time.Unix(1, 0))
+	require.Equal(t, []routing.CellID{2, 1}, model.ListHotCells(cells))
 }

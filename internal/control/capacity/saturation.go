@@ -22,6 +22,8 @@ const (
 	// the time constant saturationTime. That takes 7 s at least.
 	minSaturatedShare = 0.75
 	saturationTime    = 5 * time.Second
+	// Above maxRecoveredShare, a node that has shed load could not take it back.
+	maxRecoveredShare = 0.1
 )
 
 // saturationDetector holds, by node, the moving share of the samples that showed saturation.

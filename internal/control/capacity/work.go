@@ -5,8 +5,7 @@ import (
 	"github.com/vokara/cellindex/internal/control/placement"
 )
 
-// The seconds of a reference core that a cell cannot measure itself. Only their
-// ratios matter, because Model scales them to the utilization of each machine.
+// The seconds of a reference core that a cell cannot measure itself.
 const (
 	// callSeconds covers receiving and answering one call.
 	callSeconds = 60e-6
@@ -16,24 +15,17 @@ const (
 	applySeconds = 80e-6
 )
 
-// EstimateCellWork divides the calls of a cell among its leader and its voterCount voters.
-func EstimateCellWork(load *peerpb.CellLoad, voterCount int) placement.Work {
-	followerReads := load.GetFollowerReadsPerSecond()
-	leaderReads := max(0, load.GetReadsPerSecond()-followerReads)
-	work := estimateWork(leaderReads, load.GetWritesPerSecond(), load.GetReadCores())
-	readSeconds := callSeconds + load.GetReadCores()/max(leaderReads, 1)
-	followerWork := followerReads * readSeconds / float64(max(voterCount-1, 1))
-	return placement.Work{Leader: max(0, work.Leader-followerWork), Voter: work.Voter + followerWork}
+// EstimateCellWork returns the work of a cell whose leader would answer every read. It
+// therefore does not fall when an overloaded leader passes reads to its followers.
+func EstimateCellWork(load *peerpb.CellLoad) placement.Work {
+	leaderReads := max(1, load.GetReadsPerSecond()-load.GetFollowerReadsPerSecond())
+	readCores := load.GetReadCores() * (1 + load.GetFollowerReadsPerSecond()/leaderReads)
+	return estimateWork(load.GetReadsPerSecond(), load.GetWritesPerSecond(), readCores)
 }
 
 // EstimateBucketWork returns the work of a cell that would hold only this bucket.
 func EstimateBucketWork(load *peerpb.BucketLoad) placement.Work {
 	return estimateWork(load.GetReadsPerSecond(), load.GetWritesPerSecond(), load.GetReadCores())
-}
-
-// EstimateDemand returns the reference cores that a leader needs to answer all of load itself.
-func EstimateDemand(load *peerpb.CellLoad) float64 {
-	return estimateWork(load.GetReadsPerSecond(), load.GetWritesPerSecond(), load.GetReadCores()).Total()
 }
 
 func estimateWork(readsPerSecond, writesPerSecond, readCores float64) placement.Work {

@@ -17,6 +17,8 @@ type simulatedCell struct {
 	fleet          *Fleet
 	id             routing.CellID
 	initialEffects []byte
+	// firstCopyID is above the replica IDs with which the cell was created.
+	firstCopyID uint64
 	// descriptor is replaced, never modified.
 	descriptor *peerpb.CellDescriptor
 	// leaderID is 0 while the cell has no running majority.
@@ -88,6 +90,9 @@ func (c *simulatedCell) applyOrderLocked(request *peerpb.ChangeCellRequest) erro
 		}
 		c.caughtUpAt = time.Now().Add(c.fleet.config.CopyDuration)
 		c.fleet.statistics.CopyCount++
+		if change.ReplaceMember.OldReplicaId >= c.firstCopyID {
+			c.fleet.statistics.RepeatedCopyCount++
+		}
 	case *peerpb.ChangeCellRequest_CancelReplacement_:
 		membership.RemoveMember(next, next.Replacement.GetNewReplicaId())
 		next.Replacement = nil

@@ -35,6 +35,8 @@ type Statistics struct {
 	FullMapCount, MapBytes   int
 	// CopyCount is the number of learners that were added.
 	CopyCount, TransferCount int
+	// RepeatedCopyCount is the part of CopyCount that replaced a replica which was itself a copy.
+	RepeatedCopyCount int
 }
 
 // Fleet is a set of simulated nodes and their cells. It is safe for concurrent use.
@@ -156,7 +158,7 @@ func (f *Fleet) CreateCell(descriptor *peerpb.CellDescriptor, initialEffects []b
 		f.cells[id] = &simulatedCell{fleet: f, id: id, callsPerSecond: defaultCallsPerSecond}
 	}
 	if created := f.cells[id]; descriptor.Incarnation > created.descriptor.GetIncarnation() {
-		created.initialEffects = initialEffects
+		created.initialEffects, created.firstCopyID = initialEffects, descriptor.NextReplicaId
 		created.setDescriptorLocked(descriptor)
 	}
 }

@@ -9,8 +9,8 @@
 //  1. that two cells share at most a minority of their nodes, so that losing
 //     every node of one cell costs no other cell its majority;
 //  2. distinct racks, also for five replicas;
-//  3. nodes that keep CPU headroom after the loss of a rack;
-//  4. even replica counts, which spread data, memory and future load.
+//  3. nodes on which no cell is hot;
+//  4. replica counts in proportion to the square root of each node's cores.
 package placement
 
 // CountMajority returns the size of a majority of voterCount voters.

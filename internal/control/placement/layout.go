@@ -23,19 +23,26 @@ type Node struct {
 	// MaxReplicaCount is 0 for no limit.
 	MaxReplicaCount int
 	ProtocolVersion uint32
-	// Cost is the utilization per unit of Work. With 0, the load does not matter.
-	Cost float64
+	// CoreCount defaults to 1.
+	CoreCount float64
+	// A cell with more work than WorkLimit is hot on the node. It is 0 for no limit.
+	WorkLimit float64
+	// IsSaturated keeps RelieveCell from choosing the node.
+	IsSaturated bool
 }
 
 // CellPlacement is the placement of one cell.
 type CellPlacement struct {
 	ID    routing.CellID
 	Nodes []string
+	// LeavingNode has the replica that a running copy replaces. It is not among Nodes.
+	LeavingNode string
 	// SizeBytes is the disk space of one replica.
 	SizeBytes int64
 	Leader    string
-	Work      Work
-	// Pinned keeps ReduceLoad and FindRebalance from moving the cell's replicas.
+	// Work counts on each replica, since any of them may serve the reads or become the leader.
+	Work float64
+	// Pinned keeps evictions and FindRebalance from moving the cell's replicas.
 	Pinned bool
 	// ProtocolVersion is the lowest that a node of the cell may have.
 	ProtocolVersion uint32
@@ -47,15 +54,21 @@ type nodeState struct {
 	cells  []*cellState
 	// penalty is set by scoreNodes.
 	penalty int
-	// peakWork caches sumPeakWork.
-	peakWork          float64
-	isPeakWorkCurrent bool
+	// weight is the node's relative share of the replicas.
+	weight float64
+	// fillOffset staggers large nodes. They would otherwise take replicas at the same times, and so of the same cells.
+	fillOffset float64
+	// work is the sum over cells. hotWork is that over the hot ones, including those that are leaving.
+	work, hotWork     float64
+	hasLeavingReplica bool
 }
 
 type cellState struct {
 	// CellPlacement.Nodes is unused; members replaces it.
 	CellPlacement
 	members []*nodeState
+	// recentMembers are set by MarkRecentCopy.
+	recentMembers []*nodeState
 	// sharedCount is 0 outside visitOverlaps.
 	sharedCount int
 }
@@ -103,7 +116,12 @@ func NewLayout(nodes []Node, cells []CellPlacement, replicaCount int) *Layout {
 			node.FreeBytes += cell.SizeBytes // attach subtracts it again.
 			attachReplica(state, node)
 		}
+		if node := l.nodesByName[cell.LeavingNode]; node != nil {
+			node.hotWork += node.filterHotWork(cell.Work)
+			node.hasLeavingReplica = true
+		}
 	}
+	l.assignWeights(len(cells))
 	return l
 }
 
@@ -116,6 +134,7 @@ func (l *Layout) allocateRackID() int {
 
 func (l *Layout) addNode(node Node, rackID int) {
 	node.MaxReplicaCount = cmp.Or(node.MaxReplicaCount, math.MaxInt32)
+	node.CoreCount, node.WorkLimit = cmp.Or(node.CoreCount, 1), cmp.Or(node.WorkLimit, math.Inf(1))
 	state := &nodeState{Node: node, rackID: rackID}
 	l.nodes, l.nodesByName[node.Name] = append(l.nodes, state), state
 }
@@ -127,14 +146,15 @@ func (l *Layout) addCell(cell *cellState) {
 func attachReplica(cell *cellState, node *nodeState) {
 	cell.members, node.cells = append(cell.members, node), append(node.cells, cell)
 	node.FreeBytes -= cell.SizeBytes
-	node.isPeakWorkCurrent = false
+	node.work += cell.Work
+	node.hotWork += node.filterHotWork(cell.Work)
 }
 
 func detachReplica(cell *cellState, node *nodeState) {
 	cell.members = slices.DeleteFunc(cell.members, func(member *nodeState) bool { return member == node })
 	node.cells = slices.DeleteFunc(node.cells, func(hosted *cellState) bool { return hosted == cell })
 	node.FreeBytes += cell.SizeBytes
-	node.isPeakWorkCurrent = false
+	node.work -= cell.Work
 }
 
 func (c *cellState) listNodeNames() []string {
@@ -157,16 +177,17 @@ func (l *Layout) Cells() []CellPlacement {
 
 // PlaceCell adds a cell and returns its nodes. An error leaves the layout unchanged.
 func (l *Layout) PlaceCell(id routing.CellID, sizeBytes int64) ([]string, error) {
-	return l.placeCell(CellPlacement{ID: id, SizeBytes: sizeBytes}, anyLoad)
+	return l.PlaceBusyCell(id, sizeBytes, 0)
 }
 
-func (l *Layout) placeCell(placed CellPlacement, criteria nodeCriteria) ([]string, error) {
-	if l.cellsByID[placed.ID] != nil {
-		return nil, fmt.Errorf("place %v: the cell already exists", placed.ID)
+// PlaceBusyCell is PlaceCell for a cell whose work is known.
+func (l *Layout) PlaceBusyCell(id routing.CellID, sizeBytes int64, work float64) ([]string, error) {
+	if l.cellsByID[id] != nil {
+		return nil, fmt.Errorf("place %v: the cell already exists", id)
 	}
-	cell := &cellState{CellPlacement: placed}
+	cell := &cellState{CellPlacement: CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work}}
 	for len(cell.members) < l.replicaCount {
-		target := l.chooseNode(cell, nil, criteria)
+		target := l.chooseNode(cell, nil, anyLoad)
 		if target == nil {
 			err := l.explainNoCapacity(cell, nil)
 			for len(cell.members) > 0 {
@@ -195,6 +216,13 @@ func (l *Layout) Replace(id routing.CellID, oldNode string) (newNode string, err
 	return target.Name, nil
 }
 
+// PinCell sets CellPlacement.Pinned, if the cell exists.
+func (l *Layout) PinCell(id routing.CellID) {
+	if cell := l.cellsByID[id]; cell != nil {
+		cell.Pinned = true
+	}
+}
+
 // moveReplica adds a replica if source is nil.
 func moveReplica(cell *cellState, source, target *nodeState) {
 	if source != nil {
@@ -203,17 +231,16 @@ func moveReplica(cell *cellState, source, target *nodeState) {
 	attachReplica(cell, target)
 }
 
-// nodeCriteria restricts and orders the nodes that may take a replica.
+// nodeCriteria restricts the nodes that may take a replica.
 type nodeCriteria struct {
-	// A node must have fewer than replicaLimit replicas, and its peak load must stay below loadLimit.
-	replicaLimit int
-	loadLimit    float64
-	// Peak loads up to ignoredLoad count as equal.
-	ignoredLoad float64
+	// With the replica, a node's fill must be below fillLimit.
+	fillLimit     float64
+	minFreeBytes  int64
+	allowsHotNode bool
 }
 
-// anyLoad prefers nodes with headroom, but takes an overloaded one over none.
-var anyLoad = nodeCriteria{math.MaxInt, math.Inf(1), acceptablePeakLoad}
+// anyLoad prefers a node on which no cell is hot, but takes any other over none.
+var anyLoad = nodeCriteria{fillLimit: math.Inf(1), allowsHotNode: true}
 
 // chooseNode returns the best node that meets criteria to
 // join cell in place of source, which may be nil. It returns nil if none is
@@ -222,16 +249,17 @@ func (l *Layout) chooseNode(cell *cellState, source *nodeState, criteria nodeCri
 	l.scoreNodes(cell, source)
 	rackReplicaCounts, tieCount := l.countReplicasByRack(cell, source), 0
 	for _, node := range l.nodes {
-		order, load := -1, node.getPeakLoad(cell.Work)
-		if len(node.cells) >= criteria.replicaLimit || load > criteria.loadLimit {
+		order, fill, hotLoad := -1, node.getFill(1), node.getHotLoad(cell.Work)
+		if fill >= criteria.fillLimit || node.FreeBytes < criteria.minFreeBytes ||
+			(hotLoad > 0 && !criteria.allowsHotNode) {
 			continue
 		}
 		if best != nil {
 			order = cmp.Or(
 				node.penalty-best.penalty,
 				rackReplicaCounts[node.rackID]-rackReplicaCounts[best.rackID],
-				cmp.Compare(max(load, criteria.ignoredLoad), max(best.getPeakLoad(cell.Work), criteria.ignoredLoad)),
-				len(node.cells)-len(best.cells),
+				cmp.Compare(hotLoad, best.getHotLoad(cell.Work)),
+				cmp.Compare(fill+node.fillOffset, best.getFill(1)+best.fillOffset),
 			)
 		}
 		if order > 0 || l.checkEligibility(node, cell, rackReplicaCounts) != eligible {

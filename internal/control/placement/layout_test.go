@@ -185,3 +185,38 @@ func TestSpellingsOfOneRackAreOneFailureDomain(t *testing.T) {
 	_, found := layout.FindRebalance()
 	require.False(t, found)
 }
+
+func TestPlaceRegion_WeightsNodesByCores(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount, cellCount int
+		expectedRatio        float64
+	}{
+		"square root":                  {120, 400, 2},
+		"bounded by the overlap limit": {51, 224, 1.3},
+	} {
+		nodes := newNodes(test.nodeCount, 12)
+		nodes[0].CoreCount, nodes[1].CoreCount, nodes[2].CoreCount = 4, 4, 4
+		cells, err := PlaceRegion(nodes, test.cellCount, 3)
+		require.NoError(t, err)
+		requireRackRule(t, nodes, cells, 3)
+		require.Equal(t, 1, FindMaxOverlap(cells), name)
+
+		layout := NewLayout(nodes, cells, 3)
+		largeCount := float64(len(layout.nodes[0].cells))
+		smallCount := 3 * (float64(test.cellCount) - largeCount) / float64(test.nodeCount-3)
+		require.InEpsilon(t, test.expectedRatio, largeCount/smallCount, 0.1, name)
+		_, found := layout.FindRebalance()
+		require.False(t, found, name)
+	}
+}
+
+func TestLayout_FindRebalanceKeepsSpaceOnALargeNode(t *testing.T) {
+	for freeBytes, expected := range map[int64]bool{150: false, 1000: true} {
+		nodes := newNodes(4, 3)
+		nodes[0].FreeBytes, nodes[3].FreeBytes, nodes[3].CoreCount = 500, freeBytes, 16
+		members := []string{"node-0", "node-1", "node-2"}
+		cells := []CellPlacement{{ID: 1, Nodes: members, SizeBytes: 100}, {ID: 2, Nodes: members[:1], Pinned: true}}
+		_, found := NewLayout(nodes, cells, 3).FindRebalance()
+		require.Equal(t, expected, found)
+	}
+}

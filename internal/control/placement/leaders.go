@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -8,12 +9,24 @@ import (
 )
 
 // A transfer leaves a cell on cold caches, so it must gain much. Its destination must
-// stay leaderLoadTolerance below the load of its source, which must be twice that share
-// above the mean.
-const leaderLoadTolerance = 0.15
+// stay leaderLoadTolerance below the load of its source, which must be sourceToleranceFactor
+// times that share above the mean.
+const (
+	leaderLoadTolerance   = 0.15
+	sourceToleranceFactor = 2.5
+)
 
 // maxLeaderPasses bounds the search, which rounding errors in tiny weights could prolong.
 const maxLeaderPasses = 32
+
+// Work is the CPU demand of a cell, in reference cores.
+type Work struct {
+	// Leader is what the leader does in addition to Voter, which every voter does.
+	Leader, Voter float64
+}
+
+// Total returns the work of the leader's node.
+func (w Work) Total() float64 { return w.Leader + w.Voter }
 
 // CellLeadership describes who leads a cell and who could.
 type CellLeadership struct {
@@ -32,7 +45,8 @@ type LeaderTransfer struct {
 }
 
 // PlanLeaderTransfers returns transfers, at most one per cell, that even out the
-// load of the nodes, which is their work times their cost. It ignores cells without a leader.
+// load of the nodes, which is their work times their cost. Those from the node with the
+// highest load are first. It ignores cells without a leader.
 func PlanLeaderTransfers(cells []CellLeadership, getCost func(node string) float64) []LeaderTransfer {
 	return planTransfers(cells, getCost, leaderLoadTolerance)
 }
@@ -53,9 +67,13 @@ func planTransfers(
 			planner.workByNode[voter] += cells[i].Work.Voter
 		}
 	}
+	var meanLoad float64
+	initialLoads := make(map[string]float64, len(planner.workByNode))
 	for _, node := range slices.Sorted(maps.Keys(planner.workByNode)) {
-		planner.minSourceLoad += (1 + 2*tolerance) * planner.predictLoad(node, 0) / float64(len(planner.workByNode))
+		initialLoads[node] = planner.predictLoad(node, 0)
+		meanLoad += initialLoads[node] / float64(len(planner.workByNode))
 	}
+	planner.minSourceLoad = (1 + sourceToleranceFactor*tolerance) * meanLoad
 	for pass, improved := 0, true; improved && pass < maxLeaderPasses; pass++ {
 		improved = false
 		for i := range planner.cells {
@@ -67,6 +85,9 @@ func planTransfers(
 			transfers = append(transfers, LeaderTransfer{Cell: planned.ID, From: cells[i].Leader, To: planned.Leader})
 		}
 	}
+	slices.SortStableFunc(transfers, func(a, b LeaderTransfer) int {
+		return cmp.Compare(initialLoads[b.From], initialLoads[a.From])
+	})
 	return transfers
 }
 

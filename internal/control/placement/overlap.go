@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -43,7 +44,7 @@ func (l *Layout) scoreNodes(cell *cellState, source *nodeState) {
 	}
 	l.penalized = l.penalized[:0]
 	visitOverlaps(cell, source, func(other *cellState, sharedCount int) {
-		if excess := sharedCount + 1 - l.getMinoritySize(); excess > 0 {
+		if excess := l.getJoinPenalty(sharedCount); excess > 0 {
 			l.penalized = append(l.penalized, other.members...)
 			for _, node := range other.members {
 				node.penalty += excess
@@ -52,22 +53,37 @@ func (l *Layout) scoreNodes(cell *cellState, source *nodeState) {
 	})
 }
 
+// getJoinPenalty returns the excess overlap of two cells that share one node more than sharedCount.
+func (l *Layout) getJoinPenalty(sharedCount int) int {
+	return max(0, sharedCount+1-l.getMinoritySize())
+}
+
 // ReplicaMove moves the replica of a cell between two nodes.
 type ReplicaMove struct {
 	Cell     routing.CellID
 	From, To string
 }
 
+// MarkRecentCopy keeps FindRebalance from copying a replica again, except for the rack rule.
+func (l *Layout) MarkRecentCopy(id routing.CellID, node string) {
+	if cell := l.cellsByID[id]; cell != nil {
+		cell.recentMembers = append(cell.recentMembers, l.nodesByName[node])
+	}
+}
+
 // FindRebalance moves one replica between accepting nodes, and reports whether
 // any move is an improvement. A move restores the rack rule, reduces excess overlap,
-// or evens out the replica counts without adding overlap, so repeated calls come to an end.
+// or evens out the fill of the nodes without adding overlap, so repeated calls come to an end.
 func (l *Layout) FindRebalance() (move ReplicaMove, found bool) {
 	sources := slices.DeleteFunc(slices.Clone(l.nodes), func(node *nodeState) bool { return !node.Accepting })
-	slices.SortStableFunc(sources, func(a, b *nodeState) int { return cmp.Compare(len(b.cells), len(a.cells)) })
+	slices.SortStableFunc(sources, func(a, b *nodeState) int { return cmp.Compare(b.getFill(0), a.getFill(0)) })
+	lowestFill := math.Inf(1)
+	for _, node := range sources {
+		lowestFill = min(lowestFill, node.getFill(1))
+	}
 	for _, source := range sources {
-		lowestCount := len(sources[len(sources)-1].cells)
-		for _, hosted := range source.cells {
-			if target := l.findBetterNode(hosted, source, lowestCount); target != nil {
+		for _, hosted := range source.listCellsByWork() {
+			if target := l.findBetterNode(hosted, source, lowestFill); target != nil {
 				moveReplica(hosted, source, target)
 				return ReplicaMove{hosted.ID, source.Name, target.Name}, true
 			}
@@ -76,23 +92,27 @@ func (l *Layout) FindRebalance() (move ReplicaMove, found bool) {
 	return ReplicaMove{}, false
 }
 
-func (l *Layout) findBetterNode(cell *cellState, source *nodeState, lowestCount int) *nodeState {
+func (l *Layout) findBetterNode(cell *cellState, source *nodeState, lowestFill float64) *nodeState {
 	if cell.Pinned {
 		return nil
 	}
 	if l.countReplicasByRack(cell, source)[source.rackID] >= l.getMinoritySize() {
 		return l.chooseNode(cell, source, anyLoad)
 	}
-	sourceCount := len(source.cells)
-	if sourceCount > lowestCount+1 {
-		target := l.chooseNode(cell, source, nodeCriteria{sourceCount - 1, acceptablePeakLoad, acceptablePeakLoad})
+	if slices.Contains(cell.recentMembers, source) {
+		return nil
+	}
+	if source.getFill(0) > lowestFill {
+		// A large node's share of the replicas must not fill a disk of the usual size.
+		spareBytes := min(source.FreeBytes, int64(len(source.cells))*cell.SizeBytes)
+		target := l.chooseNode(cell, source, nodeCriteria{fillLimit: source.getFill(0), minFreeBytes: spareBytes})
 		if target != nil && target.penalty <= source.penalty {
 			return target
 		}
 	}
 	l.scoreNodes(cell, source)
 	if source.penalty > 0 {
-		target := l.chooseNode(cell, source, nodeCriteria{sourceCount + 1, acceptablePeakLoad, acceptablePeakLoad})
+		target := l.chooseNode(cell, source, nodeCriteria{fillLimit: source.getFill(2)})
 		if target != nil && target.penalty < source.penalty {
 			return target
 		}

@@ -14,6 +14,7 @@ func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]CellPlacement, er
 		return nil, fmt.Errorf("replica count is %d, expected at least 1", replicaCount)
 	}
 	layout := NewLayout(nodes, nil, replicaCount)
+	layout.assignWeights(cellCount)
 	for index := range cellCount {
 		if _, err := layout.PlaceCell(routing.CellID(index+1), 0); err != nil {
 			return nil, err
@@ -30,18 +31,19 @@ func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]CellPlacement, er
 		_, found = layout.FindRebalance()
 	}
 	cells := layout.Cells()
-	spreadLeaders(cells)
+	layout.spreadLeaders(cells)
 	return cells, nil
 }
 
 // spreadLeaders reorders the nodes of cells, whose IDs are 1 to len(cells).
-func spreadLeaders(cells []CellPlacement) {
+func (l *Layout) spreadLeaders(cells []CellPlacement) {
 	leaderships := make([]CellLeadership, len(cells))
 	for i, cell := range cells {
 		leaderships[i] = CellLeadership{ID: cell.ID, Leader: cell.Nodes[0], Candidates: cell.Nodes, Voters: cell.Nodes}
 		leaderships[i].Work.Leader = 1
 	}
-	for _, transfer := range planTransfers(leaderships, func(string) float64 { return 1 }, 0) {
+	getCost := func(node string) float64 { return 1 / l.nodesByName[node].CoreCount }
+	for _, transfer := range planTransfers(leaderships, getCost, 0) {
 		nodes := cells[transfer.Cell-1].Nodes
 		index := slices.Index(nodes, transfer.To)
 		nodes[0], nodes[index] = nodes[index], nodes[0]
