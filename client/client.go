@@ -69,7 +69,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	lifetime, stop := context.WithCancel(context.Background())
 	c.stopBackground = stop
 	c.background.Go(func() { c.maps.run(lifetime) })
-	c.background.Go(func() { c.monitor.run(lifetime) })
+	c.background.Go(func() { c.monitor.run(lifetime, c.now) })
 	c.background.Go(func() { c.checkReachability(lifetime) })
 	return c, nil
 }

@@ -2,30 +2,45 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
+	"maps"
+	"slices"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// maxConnectingCells spreads the handshakes of many front ends that start together.
-const maxConnectingCells = 16
+// maxHandshakeCount spreads the handshakes of many front ends that start together.
+const maxHandshakeCount = 16
 
-// ConnectAll finds the leader of every cell and connects to its replicas. A front end
-// should call it before it takes traffic, because otherwise its first call to each cell
-// does that. It skips a cell that does not answer within a second, and returns early
-// once ctx ends.
+// ConnectAll connects to the nodes of every cell and finds its leader. A front end should
+// call it before it takes traffic, because otherwise its first call to each cell does that.
+// It skips a node or cell that does not answer within a second, and returns early once ctx ends.
 func (c *Client) ConnectAll(ctx context.Context) {
-	cells := c.getMap().DataCells()
-	connectCell := func(ctx context.Context, _, cellIndex int) error {
+	routingMap, nodes := c.getMap(), make(map[routing.Node]bool)
+	var searching []*session
+	for _, cell := range routingMap.DataCells() {
+		searching = append(searching, c.getSession(cell.ID))
+		for _, node := range routingMap.CellNodes(cell.ID) {
+			nodes[node] = true
+		}
+	}
+	connectNode := func(ctx context.Context, _ int, node routing.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, refreshInterval)
 		defer cancel()
-		for s := c.getSession(cells[cellIndex].ID); ctx.Err() == nil && !s.searchLeader(); {
-			concurrent.Sleep(ctx, tickInterval)
-		}
+		_ = c.sendPing(ctx, node, nil) // The search below tries again.
 		return nil
 	}
-	// In a common order, such front ends would all load the same few nodes at any moment.
-	_ = concurrent.ForEach(ctx, maxConnectingCells, rand.Perm(len(cells)), connectCell) // connectCell never fails.
+	// The order of a map is random. In a common one, such front ends would all load the same few nodes.
+	_ = concurrent.ForEach(ctx, maxHandshakeCount, slices.Collect(maps.Keys(nodes)), connectNode) // It never fails.
+
+	ctx, cancel := context.WithTimeout(ctx, refreshInterval)
+	defer cancel()
+	for {
+		searching = slices.DeleteFunc(searching, (*session).searchLeader)
+		if len(searching) == 0 || !concurrent.Sleep(ctx, tickInterval) {
+			return
+		}
+	}
 }
 
 // searchLeader reports whether the session has a leader, and otherwise probes for one.

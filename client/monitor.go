@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -17,6 +18,8 @@ const tickInterval = 10 * time.Millisecond
 // call needs none. It sleeps while no call is incomplete.
 type monitor struct {
 	wakeSignal chan struct{}
+	// activeCount is the number of sessions with incomplete calls at the latest tick.
+	activeCount atomic.Int64
 
 	mutex sync.Mutex
 	added []*session
@@ -26,7 +29,7 @@ func newMonitor() *monitor {
 	return &monitor{wakeSignal: make(chan struct{}, 1)}
 }
 
-// add makes the monitor call s.tick until that returns false.
+// add makes the monitor call s.tick, whenever s.dueTime has passed, until that returns false.
 func (m *monitor) add(s *session) {
 	m.mutex.Lock()
 	m.added = append(m.added, s)
@@ -34,7 +37,7 @@ func (m *monitor) add(s *session) {
 	sendSignal(m.wakeSignal)
 }
 
-func (m *monitor) run(ctx context.Context) {
+func (m *monitor) run(ctx context.Context, readClock func() time.Duration) {
 	var active []*session
 	for {
 		if len(active) == 0 {
@@ -49,7 +52,9 @@ func (m *monitor) run(ctx context.Context) {
 		m.mutex.Lock()
 		active, m.added = append(active, m.added...), m.added[:0]
 		m.mutex.Unlock()
-		active = slices.DeleteFunc(active, func(s *session) bool { return !s.tick() })
+		now := int64(readClock())
+		active = slices.DeleteFunc(active, func(s *session) bool { return s.dueTime.Load() <= now && !s.tick() })
+		m.activeCount.Store(int64(len(active)))
 	}
 }
 

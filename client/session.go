@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -19,6 +20,8 @@ type session struct {
 	client      *Client
 	cell        CellID
 	submissions submissionStack
+	// dueTime is the result of getDueTimeLocked when the mutex was last released.
+	dueTime atomic.Int64
 
 	// mutex guards the fields below. Release it with dispatchAndUnlock.
 	mutex sync.Mutex
@@ -73,6 +76,7 @@ func (s *session) dispatchAndUnlock() {
 		s.acceptSubmissionsLocked()
 		s.dispatchLocked()
 		s.updateSubmissionModeLocked()
+		s.dueTime.Store(int64(s.getDueTimeLocked()))
 		released, now := s.released, s.now
 		s.released = nil
 		s.mutex.Unlock()

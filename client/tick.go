@@ -25,6 +25,18 @@ func (s *session) tick() bool {
 	return s.monitored
 }
 
+// getDueTimeLocked returns the earliest time at which tick has work to do.
+func (s *session) getDueTimeLocked() time.Duration {
+	if s.calls.len() == 0 || len(s.throttle.windows) > 0 {
+		return 0
+	}
+	probeTime := s.search.nextProbeTime
+	if s.search.leader != nil {
+		probeTime = max(probeTime, s.progress.waitStartTime+silenceTimeout)
+	}
+	return min(s.calls.earliestDueTime, probeTime)
+}
+
 func (s *session) checkCallLocked(c *call) {
 	if c.expiryTime <= s.now {
 		s.withdrawLocked(c)
