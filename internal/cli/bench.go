@@ -122,11 +122,7 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 	}
 	tuneGeneratorHeap()
 	connect := func(ctx context.Context) (*client.Client, error) {
-		connected, err := connectClient(ctx, o.buildClientConfig(env))
-		if err == nil {
-			connected.ConnectAll(ctx)
-		}
-		return connected, err
+		return connectClient(ctx, o.buildClientConfig(env))
 	}
 	clients, err := bench.NewClientPool(ctx, o.share.CountItems(cmp.Or(o.clientCount, o.share.Count)), connect)
 	if err != nil {

@@ -66,6 +66,7 @@ func newCommands(env *environment) []*cobra.Command {
 		// Tools.
 		newVerifyCommand(env),
 		newBenchCommand(env),
+		newScenarioCommand(env),
 		newGroupCommand("cert", "Create a certificate authority and certificates",
 			newCertCreateAuthorityCommand(env),
 			newCertIssueCommand(env),

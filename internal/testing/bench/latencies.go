@@ -58,7 +58,8 @@ func (l *Latencies) Record(latency time.Duration, err error) {
 	l.ensureBins().Add(binMapping.Index(float64(max(latency.Microseconds(), 1))))
 }
 
-func (l *Latencies) merge(other Latencies) {
+// Merge adds the calls of other to l.
+func (l *Latencies) Merge(other Latencies) {
 	l.FailureCount += other.FailureCount
 	if other.Successes != nil {
 		l.ensureBins().MergeWith(other.Successes.bins)

@@ -26,7 +26,8 @@ func (r RegionTarget) Submit(request *cellindexv1.Request, deadline time.Time, d
 // routes. Each call goes to a random one, so Poisson arrivals are Poisson at each client too.
 type ClientPool []*client.Client
 
-// NewClientPool calls connect clientCount times. The caller closes the pool.
+// NewClientPool calls connect clientCount times, and connects each client to every cell.
+// The caller closes the pool.
 func NewClientPool(
 	ctx context.Context, clientCount int, connect func(context.Context) (*client.Client, error),
 ) (ClientPool, error) {
@@ -37,7 +38,9 @@ func NewClientPool(
 	group.SetLimit(connectConcurrency)
 	for i := range pool {
 		group.Go(func() (err error) {
-			pool[i], err = connect(ctx)
+			if pool[i], err = connect(ctx); err == nil {
+				pool[i].ConnectAll(ctx)
+			}
 			return err
 		})
 	}

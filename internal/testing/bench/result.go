@@ -47,13 +47,14 @@ type OperationLatencies [workload.OperationCount]Latencies
 
 func (l *OperationLatencies) merge(other *OperationLatencies) {
 	for operation := range other {
-		l[operation].merge(other[operation])
+		l[operation].Merge(other[operation])
 	}
 }
 
-func (l *OperationLatencies) mergeOperations() (total Latencies) {
+// MergeOperations returns the latencies of all operations together.
+func (l *OperationLatencies) MergeOperations() (total Latencies) {
 	for _, latencies := range l {
-		total.merge(latencies)
+		total.Merge(latencies)
 	}
 	return total
 }
@@ -68,8 +69,8 @@ type Second struct {
 }
 
 func (s *Second) merge(other Second) {
-	s.Watched.merge(other.Watched)
-	s.Other.merge(other.Other)
+	s.Watched.Merge(other.Watched)
+	s.Other.Merge(other.Other)
 	s.ImpairedAccounts.addSet(other.ImpairedAccounts)
 	s.ImpairedCells = mergeMaps(s.ImpairedCells, other.ImpairedCells)
 }
@@ -147,15 +148,10 @@ func (r *Result) Merge(other *Result) error {
 	r.Seeds = append(r.Seeds, other.Seeds...)
 	slices.Sort(r.Seeds)
 	r.ClientCount += other.ClientCount
-	for cell, latencies := range other.Cells {
-		r.ensureCell(cell).merge(latencies)
-	}
 	for i, second := range other.Timeline {
 		r.Timeline[i].merge(second)
 	}
-	r.SendLag.merge(other.SendLag)
-	r.WarmupFailureCount += other.WarmupFailureCount
-	r.addErrors(other.WrongAnswerCount, other.ErrorSamples...)
+	r.mergeTotals(other)
 	r.Probes.merge(other.Probes)
 	r.Garbage.merge(other.Garbage)
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
@@ -163,6 +159,23 @@ func (r *Result) Merge(other *Result) error {
 		r.ServerUsage = other.ServerUsage
 	}
 	return nil
+}
+
+// AddWatched adds the calls of a simultaneous run on another data set, as watched ones.
+func (r *Result) AddWatched(other *Result) {
+	for i, second := range other.Timeline {
+		r.Timeline[i].Watched.Merge(second.Other)
+	}
+	r.mergeTotals(other)
+}
+
+func (r *Result) mergeTotals(other *Result) {
+	for cell, latencies := range other.Cells {
+		r.ensureCell(cell).merge(latencies)
+	}
+	r.SendLag.Merge(other.SendLag)
+	r.WarmupFailureCount += other.WarmupFailureCount
+	r.addErrors(other.WrongAnswerCount, other.ErrorSamples...)
 }
 
 func (r *Result) addErrors(wrongAnswerCount int64, samples ...string) {

@@ -99,18 +99,42 @@ func (c *RunConfig) resolveStartTime() (time.Time, error) {
 
 // Run drives the workload against a preloaded target.
 func Run(ctx context.Context, target Target, config RunConfig) (*Result, error) {
+	prepared, err := Prepare(ctx, target, config)
+	if err != nil {
+		return nil, err
+	}
+	return prepared.RunAt(ctx, config.StartTime)
+}
+
+// PreparedRun is a run that can start without further set-up.
+type PreparedRun struct {
+	target   Target
+	config   *RunConfig
+	recorder *recorder
+	probes   *prober
+}
+
+// Prepare is the first half of Run, for generators that agree on a start time once all are ready.
+func Prepare(ctx context.Context, target Target, config RunConfig) (*PreparedRun, error) {
 	err := config.Validate()
 	if err != nil {
 		return nil, err
 	}
-	recorder := newRecorder(target, &config)
-	var probes *prober
+	prepared := &PreparedRun{target: target, config: &config, recorder: newRecorder(target, &config)}
 	if config.ProbeCells {
-		probes, err = newProber(ctx, target, recorder, &config)
+		prepared.probes, err = newProber(ctx, target, prepared.recorder, &config)
 		if err != nil {
 			return nil, fmt.Errorf("create probe buckets: %w", err)
 		}
 	}
+	return prepared, nil
+}
+
+// RunAt replaces RunConfig.StartTime and drives the workload. Call it once. If ctx
+// ends first, it returns the result so far together with the error of ctx.
+func (p *PreparedRun) RunAt(ctx context.Context, startTime time.Time) (*Result, error) {
+	target, config, recorder, probes := p.target, p.config, p.recorder, p.probes
+	config.StartTime = startTime
 	start, err := config.resolveStartTime()
 	if err != nil {
 		return nil, err
@@ -130,7 +154,7 @@ func Run(ctx context.Context, target Target, config RunConfig) (*Result, error) 
 	if config.MeasureUsage != nil {
 		workers.Go(func() { result.ServerUsage = config.MeasureUsage(ctx, start, end) })
 	}
-	for _, sender := range newSenders(target, recorder, &config) {
+	for _, sender := range newSenders(target, recorder, config) {
 		workers.Go(func() { sender.run(ctx, start, end) })
 	}
 	workers.Wait()

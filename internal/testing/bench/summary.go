@@ -101,7 +101,7 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 		WrongAnswerCount:     r.WrongAnswerCount,
 		ErrorSamples:         r.ErrorSamples,
 		IsVoid:               r.SendLag.Percentile(99) > MaxSendLag || r.SendLag.FailureCount > 0,
-		Total:                r.summarizeCells("ALL", (*OperationLatencies).mergeOperations),
+		Total:                r.summarizeCells("ALL", (*OperationLatencies).MergeOperations),
 		SendLag:              r.SendLag.summarize(),
 		Impairment:           r.summarizeImpairment(),
 		LongestOutage:        r.Probes.LongestOutage,
@@ -117,7 +117,7 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 		}
 	}
 	for _, cell := range slices.Sorted(maps.Keys(r.Cells)) {
-		if r.Cells[cell].mergeOperations().FailureCount > 0 {
+		if r.Cells[cell].MergeOperations().FailureCount > 0 {
 			summary.FailedCells = append(summary.FailedCells, cell)
 		}
 	}
@@ -160,7 +160,7 @@ func (r *Result) summarizeCells(name string, selectLatencies func(*OperationLate
 	var region Latencies
 	for _, cell := range slices.Sorted(maps.Keys(r.Cells)) {
 		latencies := selectLatencies(r.Cells[cell])
-		region.merge(latencies)
+		region.Merge(latencies)
 		if percentiles := latencies.summarize(); percentiles.P99 >= summary.WorstCell.P99 {
 			summary.WorstCellID, summary.WorstCell = cell, percentiles
 		}
@@ -182,8 +182,8 @@ func (r *Result) SummarizeInterval(start, end time.Duration) WindowSummary {
 	var watched, other Latencies
 	startSecond := int(start.Seconds())
 	for i := startSecond; i < len(r.Timeline) && float64(i) < end.Seconds(); i++ {
-		watched.merge(r.Timeline[i].Watched)
-		other.merge(r.Timeline[i].Other)
+		watched.Merge(r.Timeline[i].Watched)
+		other.Merge(r.Timeline[i].Other)
 	}
 	return WindowSummary{startSecond, watched.summarize(), other.summarize()}
 }

@@ -1,0 +1,118 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+)
+
+const (
+	warmupDuration = 3 * time.Second
+	// releaseDelay covers the time until every host has learned an agreed time.
+	releaseDelay = time.Second
+	// selectionLead is how long before a fault its hosts select themselves. A later decision could
+	// already see the fault's effect, such as a new leader.
+	selectionLead = time.Second
+	// A load continues this long after its last action, and longer after a power loss.
+	settleDuration          = 3 * time.Second
+	powerLossSettleDuration = 15 * time.Second
+)
+
+func sleepUntil(ctx context.Context, instant time.Time) bool {
+	return concurrent.Sleep(ctx, time.Until(instant))
+}
+
+// runLoad performs a load step on any host.
+func (e *executor) runLoad(ctx context.Context, step Action) error {
+	if e.self.Role == roleGenerator {
+		return e.generateLoad(ctx, step)
+	}
+	start, err := e.awaitBarrier(ctx, loadStart, time.Time{})
+	if err == nil {
+		_, err = e.followSchedule(ctx, step, start)
+	}
+	return err
+}
+
+// proposeStartTime returns the earliest start of measurement for a generator that is ready.
+func (e *executor) proposeStartTime(step Action) time.Time {
+	if step.UsesPrevious {
+		return time.Now().Add(e.Layout.StartDelay).Truncate(time.Second)
+	}
+	earliest := time.Now().Add(releaseDelay + warmupDuration)
+	if slices.ContainsFunc(step.During, func(action Action) bool { return action.Kind.isExternal() }) {
+		// An operator can then schedule the faults from the start of the command.
+		return selectLater(earliest, e.startTime.Add(e.Layout.StartDelay))
+	}
+	return earliest
+}
+
+// getMaxDuration returns the time after which every action during a load has ended or timed out.
+func (a Action) getMaxDuration() time.Duration {
+	duration := a.Duration
+	for _, action := range a.During {
+		duration = max(duration, action.At+action.Duration+action.Timeout+hostTimeout+healthTimeout)
+	}
+	return duration.Truncate(time.Second)
+}
+
+// followSchedule performs this host's actions during a load, and returns the agreed end of the load.
+func (e *executor) followSchedule(ctx context.Context, step Action, start time.Time) (end time.Time, _ error) {
+	end = start.Add(step.Duration)
+	if len(step.During) == 0 {
+		return end, nil
+	}
+	followAction := func(ctx context.Context, i int, action Action) error {
+		scheduledTime := start.Add(action.At)
+		err := e.runScheduledAction(ctx, i+1, action, scheduledTime)
+		if err == nil && e.coordinator != nil {
+			sleepUntil(ctx, scheduledTime.Add(action.Duration)) // No host is overdue before then.
+		}
+		return err
+	}
+	err := concurrent.ForEach(ctx, len(step.During), step.During, followAction)
+	if err == nil {
+		_, err = e.awaitBarrier(ctx, actionsDone, time.Time{})
+	}
+	if err == nil && e.coordinator != nil {
+		var settledTime time.Time
+		settledTime, err = e.waitUntilServing(ctx, step)
+		end = selectLater(end, start.Add(settledTime.Sub(start).Round(time.Second)))
+	}
+	if err != nil {
+		return end, err
+	}
+	return e.awaitBarrier(ctx, loadEnd, end)
+}
+
+func (e *executor) runScheduledAction(ctx context.Context, index int, action Action, scheduledTime time.Time) error {
+	switch {
+	case slices.Contains(e.rejoin.ReportedActions, index):
+		return nil
+	case action.Kind.isExternal():
+		return e.observeFault(ctx, index, action, scheduledTime)
+	case e.rejoin.IsRejoin && scheduledTime.Before(e.startTime):
+		return nil
+	}
+	sleepUntil(ctx, scheduledTime.Add(-selectionLead))
+	return e.runAction(ctx, index, action, scheduledTime)
+}
+
+// waitUntilServing returns the time until which the load must continue.
+func (e *executor) waitUntilServing(ctx context.Context, step Action) (time.Time, error) {
+	if !slices.ContainsFunc(step.During, func(action Action) bool { return action.Kind == kindPowerLoss }) {
+		return time.Now().Add(settleDuration), nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, healthTimeout, errTimeout)
+	defer cancel()
+	// After a timeout, the measures show the cells that do not serve.
+	if err := e.waitForStatus(ctx, devcluster.IsServing); err != nil && !errors.Is(err, errTimeout) {
+		return time.Time{}, fmt.Errorf("wait until every cell serves: %w", err)
+	}
+	return time.Now().Add(powerLossSettleDuration), nil
+}
