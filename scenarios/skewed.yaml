@@ -13,7 +13,7 @@ scenarios:
       - do: load
         duration: 60s
         workload: ../examples/workloads/flat.yaml
-        checks: &no_failure [{measure: failed_calls, required: 0}]
+        checks: [{measure: failed_calls, required: 0}, {measure: proxied_calls, required: 0}]
       - {do: command, arguments: move list, checks: [{measure: move_count, required: 0}]}
 
   - name: kills-at-peak
@@ -24,7 +24,7 @@ scenarios:
         during:
           - {do: kill, nodes: "leader:standard-0/bucket-0", at: 8s, duration: 5s}
           - {do: kill, nodes: control, at: 35s, duration: 12s}
-        checks: *no_failure
+        checks: &no_failure [{measure: failed_calls, required: 0}, {measure: proxied_calls}]
 
   - name: proxy-kill
     steps:
@@ -49,6 +49,7 @@ scenarios:
           - {measure: watched_p99_ms, from: 5s, target: 150}
           - {measure: watched_p99_ratio, from: 60s, target: 2}
           - {measure: neighbor_p99_ratio, target: 1.25}
+          - {measure: proxied_calls}
 
   - name: hot-13000
     steps:

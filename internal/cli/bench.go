@@ -141,7 +141,7 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
-	result.ClientCount = len(clients)
+	result.ClientCount, result.Routes = len(clients), clients.CountRoutes()
 	if o.resultPath != "" {
 		err = result.WriteFile(o.resultPath)
 	}

@@ -39,6 +39,10 @@ func printShortBenchSummary(output io.Writer, summary bench.Summary) error {
 	if summary.ServerUsage != nil {
 		fields = append(fields, fmt.Sprintf("cpu=%.0fus", summary.CPUMicrosecondsPerCall))
 	}
+	if routes := summary.Routes; routes != (bench.RouteCounts{}) {
+		fields = append(fields, fmt.Sprintf("follower-reads=%d hedges=%d proxied=%d",
+			routes.FollowerReadCount, routes.HedgeCount, routes.ProxiedCount))
+	}
 	if len(summary.Seeds) < summary.GeneratorCount {
 		fields = append(fields, fmt.Sprintf("generators=%d/%d", len(summary.Seeds), summary.GeneratorCount))
 	}
@@ -59,6 +63,10 @@ func buildBenchOverview(summary bench.Summary) (overview table) {
 	overview.addRow("Errors", fmt.Sprintf(
 		"%d failed calls in %d cells, %d wrong answers, %d failed calls in the warm-up",
 		summary.ErrorCount, len(summary.FailedCells), summary.WrongAnswerCount, summary.WarmupErrorCount))
+	if routes := summary.Routes; routes != (bench.RouteCounts{}) {
+		overview.addRow("Routes", fmt.Sprintf("%d follower reads, %d hedges, %d attempts through a proxy",
+			routes.FollowerReadCount, routes.HedgeCount, routes.ProxiedCount))
+	}
 	if summary.ProbeIntervalSeconds > 0 {
 		overview = append(overview, buildProbeRows(summary)...)
 	}

@@ -61,6 +61,28 @@ func (p ClientPool) Locate(account, bucket string) routing.CellID {
 	return p[0].Locate(account, bucket)
 }
 
+// RouteCounts counts the attempts that did not go straight to a leader, including those of the warm-up.
+type RouteCounts struct {
+	FollowerReadCount uint64 `json:"follower_read_count"`
+	HedgeCount        uint64 `json:"hedge_count"`
+	ProxiedCount      uint64 `json:"proxied_count"`
+}
+
+func (r *RouteCounts) merge(other RouteCounts) {
+	r.FollowerReadCount += other.FollowerReadCount
+	r.HedgeCount += other.HedgeCount
+	r.ProxiedCount += other.ProxiedCount
+}
+
+// CountRoutes returns the totals of all clients.
+func (p ClientPool) CountRoutes() (total RouteCounts) {
+	for _, connected := range p {
+		stats := connected.Stats()
+		total.merge(RouteCounts{stats.FollowerReads, stats.Hedges, stats.ProxiedCalls})
+	}
+	return total
+}
+
 // Close closes every client.
 func (p ClientPool) Close() {
 	for _, connected := range p {

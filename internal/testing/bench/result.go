@@ -35,6 +35,7 @@ type Result struct {
 	// ErrorSamples holds wrong answers in preference to other errors.
 	ErrorSamples []string
 
+	Routes              RouteCounts
 	Probes              ProbeResult
 	Garbage             GarbageResult
 	GeneratorCPUSeconds float64
@@ -152,6 +153,7 @@ func (r *Result) Merge(other *Result) error {
 		r.Timeline[i].merge(second)
 	}
 	r.mergeTotals(other)
+	r.Routes.merge(other.Routes)
 	r.Probes.merge(other.Probes)
 	r.Garbage.merge(other.Garbage)
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds

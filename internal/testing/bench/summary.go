@@ -42,6 +42,7 @@ type Summary struct {
 	LongestOutage        Outage        `json:"longest_outage"`
 	LastOutage           Outage        `json:"last_outage,omitzero"`
 	ProbeIntervalSeconds float64       `json:"probe_interval_seconds"`
+	Routes               RouteCounts   `json:"routes"`
 	Garbage              GarbageResult `json:"garbage,omitzero"`
 
 	ServerUsage                     *ServerUsage `json:"server_usage,omitempty"`
@@ -107,6 +108,7 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 		LongestOutage:        r.Probes.LongestOutage,
 		LastOutage:           r.Probes.LastOutage,
 		ProbeIntervalSeconds: r.Probes.Interval.Seconds(),
+		Routes:               r.Routes,
 		Garbage:              r.Garbage,
 		ServerUsage:          r.ServerUsage,
 	}

@@ -50,7 +50,7 @@ func (e *executor) generateLoad(ctx context.Context, step Action) error {
 	if outcome.Result, err = e.runSources(ctx, step, sources); err != nil {
 		return err
 	}
-	outcome.Result.ClientCount = e.share.CountItems(step.Clients)
+	outcome.Result.ClientCount, outcome.Result.Routes = e.share.CountItems(step.Clients), pool.CountRoutes()
 	if err := e.checkHistories(ctx, step, recorders, watchedCells, outcome); err != nil {
 		return err
 	}

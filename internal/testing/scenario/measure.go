@@ -39,6 +39,7 @@ var (
 		"other_failed_calls": (*observation).countOtherFailedCalls,
 		"wrong_answers":      func(o *observation) float64 { return float64(o.summary.WrongAnswerCount) },
 		"history_violations": func(o *observation) float64 { return float64(o.Load.ViolationCount) },
+		"proxied_calls":      func(o *observation) float64 { return float64(o.summary.Routes.ProxiedCount) },
 		"send_lag_ms":        (*observation).measureSendLag,
 
 		"get_p99_ms":          measureOperation(workload.Get, getRegionP99),
