@@ -1,6 +1,6 @@
 # Prometheus alert rules for the jobs of prometheus.yaml. docs/runbook.md says what to do about each alert.
 groups:
-  # These follow the problems of "cellindex status". The label "subject" names the cell, node, rack or account.
+  # These follow the problems of "cellindex status". The label "subject" names the cell, node, rack, account or host.
   - name: cellindex-region
     interval: 5s
     rules:
@@ -53,6 +53,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Clients cannot reach {{ $labels.subject }}, although other nodes can."
+      - alert: CellindexClientCannotReachNodes
+        expr: cellindex:problem{code="client_cannot_reach_nodes"}
+        for: 15s
+        labels: {severity: ticket}
+        annotations:
+          summary: "A client on {{ $labels.subject }} gets no answer from nodes that no other client host reports."
       - alert: CellindexAddressMismatch
         expr: cellindex:problem{code="node_address_mismatch"}
         for: 1m

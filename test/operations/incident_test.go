@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -118,7 +119,24 @@ func (r *monitoredRegion) fillDisk() (subject string) {
 	return r.restartLeader("--disk-reserve", "1000TiB")
 }
 
-func (r *monitoredRegion) isolateRackFromClient() (subject string) {
+func (r *monitoredRegion) isolateRackFromOneHost() (subject string) {
+	r.isolateRack()
+	return "127.0.0.1"
+}
+
+func (r *monitoredRegion) isolateRackFromTwoHosts() (subject string) {
+	if runtime.GOOS != "linux" {
+		r.t.Skip("only Linux has a second loopback address")
+	}
+	config := r.ClientConfig()
+	config.Network = secondHostNetwork{r.network}
+	frontEnd, err := client.New(r.t.Context(), config)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { frontEnd.Close() })
+	return r.isolateRack()
+}
+
+func (r *monitoredRegion) isolateRack() (subject string) {
 	rack := r.findLeader().Rack
 	for _, node := range r.Nodes {
 		if node.Rack == rack {
@@ -140,6 +158,15 @@ func (n *clientNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 		return nil, err
 	}
 	return lossyConnection{connection, n, address}, nil
+}
+
+// secondHostNetwork has the same losses, and another source address.
+type secondHostNetwork struct{ losses *clientNetwork }
+
+func (n secondHostNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	return lossyConnection{connection, n.losses, address}, err
 }
 
 type lossyConnection struct {
@@ -165,7 +192,8 @@ func TestStatusAndPrometheusNameTheCauseOfAnIncident(t *testing.T) {
 		{"node_slow", "CellindexNodeSlow", (*monitoredRegion).throttleLeader},
 		{"account_overloading", "CellindexAccountOverloading", (*monitoredRegion).floodCell},
 		{"disk_full", "CellindexDiskFull", (*monitoredRegion).fillDisk},
-		{"rack_unreachable_by_clients", "CellindexUnreachableByClients", (*monitoredRegion).isolateRackFromClient},
+		{"rack_unreachable_by_clients", "CellindexUnreachableByClients", (*monitoredRegion).isolateRackFromTwoHosts},
+		{"client_cannot_reach_nodes", "CellindexClientCannotReachNodes", (*monitoredRegion).isolateRackFromOneHost},
 	} {
 		t.Run(incident.code, func(t *testing.T) {
 			t.Parallel()

@@ -823,7 +823,7 @@ type NodeStatus struct {
 	HttpAddress       string `protobuf:"bytes,17,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// The share of the node's cores that was not idle in the last second.
 	CpuUtilization float64 `protobuf:"fixed64,18,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
-	// A client has recently failed to reach the node.
+	// Clients on at least two hosts have recently failed to reach the node.
 	UnreachableByClients bool `protobuf:"varint,19,opt,name=unreachable_by_clients,json=unreachableByClients,proto3" json:"unreachable_by_clients,omitempty"`
 	// Present if the leaders of most of the node's cells find it much slower than themselves.
 	Slowness *NodeSlowness `protobuf:"bytes,20,opt,name=slowness,proto3" json:"slowness,omitempty"`

@@ -11,9 +11,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// minClientReportUptime outlasts the reports that clients made while a node was down.
-const minClientReportUptime = 15 * time.Second
-
 // nodeObservations holds what the rest of the region says about one node.
 type nodeObservations struct {
 	replicaCount, leaderCount uint32
@@ -37,12 +34,10 @@ func observeNodes(reports Reports, cells []*CellView) map[string]nodeObservation
 			byName[replica.Node] = observed
 		}
 	}
-	for _, report := range reports {
-		for _, name := range report.Calls.GetUnreachableNodes() {
-			observed := byName[name]
-			observed.unreachableByClients = true
-			byName[name] = observed
-		}
+	for name, clientHosts := range groupClientReports(reports) {
+		observed := byName[name]
+		observed.unreachableByClients = len(clientHosts) > 1
+		byName[name] = observed
 	}
 	return byName
 }
@@ -66,8 +61,7 @@ func evaluateNode(node routing.Node, report *peerpb.NodeReport, observed nodeObs
 		CpuUtilization:     report.GetMachine().GetUtilization(),
 		PeakMemoryBytes:    report.GetProcess().GetPeakMemoryBytes(),
 	}
-	uptime := time.Duration(status.UptimeSeconds) * time.Second
-	status.UnreachableByClients = observed.unreachableByClients && uptime >= minClientReportUptime
+	status.UnreachableByClients = observed.unreachableByClients
 	if report != nil && 2*len(observed.slowDelays) > int(observed.replicaCount) {
 		slices.Sort(observed.slowDelays)
 		status.Slowness = &cellindexv1.NodeSlowness{

@@ -38,6 +38,7 @@ func findProblems(
 	problems := slices.Concat(
 		findCellProblems(cells),
 		nodeProblems,
+		findClientProblems(reports, nodes),
 		findCallProblems(cells, resultsByCell),
 		findReplicaProblems(cells),
 		findBackupProblems(cells, reports),

@@ -46,7 +46,7 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 		case callpb.Call_PROBE:
 			c.answerProbe(received)
 		case callpb.Call_PING:
-			c.server.config.Statistics.RecordUnreachableNodes(received.message.UnreachableNodes)
+			c.server.config.Statistics.RecordUnreachableNodes(c.stream.SourceHost(), received.message.UnreachableNodes)
 			received.reply.SpareProxyRate = uint32(c.server.getSpareProxyRate(now))
 			received.sendReply(&received.reply)
 		default:

@@ -8,7 +8,6 @@ package callstats
 import (
 	"iter"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,11 +16,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
-	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
-
-// unreachableReportLifetime covers two rounds of a client's pings.
-const unreachableReportLifetime = 7 * time.Second
 
 // Config configures a Node.
 type Config struct {
@@ -38,15 +33,15 @@ type NodeStats struct {
 	cells     concurrent.Map[routing.CellID, *CellStats]
 	slowCalls slowCallLog
 
-	// mutex guards unreachableTimes and serializes additions to cells.
+	// mutex guards unreachableNodes and serializes additions to cells.
 	mutex sync.Mutex
-	// unreachableTimes holds when a client last reported each node.
-	unreachableTimes map[string]time.Time
+	// unreachableNodes holds the latest reports about each node, oldest first.
+	unreachableNodes map[string][]clientReport
 }
 
 // NewNode returns empty statistics.
 func NewNode(config Config) *NodeStats {
-	return &NodeStats{config: config, unreachableTimes: make(map[string]time.Time)}
+	return &NodeStats{config: config, unreachableNodes: map[string][]clientReport{}}
 }
 
 // GetCell returns the statistics of a cell, which outlast its replica.
@@ -75,21 +70,6 @@ func (n *NodeStats) RecordLogSync(id routing.CellID, duration time.Duration) {
 	cell.lastLogSync.Store(int64(duration))
 }
 
-// RecordUnreachableNodes notes the nodes that a client cannot reach. It ignores unknown names.
-func (n *NodeStats) RecordUnreachableNodes(names []string) {
-	routingMap := n.config.GetMap()
-	if len(names) == 0 || routingMap == nil {
-		return
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for _, name := range names[:min(len(names), callpb.MaxUnreachableNodeCount)] {
-		if _, found := routingMap.Node(name); found {
-			n.unreachableTimes[name] = time.Now()
-		}
-	}
-}
-
 // Report returns what the status of the region needs.
 func (n *NodeStats) Report() *peerpb.CallReport {
 	report := &peerpb.CallReport{
@@ -109,13 +89,4 @@ func (n *NodeStats) Report() *peerpb.CallReport {
 		report.LogSyncNanoseconds = logSyncs[len(logSyncs)/2]
 	}
 	return report
-}
-
-func (n *NodeStats) listUnreachableNodes() []string {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	maps.DeleteFunc(n.unreachableTimes, func(_ string, reportTime time.Time) bool {
-		return time.Since(reportTime) > unreachableReportLifetime
-	})
-	return slices.Sorted(maps.Keys(n.unreachableTimes))
 }

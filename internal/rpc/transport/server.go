@@ -163,7 +163,7 @@ func (s *Server) serveConnection(conn net.Conn) {
 	if err != nil {
 		return
 	}
-	stream, receiver, err := s.acceptStream(established, tlsState)
+	stream, receiver, err := s.acceptStream(established, tlsState, conn.RemoteAddr())
 	if err != nil {
 		sendRefusal(established, err)
 		return
@@ -187,7 +187,9 @@ func (s *Server) secureConnection(conn net.Conn) (link, *tls.ConnectionState, er
 	return newSocket(output, secure), new(secure.ConnectionState()), nil
 }
 
-func (s *Server) acceptStream(established link, tlsState *tls.ConnectionState) (*Stream, Receiver, error) {
+func (s *Server) acceptStream(
+	established link, tlsState *tls.ConnectionState, source net.Addr,
+) (*Stream, Receiver, error) {
 	handshake, err := readHello(established)
 	if err != nil {
 		return nil, nil, err
@@ -197,7 +199,7 @@ func (s *Server) acceptStream(established link, tlsState *tls.ConnectionState) (
 		return nil, nil, fmt.Errorf("protocol %q is not served at this address", handshake.protocol)
 	}
 	stream := newStream(handshake.address, s.directWrites)
-	stream.tlsState = tlsState
+	stream.tlsState, stream.source = tlsState, source
 	receiver, err := acceptor(stream)
 	if err != nil {
 		stream.fail(err)

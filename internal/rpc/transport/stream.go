@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,7 @@ type Stream struct {
 	// isDialing is true until the peer's machine has accepted the connection.
 	isDialing atomic.Bool
 	tlsState  *tls.ConnectionState
+	source    net.Addr
 	// directWrites is shared by the streams of a Server or Mesh.
 	directWrites *scheduling.DutyCycleLimiter
 	// ctx is canceled when err is set.
@@ -98,6 +100,12 @@ func newStream(peerAddress string, directWrites *scheduling.DutyCycleLimiter) *S
 // PeerAddress returns the address at which the peer accepts connections. It is
 // empty for an accepted stream of a client.
 func (s *Stream) PeerAddress() string { return s.peerAddress }
+
+// SourceHost returns the IP address from which an accepted stream was opened.
+func (s *Stream) SourceHost() string {
+	host, _, _ := net.SplitHostPort(s.source.String())
+	return host
+}
 
 // TLSState returns the TLS state of an accepted stream, or nil for plaintext.
 func (s *Stream) TLSState() *tls.ConnectionState { return s.tlsState }
