@@ -129,6 +129,8 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 		return err
 	}
 	s.state.Store(&during)
+	during.pin.seal()
+	after.pin = s.newVersionPin()
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}

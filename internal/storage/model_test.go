@@ -59,7 +59,10 @@ func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
 			"": func(t *rapid.T) {
 				views, expected = append(views, openView(t, store)), append(expected, model.Clone())
 				for i := max(0, len(views)-4); i < len(views); i++ {
-					requireEqualReads(t, expected[i], views[i])
+					// A view's first read may follow later writes.
+					if rapid.Bool().Draw(t, "is read") {
+						requireEqualReads(t, expected[i], views[i])
+					}
 				}
 			},
 		})

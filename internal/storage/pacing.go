@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -35,9 +36,13 @@ func (e *Engine) NewBackgroundPacer() *scheduling.Pacer {
 // NewPacedReader returns a reader of v whose iterators yield the processor to other
 // work, with the urgency of a scheduling.Pacer. It is valid until v is closed.
 func (v *View) NewPacedReader(urgency float64) kv.Reader {
+	if v.iterator == nil && v.err == nil {
+		v.iterator, v.err = v.openIterator(&pebble.IterOptions{UseL6Filters: true})
+	}
 	paced := *v
 	paced.pacer = scheduling.NewPacer(&v.store.engine.idle, func() float64 { return urgency })
-	paced.filter = nil // The copy must open no tableIterator, which Close would miss.
+	// The copy must retain no iterator of its own, which Close would miss.
+	paced.filter, paced.idleIterator = nil, nil
 	return &paced
 }
 

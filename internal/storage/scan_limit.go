@@ -3,8 +3,6 @@ package storage
 import (
 	"cmp"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
@@ -32,13 +30,6 @@ func (b *scanBudget) countKey([]byte) bool {
 		panic(scanLimitPanic{})
 	}
 	return false
-}
-
-// attachTo makes an iterator with options count against b, if b has a limit.
-func (b *scanBudget) attachTo(options *pebble.IterOptions) {
-	if b.limit > 0 {
-		options.SkipPoint = b.countKey
-	}
 }
 
 // limitedIterator converts a scanLimitPanic to kv.ErrScanLimit.

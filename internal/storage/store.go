@@ -52,6 +52,7 @@ type Store struct {
 // iterator reads, unless isApplying is set.
 type storeState struct {
 	applied position
+	pin     *versionPin
 	// rows is nil during a change that it does not track, and new afterwards.
 	rows   *rowcache.Partition
 	filter memtableFilter
@@ -109,7 +110,8 @@ func (s *Store) loadState() error {
 	if err == nil {
 		s.sizeUntilFlush = s.drawFlushThreshold()
 		filter := memtableFilter{}.rotate(s.sizeUntilFlush)
-		s.state.Store(&storeState{applied: applied, rows: s.engine.rows.NewPartition(), filter: filter})
+		rows := s.engine.rows.NewPartition()
+		s.state.Store(&storeState{applied: applied, pin: s.newVersionPin(), rows: rows, filter: filter})
 	}
 	return err
 }

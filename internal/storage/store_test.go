@@ -74,7 +74,7 @@ func TestRepeatedReadsDoNotReachPebble(t *testing.T) {
 		actual, _, err := view.Get(makeKey(1))
 		require.NoError(t, err)
 		require.Equal(t, []byte{round}, actual)
-		require.Equal(t, round == 0, view.iterator.Stats().ForwardSeekCount[pebble.InterfaceCall] > 0)
+		require.Equal(t, round == 0, view.iterator != nil || view.tableIterator != nil)
 	}
 }
 

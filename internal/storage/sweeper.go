@@ -26,7 +26,7 @@ const (
 // rangeIterator is the kv.Iterator of a View. It reports runs of tombstones.
 type rangeIterator struct {
 	*pebble.Iterator
-	sweeper *sweeper
+	view *View
 	// start is the argument of the first SeekGE, and end the upper bound.
 	start, end []byte
 }
@@ -51,9 +51,9 @@ func (i *rangeIterator) Close() error {
 		if i.Valid() {
 			end = kv.Successor(i.Key())
 		}
-		i.sweeper.requestSweep(kv.Range{Start: i.start, End: bytes.Clone(end)})
+		i.view.store.sweeper.requestSweep(kv.Range{Start: i.start, End: bytes.Clone(end)})
 	}
-	return classifyError(i.Iterator.Close())
+	return i.view.releaseScanIterator(i.Iterator)
 }
 
 // sweeper compacts ranges in which scans meet many tombstones. Pebble's own

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,10 +12,14 @@ import (
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
-// View is a kv.Reader of the state at the time of its creation. It is one Pebble
-// iterator, so it pins memtables and files and is unaffected by an ingestion.
+var errViewClosed = errors.New("the view is closed")
+
+// View is a kv.Reader of the state at the time of its creation. It pins memtables
+// and files, and is unaffected by an ingestion.
 type View struct {
-	store    *Store
+	store *Store
+	// pin, unless it is nil, opens iterator when a read first needs it.
+	pin      *versionPin
 	iterator *pebble.Iterator
 	// err is returned by every read if the view could not be created.
 	err error
@@ -25,15 +30,37 @@ type View struct {
 	rows         *rowcache.Partition
 	appliedIndex uint64
 	// filter, unless it is nil, covers the memtables of iterator. tableIterator
-	// is a clone without those memtables, or nil until it is needed.
+	// omits those memtables, and is nil until it is needed.
 	filter        *memtableFilter
 	tableIterator *pebble.Iterator
+	// idleIterator is that of a finished scan. The next one reuses its open tables.
+	idleIterator *pebble.Iterator
 
 	ingestionEpoch uint64
 }
 
 // NewView returns a view that the caller must close. It never waits for Apply.
 func (s *Store) NewView() *View {
+	if err := s.health.getFailure(); err != nil {
+		return &View{store: s, err: err}
+	}
+	state := s.state.Load()
+	isPinned := state.pin.tryAcquire()
+	if !isPinned {
+		return s.newViewDuringWrite()
+	}
+	return &View{
+		store:          s,
+		pin:            state.pin,
+		rows:           state.rows,
+		appliedIndex:   state.applied.index,
+		filter:         &state.filter,
+		ingestionEpoch: state.pin.ingestionEpoch,
+	}
+}
+
+// newViewDuringWrite opens an iterator at once, and determines which state it reads.
+func (s *Store) newViewDuringWrite() *View {
 	before, epoch := s.state.Load(), s.ingestionEpoch.Load()
 	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
 	after := s.state.Load()
@@ -91,14 +118,23 @@ func (v *View) getUncached(key []byte) ([]byte, bool, error) {
 }
 
 func (v *View) selectIterator(key []byte) (_ *pebble.Iterator, err error) {
-	if v.filter == nil || v.filter.mayContain(key) {
-		return v.iterator, nil
+	skipsMemtables := v.filter != nil && !v.filter.mayContain(key)
+	selected := &v.iterator
+	if skipsMemtables {
+		selected = &v.tableIterator
 	}
-	if v.tableIterator == nil {
-		options := &pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: true}
-		v.tableIterator, err = v.iterator.Clone(pebble.CloneOptions{IterOptions: options})
+	if *selected == nil {
+		options := &pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: skipsMemtables}
+		*selected, err = v.openIterator(options)
 	}
-	return v.tableIterator, err
+	return *selected, err
+}
+
+func (v *View) openIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	if v.iterator == nil {
+		return v.pin.openIterator(options)
+	}
+	return v.iterator.Clone(pebble.CloneOptions{IterOptions: options})
 }
 
 // NewIterator implements kv.Reader.
@@ -109,13 +145,11 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 	if bounds.IsEmpty() {
 		bounds = kv.Range{Start: appliedKey, End: appliedKey}
 	}
-	options := &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End}
-	v.budget.attachTo(options)
-	clone, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: options})
+	bounded, err := v.takeScanIterator(bounds)
 	if err != nil {
 		return nil, err
 	}
-	iterator := &rangeIterator{Iterator: clone, sweeper: v.store.sweeper, end: bounds.End}
+	iterator := &rangeIterator{Iterator: bounded, view: v, end: bounds.End}
 	if v.budget.limit > 0 {
 		return &limitedIterator{rangeIterator: iterator}, nil
 	}
@@ -125,14 +159,38 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 	return iterator, nil
 }
 
+func (v *View) takeScanIterator(bounds kv.Range) (*pebble.Iterator, error) {
+	if idle := v.idleIterator; idle != nil {
+		v.idleIterator = nil
+		idle.ResetStats()
+		idle.SetBounds(bounds.Start, bounds.End)
+		return idle, nil
+	}
+	options := &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End, SkipPoint: v.budget.countKey}
+	return v.openIterator(options)
+}
+
+// releaseScanIterator returns the read error of finished. It retains no iterator of a
+// paced reader, which is never closed.
+func (v *View) releaseScanIterator(finished *pebble.Iterator) error {
+	if v.idleIterator != nil || v.pacer != nil || v.err != nil || finished.Error() != nil {
+		return classifyError(finished.Close())
+	}
+	v.idleIterator = finished
+	return nil
+}
+
 // Close releases the view. Reads have already reported any error.
 func (v *View) Close() {
-	for _, iterator := range [...]*pebble.Iterator{v.iterator, v.tableIterator} {
+	for _, iterator := range [...]*pebble.Iterator{v.iterator, v.tableIterator, v.idleIterator} {
 		if iterator != nil {
 			_ = iterator.Close()
 		}
 	}
-	v.iterator, v.tableIterator = nil, nil
+	if v.pin != nil {
+		v.pin.release()
+	}
+	v.pin, v.iterator, v.tableIterator, v.idleIterator, v.err = nil, nil, nil, nil, errViewClosed
 }
 
 func (v *View) readApplied() (position, error) {
