@@ -10,7 +10,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 // rangeDeletionCost is what a range deletion counts toward the flush threshold.
@@ -106,11 +105,12 @@ func (s *Store) waitForCompactions() error {
 func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	during := *s.state.Load()
 	during.isApplying = true
-	after := &storeState{applied: applied, rows: during.rows, filter: during.filter}
+	after := &storeState{applied: applied, caches: during.caches, filter: during.filter}
 	if applied.index <= during.applied.index {
-		// Versions of the row cache must increase.
-		during.rows, after.rows = nil, s.engine.rows.NewPartition()
+		// Versions of the caches must increase.
+		during.caches, after.caches = cachePartitions{}, s.engine.newCachePartitions(applied.index)
 	}
+	after.caches.ranges.BeginVersion(applied.index)
 
 	batch := s.db.NewBatch()
 	defer batch.Close()
@@ -138,15 +138,14 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	return nil
 }
 
-// stageOperation adds operation to the batch that leads to state, and to its filter and row cache.
+// stageOperation adds operation to the batch that leads to state, and to its filter and caches.
 func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation kv.Operation) error {
 	state.filter.active.add(operation)
+	state.caches.recordWrite(operation, state.applied.index)
 	switch operation.Kind {
 	case kv.OperationSet:
-		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{Value: operation.Value, Exists: true})
 		return batch.Set(operation.Key, operation.Value, nil)
 	case kv.OperationDelete:
-		state.rows.Update(operation.Key, state.applied.index, rowcache.Row{})
 		return batch.Delete(operation.Key, nil)
 	case kv.OperationIngestTable:
 		return s.applyIngestion(state, operation.Table())
@@ -156,7 +155,6 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 		s.sizeUntilFlush -= rangeDeletionCost
 		bounds := kv.Range{Start: operation.Key, End: operation.End}
 		s.reclaimer.recordRangeDeletion(bounds)
-		state.rows.DeleteRange(bounds, state.applied.index)
 		return batch.DeleteRange(operation.Key, operation.End, nil)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
+	"github.com/vokara/cellindex/internal/storage/rangecache"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
@@ -27,9 +28,10 @@ const (
 	defaultCacheSize = 256 << 20
 	// The divisors give shares of EngineConfig.CacheSize. Pebble charges memtables to
 	// the block cache, so blocks get the rest and whatever the memtables leave unused.
-	rowCacheDivisor  = 5
-	memtableDivisor  = 3
-	maxOpenFileCount = 8192
+	rowCacheDivisor   = 5
+	rangeCacheDivisor = 10
+	memtableDivisor   = 3
+	maxOpenFileCount  = 8192
 
 	// The memtables' share holds an active and a recycled memtable for each of
 	// typicalStoreCount stores. A memtable starts at 256 KiB and doubles as needed.
@@ -56,6 +58,7 @@ type EngineConfig struct {
 type Engine struct {
 	config      EngineConfig
 	rows        *rowcache.Cache
+	ranges      *rangecache.Cache
 	blocks      *pebble.Cache
 	files       *pebble.FileCache
 	compactions *compactionPool
@@ -68,11 +71,12 @@ type Engine struct {
 func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
-	rowCacheSize := config.CacheSize / rowCacheDivisor
+	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
 	return &Engine{
 		config:      config,
 		rows:        rowcache.New(rowCacheSize),
-		blocks:      newBlockCache(config.CacheSize - rowCacheSize),
+		ranges:      rangecache.New(rangeCacheSize / 2), // The garbage collector needs as much again.
+		blocks:      newBlockCache(config.CacheSize - rowCacheSize - rangeCacheSize),
 		files:       pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
 		compactions: &compactionPool{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/2)},
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},

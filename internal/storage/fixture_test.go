@@ -64,6 +64,13 @@ func applyNext(t testingT, store *Store, write func(*kv.Batch)) {
 	require.NoError(t, store.Apply(index+1, 1, effects))
 }
 
+// cachedReader scans as a listing does.
+type cachedReader struct{ kv.Reader }
+
+func (r cachedReader) NewIterator(bounds kv.Range) (kv.Iterator, error) {
+	return kv.NewCachedIterator(r.Reader, bounds)
+}
+
 func readAll(t testingT, reader kv.Reader, bounds kv.Range) (contents kv.Batch) {
 	require.NoError(t, kv.Scan(reader, bounds, func(key, value []byte) error {
 		contents.Set(key, value)

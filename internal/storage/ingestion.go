@@ -82,7 +82,7 @@ func (s *Store) ingestFile(state *storeState, path string) error {
 	}
 	s.state.Load().pin.seal()
 	s.ingestionEpoch.Store(rand.Uint64())
-	state.rows.InvalidateAbsentRows(state.applied.index)
+	state.caches.recordIngestion(bounds, state.applied.index)
 	if err := s.ingestOrFail(linkPath); err != nil {
 		return err
 	}

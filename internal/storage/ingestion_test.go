@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"errors"
 	"syscall"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
 	"github.com/vokara/cellindex/internal/storage/faultfs"
+	"github.com/vokara/cellindex/internal/storage/rangecache"
 )
 
 // newIngestionLog returns a log that ingests one table twice, and adds its tables to store.
@@ -52,6 +55,26 @@ func TestOnlyAnIngestionChangesTheEpochOfViews(t *testing.T) {
 	require.NotEqual(t, firstEpoch, secondEpoch)
 	applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), nil) })
 	require.Equal(t, secondEpoch, kv.GetIngestionEpoch(openView(t, store)))
+}
+
+func TestIngestionIntoACachedRangeIsVisibleOnlyToLaterViews(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	bounds := kv.PrefixRange(bytes.Repeat([]byte("k"), 2*rangecache.GroupPrefixSize))
+	for range 3 {
+		require.Empty(t, readAll(t, cachedReader{openView(t, store)}, bounds))
+	}
+	var expected, ingestion kv.Batch
+	expected.Set(bounds.Start, []byte("ingested"))
+	encoder := store.NewTableEncoder(1)
+	require.NoError(t, errors.Join(encoder.AddKeys(expected), encoder.Close()))
+	table, err := store.Tables().Write(t.Context(), encoder.TakeOutput())
+	require.NoError(t, err)
+	ingestion.IngestTable(table)
+
+	earlier := openView(t, store)
+	require.NoError(t, store.Apply(1, 1, ingestion))
+	require.Empty(t, readAll(t, cachedReader{earlier}, bounds))
+	require.Equal(t, expected, readAll(t, cachedReader{openView(t, store)}, bounds))
 }
 
 func TestIngestionThatWaitsForAFlushFailsOnAFullDisk(t *testing.T) {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,10 +10,13 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/storage/rangecache"
 )
 
 var (
-	keyGenerator   = rapid.SliceOfN(rapid.ByteRange(1, 3), 1, 2)
+	keyGenerator = rapid.Map(rapid.SliceOfN(rapid.ByteRange(1, 3), 1, 2), func(short []byte) []byte {
+		return append(bytes.Repeat(short[:1], rangecache.GroupPrefixSize), short[1:]...)
+	})
 	rangeGenerator = rapid.Custom(func(t *rapid.T) kv.Range {
 		return kv.Range{Start: keyGenerator.Draw(t, "start"), End: keyGenerator.Draw(t, "end")}
 	})
@@ -30,6 +34,9 @@ var (
 func requireEqualReads(t *rapid.T, expected, actual kv.Reader) {
 	bounds := rangeGenerator.Draw(t, "bounds")
 	require.Equal(t, readAll(t, expected, bounds), readAll(t, actual, bounds))
+	for range 2 { // The second miss is cached.
+		require.Equal(t, readAll(t, expected, bounds), readAll(t, cachedReader{actual}, bounds))
+	}
 	requireEqualValue(t, expected, actual, bounds.Start)
 	requireEqualValue(t, expected, actual, bounds.End)
 }

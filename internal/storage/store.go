@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
 // Store is the applied state of one replica. Apply and Ingest must not overlap;
@@ -53,8 +52,8 @@ type Store struct {
 type storeState struct {
 	applied position
 	pin     *versionPin
-	// rows is nil during a change that it does not track, and new afterwards.
-	rows   *rowcache.Partition
+	// caches is zero during a change that it does not track, and new afterwards.
+	caches cachePartitions
 	filter memtableFilter
 	// isApplying means that the database may already be past applied.
 	isApplying bool
@@ -103,15 +102,15 @@ func (s *Store) getIncomingDirectory() string {
 	return s.engine.config.FS.PathJoin(s.directory, "incoming")
 }
 
-// loadState reads the applied position and starts with an empty row cache. The
+// loadState reads the applied position and starts with empty caches. The
 // memtables must be empty.
 func (s *Store) loadState() error {
 	applied, err := s.readApplied(&pebble.IterOptions{})
 	if err == nil {
 		s.sizeUntilFlush = s.drawFlushThreshold()
 		filter := memtableFilter{}.rotate(s.sizeUntilFlush)
-		rows := s.engine.rows.NewPartition()
-		s.state.Store(&storeState{applied: applied, pin: s.newVersionPin(), rows: rows, filter: filter})
+		caches := s.engine.newCachePartitions(applied.index)
+		s.state.Store(&storeState{applied: applied, pin: s.newVersionPin(), caches: caches, filter: filter})
 	}
 	return err
 }

@@ -26,8 +26,8 @@ type View struct {
 	// pacer is nil unless the view is for background work.
 	pacer  *scheduling.Pacer
 	budget scanBudget
-	// appliedIndex is the version of the view in rows, unless that is nil.
-	rows         *rowcache.Partition
+	// appliedIndex is the version of the view in caches, unless that is zero.
+	caches       cachePartitions
 	appliedIndex uint64
 	// filter, unless it is nil, covers the memtables of iterator. tableIterator
 	// omits those memtables, and is nil until it is needed.
@@ -52,7 +52,7 @@ func (s *Store) NewView() *View {
 	return &View{
 		store:          s,
 		pin:            state.pin,
-		rows:           state.rows,
+		caches:         state.caches,
 		appliedIndex:   state.applied.index,
 		filter:         &state.filter,
 		ingestionEpoch: state.pin.ingestionEpoch,
@@ -69,9 +69,9 @@ func (s *Store) newViewDuringWrite() *View {
 		view.ingestionEpoch = rand.Uint64()
 	}
 	if before == after && !before.isApplying {
-		view.rows, view.appliedIndex = before.rows, before.applied.index
-	} else if applied, err := view.readApplied(); err == nil && before.rows == after.rows {
-		view.rows, view.appliedIndex = before.rows, applied.index
+		view.caches, view.appliedIndex = before.caches, before.applied.index
+	} else if applied, err := view.readApplied(); err == nil && before.caches == after.caches {
+		view.caches, view.appliedIndex = before.caches, applied.index
 	}
 	if before.filter == after.filter {
 		view.filter = &before.filter
@@ -89,15 +89,15 @@ func (s *Store) newUncachedView(options *pebble.IterOptions) *View {
 
 // Get implements kv.Reader.
 func (v *View) Get(key []byte) ([]byte, bool, error) {
-	if v.rows == nil || v.err != nil {
+	if v.caches.rows == nil || v.err != nil {
 		return v.getUncached(key)
 	}
-	if row, isCached := v.rows.Get(key, v.appliedIndex); isCached {
+	if row, isCached := v.caches.rows.Get(key, v.appliedIndex); isCached {
 		return row.Value, row.Exists, nil
 	}
 	value, found, err := v.getUncached(key)
 	if err == nil {
-		v.rows.Fill(key, v.appliedIndex, rowcache.Row{Value: value, Exists: found})
+		v.caches.rows.Fill(key, v.appliedIndex, rowcache.Row{Value: value, Exists: found})
 	}
 	return value, found, err
 }
@@ -157,6 +157,14 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 		return &pacedIterator{Iterator: iterator, pacer: v.pacer}, nil
 	}
 	return iterator, nil
+}
+
+// NewCachedIterator implements kv.ScanCacher.
+func (v *View) NewCachedIterator(bounds kv.Range) (kv.Iterator, error) {
+	if v.caches.ranges == nil || v.err != nil {
+		return v.NewIterator(bounds)
+	}
+	return v.caches.ranges.NewIterator(v, v.appliedIndex, bounds)
 }
 
 func (v *View) takeScanIterator(bounds kv.Range) (*pebble.Iterator, error) {

@@ -29,9 +29,7 @@ const (
 func BenchmarkNeighborOfLongScans(b *testing.B) {
 	started := benchtest.Start(b, devcluster.Config{Layout: devcluster.Layout{CellCount: 1}})
 	started.PinDataNodes(4)
-	r, neighbor := &region{Region: started.Region, client: started.NewClient()}, started.NewClient()
-	r.executeRequest(&cellindexv1.CreateBucketRequest{Account: neighborAccount, Bucket: neighborAccount})
-	r.executeRequest(newNeighborPut())
+	r, neighbor := addNeighbor(started)
 	runScenario := func(name string, startBackgroundLoad func(*testing.B)) {
 		b.Run(name, func(b *testing.B) { measureNeighbor(b, neighbor, startBackgroundLoad) })
 	}
@@ -58,6 +56,14 @@ func BenchmarkNeighborOfLongScans(b *testing.B) {
 			r.executeRequest(purge)
 		}
 	})
+}
+
+// addNeighbor creates the object of neighborAccount, and returns a separate client for it.
+func addNeighbor(started *benchtest.Region) (*region, *client.Client) {
+	r, neighbor := &region{Region: started.Region, client: started.NewClient()}, started.NewClient()
+	r.executeRequest(&cellindexv1.CreateBucketRequest{Account: neighborAccount, Bucket: neighborAccount})
+	r.executeRequest(newNeighborPut())
+	return r, neighbor
 }
 
 func newNeighborPut() request {
@@ -113,11 +119,14 @@ func measureNeighbor(b *testing.B, neighbor *client.Client, startBackgroundLoad 
 	startBackgroundLoad(b)
 	cancel()
 	probes.Wait()
-	for method, latencies := range map[string][]time.Duration{"get": gets, "put": puts} {
-		slices.Sort(latencies)
-		for name, percentile := range map[string]int{"p50": 50, "p99": 99, "max": 100} {
-			b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, method+"-"+name+"-ms")
-		}
+	reportPercentiles(b, "get", gets)
+	reportPercentiles(b, "put", puts)
+}
+
+func reportPercentiles(b *testing.B, method string, latencies []time.Duration) {
+	slices.Sort(latencies)
+	for name, percentile := range map[string]int{"p50": 50, "p99": 99, "max": 100} {
+		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, method+"-"+name+"-ms")
 	}
 }
 

@@ -36,7 +36,16 @@ func (s *ReadSet) Get(key []byte) ([]byte, bool, error) {
 
 // NewIterator implements Reader. The set includes a scan once its iterator is closed.
 func (s *ReadSet) NewIterator(bounds Range) (Iterator, error) {
-	iterator, err := s.reader.NewIterator(bounds)
+	return s.openIterator(Reader.NewIterator, bounds)
+}
+
+// NewCachedIterator implements ScanCacher.
+func (s *ReadSet) NewCachedIterator(bounds Range) (Iterator, error) {
+	return s.openIterator(NewCachedIterator, bounds)
+}
+
+func (s *ReadSet) openIterator(open func(Reader, Range) (Iterator, error), bounds Range) (Iterator, error) {
+	iterator, err := open(s.reader, bounds)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,9 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 			return err
 		case request.IsMutation():
 			f.prefetcher.Prefetch(view, f.scope.Key, request)
+			if MayPromote(request) {
+				require.NoError(f.t, ScanPromotions(view, f.scope.Key, request))
+			}
 		default:
 			_, err = f.reader.Read(view, f.scope, request)
 		}
@@ -135,21 +139,35 @@ func BenchmarkScanRun(b *testing.B) {
 	}
 }
 
-// BenchmarkPurge times the deletion of a key's 1,000 oldest versions.
+// BenchmarkPurge times the deletion of 1,000 versions by their IDs.
 func BenchmarkPurge(b *testing.B) {
+	for _, versionsPerKey := range []int{1, 4, maxPageSize} {
+		b.Run(fmt.Sprint(versionsPerKey, "-per-key"), func(b *testing.B) {
+			b.Run("oldest-first", func(b *testing.B) { timePurges(b, versionsPerKey, func([]*pb.ObjectIdentifier) {}) })
+			b.Run("newest-first", func(b *testing.B) { timePurges(b, versionsPerKey, slices.Reverse) })
+		})
+	}
+}
+
+func timePurges(b *testing.B, versionsPerKey int, orderVersions func([]*pb.ObjectIdentifier)) {
 	f := newPebbleFixture(b)
 	require.NoError(b, f.executeBatch(addressRequest(&pb.PutBucketVersioningRequest{Enabled: true})))
 	purges := make([]*pb.DeleteObjectsRequest, b.N)
 	for i := range purges {
 		purges[i] = new(pb.DeleteObjectsRequest)
 		var puts []*pb.Request
-		for j := range maxPageSize {
-			id := sequence(1 + i*maxPageSize + j).String()
-			purges[i].Objects = append(purges[i].Objects, &pb.ObjectIdentifier{Key: "k", VersionId: id})
-			puts = append(puts, addressRequest(newPut("k", id)))
+		for number := i * maxPageSize; number < (i+1)*maxPageSize; number++ {
+			key, id := formatBenchmarkKey(number/versionsPerKey), sequence(1+number).String()
+			purges[i].Objects = append(purges[i].Objects, &pb.ObjectIdentifier{Key: key, VersionId: id})
+			puts = append(puts, addressRequest(newPut(key, id)))
+		}
+		for versions := range slices.Chunk(purges[i].Objects, versionsPerKey) {
+			orderVersions(versions)
 		}
 		require.NoError(b, f.executeBatch(puts...))
 	}
+	// Another key keeps a history, so the bucket's counts do not show that none remains.
+	require.NoError(b, f.executeBatch(addressRequest(newPut("other", "a")), addressRequest(newPut("other", "b"))))
 	require.NoError(b, f.pebble.Flush())
 	b.ResetTimer()
 	for _, purge := range purges {

@@ -64,7 +64,7 @@ func (b *bucketReader) listObjects(
 
 func (b *bucketReader) iterateCurrent(prefix string) (kv.Iterator, error) {
 	end := encodeCurrentKey(b.routingKey, prefix+afterUTF8)
-	return b.reader.NewIterator(kv.Range{Start: end[:len(end)-len(afterUTF8)], End: end})
+	return kv.NewCachedIterator(b.reader, kv.Range{Start: end[:len(end)-len(afterUTF8)], End: end})
 }
 
 // objectCursor iterates over current versions.

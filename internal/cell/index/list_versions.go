@@ -84,7 +84,7 @@ func (b *bucketReader) newVersionCursor(query listing, versionIDMarker string) (
 		return nil, err
 	}
 	bounds := encodeShiftedRange(historyKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8)
-	c.history, err = b.reader.NewIterator(bounds)
+	c.history, err = kv.NewCachedIterator(b.reader, bounds)
 	if err != nil {
 		return nil, errors.Join(err, c.current.Close())
 	}

@@ -1,0 +1,15 @@
+package kv
+
+// ScanCacher is a Reader that can cache the contents of ranges.
+type ScanCacher interface {
+	// NewCachedIterator is NewIterator for a scan that is likely to be repeated.
+	NewCachedIterator(bounds Range) (Iterator, error)
+}
+
+// NewCachedIterator uses the cache of reader, if that is a ScanCacher.
+func NewCachedIterator(reader Reader, bounds Range) (Iterator, error) {
+	if cacher, hasCache := reader.(ScanCacher); hasCache {
+		return cacher.NewCachedIterator(bounds)
+	}
+	return reader.NewIterator(bounds)
+}
