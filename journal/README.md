@@ -100,6 +100,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | Entry | Subject | Superseded |
 |---|---|---|
 | [load-generator](load-generator.md) | Many clients, probes and the floor | |
+| [scenario-command](scenario-command.md) | One command for a layout, histories of thousands of cells, and the rack alarm | |
 | [generator-overload](generator-overload.md) | A generator above its capacity | |
 | [etcd-comparison](etcd-comparison.md) | One cell against etcd | The ratios to unbatched etcd, by its first section |
 | [bulk-load-and-audit](bulk-load-and-audit.md) | Loading and auditing one large bucket | Preloading by PUT, by [import](import.md) |

@@ -55,6 +55,9 @@ func runScenarios(t *testing.T, arguments ...string) outcome {
 	hostsFile, resultsDirectory := filepath.Join(directory, "hosts"), filepath.Join(directory, "user's results")
 	hosts := fmt.Sprintf("%[1]s1 data a\n%[1]s2 data b\n%[1]s3 data c\n%[1]s4 generator\n%[1]s5 generator\n", subnet)
 	require.NoError(t, os.WriteFile(hostsFile, []byte(hosts), 0o600))
+	for i := range arguments {
+		arguments[i] = strings.ReplaceAll(arguments[i], "DATA_DIR", filepath.Join(directory, "data"))
+	}
 	result := runCommand(t, append([]string{
 		"run", "testdata/layout.yaml", "--hosts", hostsFile, "--port", port,
 		"--data-dir", filepath.Join(directory, "data"), "--results-dir", resultsDirectory,
@@ -93,4 +96,11 @@ func TestRunEndsIfItsFaultHookFails(t *testing.T) {
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stderr, "inject power-loss: exit status 1: no power-loss for 4 arguments")
 	require.Equal(t, scenario.Failed, result.rows["faults: load: completed"].Verdict)
+}
+
+func TestNodeThatExitsDuringALoadFailsOnlyThatScenario(t *testing.T) {
+	const killingHook = `sh -c 'test "$1" != slow-disk || kill -KILL "$(cat "DATA_DIR/$2/server.pid")"' hook`
+	result := runScenarios(t, "slow-disk", "limits", "--fault-hook", killingHook)
+	require.Contains(t, result.rows["slow-disk: load: completed"].Detail, "the server has exited")
+	require.Equal(t, scenario.Passed, result.rows["limits: load: history_violations"].Verdict)
 }

@@ -33,10 +33,20 @@ func (e *executor) runLoad(ctx context.Context, step Action) error {
 		return e.generateLoad(ctx, step)
 	}
 	start, err := e.awaitBarrier(ctx, loadStart, time.Time{})
-	if err == nil {
-		_, err = e.followSchedule(ctx, step, start)
+	if err != nil {
+		return err
 	}
-	return err
+	end, err := e.followSchedule(ctx, step, start)
+	if err != nil {
+		return err
+	}
+	sleepUntil(ctx, end)
+	if crash := e.checkServer(); crash != nil {
+		// The scenario fails, but the generators still report, and the next scenario starts the server.
+		e.expectsServer.Store(false)
+		return e.reportEvent(ctx, e.newEvent(0, crash), nil)
+	}
+	return nil
 }
 
 // proposeStartTime returns the earliest start of measurement for a generator that is ready.

@@ -27,7 +27,7 @@ type observation struct {
 // measure returns NaN if the observation lacks its data.
 type measure func(*observation) float64
 
-// docs/scenarios.md defines the measures. Those of actionMeasures need no load.
+// docs/layouts.md defines the measures. Those of actionMeasures need no load.
 var (
 	actionMeasures = map[string]measure{
 		"seconds":    (*observation).measureSeconds,

@@ -17,6 +17,9 @@ scenarios:
           - {do: power-loss, nodes: all, at: 8s, checks: [{measure: recovery_seconds, required: 90}]}
       - do: audit
 
+  - name: slow-disk
+    steps: [{do: load, duration: 1s, during: [{do: slow-disk, nodes: "node:1", duration: 1s}]}]
+
   - name: limits
     steps:
       - do: load
