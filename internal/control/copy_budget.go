@@ -1,9 +1,7 @@
 package control
 
-import "github.com/vokara/cellindex/internal/control/status"
-
 const (
-	// maxCopiesPerNode limits the replicas that a node sends, and those that it receives.
+	// maxCopiesPerNode limits the replicas that a node receives. The cell chooses the sender.
 	maxCopiesPerNode = 2
 	// The region copies one replica per nodesPerCopy nodes, and at least minCopyLimit.
 	nodesPerCopy = 2
@@ -18,7 +16,6 @@ const (
 // copyBudget counts the running copies, which drains, repairs and moves share.
 type copyBudget struct {
 	runningCount, limit int
-	sendCounts          map[string]int
 	receiveCounts       map[string]int
 }
 
@@ -26,7 +23,6 @@ func (r *region) newCopyBudget() *copyBudget {
 	nodeCount := r.routingMap.NodeCount()
 	budget := &copyBudget{
 		limit:         max(minCopyLimit, nodeCount/nodesPerCopy),
-		sendCounts:    map[string]int{},
 		receiveCounts: map[string]int{},
 	}
 	if float64(len(r.failures.unreachableSince)+len(r.failures.fullSince)) > massFailureFraction*float64(nodeCount) {
@@ -37,24 +33,21 @@ func (r *region) newCopyBudget() *copyBudget {
 			continue
 		}
 		if replacement := cell.Descriptor.Replacement; replacement != nil {
-			budget.chargeCopy(cell, cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode())
+			budget.chargeCopy(cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode())
 			continue
 		}
 		for _, learner := range cell.Status.Learners {
-			budget.chargeCopy(cell, learner)
+			budget.chargeCopy(learner)
 		}
 	}
 	return budget
 }
 
-func (b *copyBudget) canSend(cell *status.CellView) bool {
-	return b.runningCount < b.limit && b.sendCounts[cell.Status.Leader] < maxCopiesPerNode
-}
+func (b *copyBudget) isExhausted() bool { return b.runningCount >= b.limit }
 
 func (b *copyBudget) canReceive(node string) bool { return b.receiveCounts[node] < maxCopiesPerNode }
 
-func (b *copyBudget) chargeCopy(cell *status.CellView, destination string) {
+func (b *copyBudget) chargeCopy(destination string) {
 	b.runningCount++
-	b.sendCounts[cell.Status.Leader]++
 	b.receiveCounts[destination]++
 }

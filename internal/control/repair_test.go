@@ -13,22 +13,17 @@ import (
 )
 
 // copyPeaks holds the highest numbers of concurrent copies.
-type copyPeaks struct{ inRegion, fromNode, toNode int }
+type copyPeaks struct{ inRegion, toNode int }
 
 // measureRepair stops nodes for good, and returns once they have no replica.
 func (r *testRegion) measureRepair(nodes ...string) (peaks copyPeaks) {
 	r.StopNodes(nodes...)
 	r.waitUntil("the repair is complete", func() bool {
-		sendCounts, receiveCounts := map[string]int{}, map[string]int{}
+		receiveCounts := map[string]int{}
 		for i, cell := range r.listCells(hasLearner) {
 			destination := cell.FindMember(cell.Replacement.NewReplicaId).Node
-			sendCounts[cell.Leader]++
 			receiveCounts[destination]++
-			peaks = copyPeaks{
-				max(peaks.inRegion, i+1),
-				max(peaks.fromNode, sendCounts[cell.Leader]),
-				max(peaks.toNode, receiveCounts[destination]),
-			}
+			peaks = copyPeaks{max(peaks.inRegion, i+1), max(peaks.toNode, receiveCounts[destination])}
 		}
 		return r.countReplicas(nodes...) == 0
 	})
@@ -39,7 +34,7 @@ func TestRepairOfRackStaysWithinLimits(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 24, rackCount: 6, cellCount: 32}, func(t *testing.T, r *testRegion) {
 		peaks := r.measureRepair(r.ListNodeNames("rack-1")...)
 		require.Equal(t, r.nodeCount/nodesPerCopy, peaks.inRegion)
-		require.LessOrEqual(t, max(peaks.fromNode, peaks.toNode), maxCopiesPerNode)
+		require.LessOrEqual(t, peaks.toNode, maxCopiesPerNode)
 		require.Equal(t, 1, r.getMaxOverlap())
 	})
 }

@@ -132,7 +132,7 @@ func (r *replacementRound) checkStep(next pendingReplacement) error {
 }
 
 func (r *replacementRound) startReplacement(next pendingReplacement) error {
-	if err := r.checkStep(next); err != nil || next.cell.Descriptor.Replacement != nil || !r.budget.canSend(next.cell) {
+	if err := r.checkStep(next); err != nil || next.cell.Descriptor.Replacement != nil || r.budget.isExhausted() {
 		return err
 	}
 	destination, err := r.planner.chooseNode(next.cell.ID, next.old.GetNode())
@@ -178,8 +178,7 @@ func (r *replacementRound) spreadReplicas(recentCopies iter.Seq[cellNode]) {
 
 // canStartMove leaves half of the budget unused, so that a repair can start at once.
 func (r *replacementRound) canStartMove(move placement.ReplicaMove) bool {
-	return r.budget.runningCount < r.budget.limit/2 &&
-		r.budget.canSend(r.findCell(move.Cell)) && r.budget.canReceive(move.To)
+	return r.budget.runningCount < r.budget.limit/2 && r.budget.canReceive(move.To)
 }
 
 func (r *replacementRound) startMove(move placement.ReplicaMove, reason string) {
@@ -196,6 +195,6 @@ func (r *replacementRound) addOrder(next pendingReplacement, destination, reason
 	target, _ := r.routingMap.Node(destination)
 	r.Logger.Info("replacing a replica",
 		"cell", next.cell.ID, "source", next.old.GetNode(), "destination", destination, "reason", reason)
-	r.budget.chargeCopy(next.cell, destination)
+	r.budget.chargeCopy(destination)
 	r.orders = append(r.orders, newReplaceOrder(next.cell, next.old.GetId(), target))
 }

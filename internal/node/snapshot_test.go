@@ -57,32 +57,102 @@ func startSlowRebuild(t *testing.T, r *testRegion) {
 	r.b.start()
 }
 
+// requireRebuildDespite calls interrupt too often for a snapshot that starts again from zero.
+func (r *testRegion) requireRebuildDespite(interrupt func()) {
+	startSlowRebuild(r.t, r)
+	interruptionCount := 0
+	for ; r.b.findReplica(testCell).GetStatus().GetAppliedIndex() == 0; interruptionCount++ {
+		require.Less(r.t, interruptionCount, 20)
+		time.Sleep(8 * time.Second)
+		interrupt()
+	}
+	require.Greater(r.t, interruptionCount, 2)
+	r.waitForRebuild(r.b, testCell)
+}
+
 func TestSnapshotResumesAfterEachInterruption(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		startSlowRebuild(t, r)
-		interruptionCount := 0
-		for ; r.b.findReplica(testCell).GetStatus().GetAppliedIndex() == 0; interruptionCount++ {
-			require.Less(t, interruptionCount, 20)
-			time.Sleep(8 * time.Second)
-			r.network.ResetConnections("b", []string{"a"})
+	runInRegion(t, 1, func(_ *testing.T, r *testRegion) {
+		r.requireRebuildDespite(func() { r.network.ResetConnections("b", []string{"a"}) })
+	})
+}
+
+// requireDamagedSenderIsSuspect damages the large table of sender before b has received it.
+func (r *testRegion) requireDamagedSenderIsSuspect(sender *testMachine) {
+	sender.rewriteFiles("store", ".sst", func(content []byte) []byte {
+		if len(content) > 100<<10 {
+			content[len(content)/2]++
 		}
-		require.Greater(t, interruptionCount, 2)
-		r.waitForRebuild(r.b, testCell)
+		return content
+	})
+	r.waitUntil("the sender is suspect", func() bool {
+		require.Zero(r.t, r.b.findReplica(testCell).GetStatus().GetAppliedIndex())
+		return sender.findReplica(testCell).State == peerpb.ReplicaReport_SUSPECT
 	})
 }
 
 func TestSnapshotDoesNotSpreadADamagedTable(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		startSlowRebuild(t, r)
-		r.a.rewriteFiles("store", ".sst", func(content []byte) []byte {
-			if len(content) > 100<<10 {
-				content[len(content)/2]++
-			}
-			return content
-		})
-		r.waitUntil("the sender is suspect", func() bool {
-			require.Zero(t, r.b.findReplica(testCell).GetStatus().GetAppliedIndex())
-			return r.a.findReplica(testCell).State == peerpb.ReplicaReport_SUSPECT
+		r.requireDamagedSenderIsSuspect(r.a)
+	})
+}
+
+// startDelegatedRebuild is startSlowRebuild with a leader, a, that is slower than c but keeps its leadership.
+func startDelegatedRebuild(t *testing.T, r *testRegion) {
+	startSlowRebuild(t, r)
+	r.a.disk.fault.Store(&writeFault{"/log/", func() error {
+		time.Sleep(5 * time.Millisecond)
+		return nil
+	}})
+	for range 5 {
+		require.NoError(t, r.putObject(testCell, "measures-log-sync"))
+	}
+}
+
+// waitForSnapshotSource returns the node from which b receives files.
+func (r *testRegion) waitForSnapshotSource() string {
+	var sourceID uint64
+	target := &peerpb.HostTarget{RegionId: r.routingMap.RegionID(), Node: "b", CellId: uint32(testCell)}
+	r.waitUntil("b receives files", func() bool {
+		response, _ := r.b.node.host.ProbeReplica(r.t.Context(), target)
+		sourceID = response.GetSnapshotSourceId()
+		return sourceID != 0
+	})
+	return r.findLeader(testCell).Descriptor().FindMember(sourceID).Node
+}
+
+func TestFollowerSendsTheSnapshotOfABusyLeader(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		startDelegatedRebuild(t, r)
+		require.Equal(t, "c", r.waitForSnapshotSource())
+		require.NoError(t, r.putObject(testCell, "concurrent"))
+		r.waitForRebuild(r.b, testCell)
+		require.EqualValues(t, 1, r.b.findReplica(testCell).Status.Counters.SnapshotsInstalled)
+	})
+}
+
+func TestDelegatedSnapshotDoesNotSpreadADamagedTable(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		startDelegatedRebuild(t, r)
+		r.requireDamagedSenderIsSuspect(r.c)
+		require.Equal(t, peerpb.ReplicaReport_RUNNING, r.a.findReplica(testCell).State)
+	})
+}
+
+func TestLeaderSendsTheSnapshotIfItsFollowerCannot(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		startDelegatedRebuild(t, r)
+		r.setBlocked("c", "b", true)
+		require.Equal(t, "a", r.waitForSnapshotSource())
+		r.setBlocked("c", "b", false)
+		r.waitForRebuild(r.b, testCell)
+	})
+}
+
+func TestSnapshotResumesAfterEachLeaderChange(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.requireRebuildDespite(func() {
+			require.NoError(t, r.findLeader(testCell).TransferLeadership(t.Context(), 0))
 		})
 	})
 }

@@ -2,15 +2,12 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -47,7 +44,7 @@ func (s *snapshotSender) startSnapshotLocked(lead *leadership, replicaID uint64)
 	s.executor.startWorker(func() error {
 		defer cancel()
 		err := s.sendSnapshot(ctx, address, &peerpb.SnapshotHeader{From: s.local.id, To: replicaID, Term: lead.term})
-		if isStoreDamaged(err) {
+		if storage.IsDamage(err) {
 			return fmt.Errorf("send snapshot to replica %d: %w", replicaID, err)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -65,10 +62,6 @@ func (s *snapshotSender) startSnapshotLocked(lead *leadership, replicaID uint64)
 		})
 		return nil
 	})
-}
-
-func isStoreDamaged(err error) bool {
-	return errors.Is(err, kv.ErrCorruption) || errors.Is(err, syscall.EIO)
 }
 
 // sendSnapshot completes header and sends the store's current content.
@@ -92,7 +85,7 @@ func (s *snapshotSender) sendSnapshot(ctx context.Context, address string, heade
 		s.executor.runEvent(func() {
 			address, isReusable = s.outbox.getAddress(header.To), isReusable && s.log.firstIndex <= header.Index+1
 		})
-		if err == nil || isStoreDamaged(err) || !isReusable {
+		if err == nil || storage.IsDamage(err) || !isReusable {
 			return err
 		}
 		if !concurrent.Sleep(ctx, snapshotRetryDelay) {

@@ -13,10 +13,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // stagedFilePrefix starts the name of an incomplete table in a checkpoint, which has no subdirectories.
@@ -163,6 +166,9 @@ func (c *Checkpoint) Close() {
 	}
 	_ = c.store.engine.config.FS.RemoveAll(c.directory)
 }
+
+// IsDamage reports whether an error from reading a checkpoint shows damage to its store.
+func IsDamage(err error) bool { return errors.Is(err, kv.ErrCorruption) || errors.Is(err, syscall.EIO) }
 
 func isTablePath(path string) bool { return strings.HasSuffix(path, ".sst") }
 

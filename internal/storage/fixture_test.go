@@ -108,7 +108,7 @@ func readCheckpoint(t testingT, store *Store) checkpointFiles {
 // installCheckpoint makes files the content of store from its next Open.
 func installCheckpoint(store *Store, files checkpointFiles) error {
 	names := slices.Sorted(maps.Keys(files))
-	incoming, err := store.ReceiveCheckpoint(1, names)
+	incoming, err := store.ReceiveCheckpoint(1, "", names)
 	if err != nil {
 		return err
 	}

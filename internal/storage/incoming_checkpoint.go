@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -22,11 +23,11 @@ var (
 	ErrReplaced = errors.New("a checkpoint has replaced the store, which must be opened again")
 )
 
-// IncomingCheckpoint is one attempt to copy a checkpoint from a cell's leader.
+// IncomingCheckpoint is one attempt to copy a checkpoint from another store.
 //
-// Within a term, the name of a table identifies its content, so an attempt keeps the
-// tables of the previous one. It renames that attempt's directory to TERM-RANDOM, and
-// therefore need not wait for an attempt that is stalled in a write.
+// The name of a table identifies its content within its source, so an attempt keeps the tables
+// of the previous one from that source. It renames that attempt's directory to TERM-SOURCE-RANDOM,
+// and therefore need not wait for an attempt that is stalled in a write.
 type IncomingCheckpoint struct {
 	store     *Store
 	directory string
@@ -36,17 +37,21 @@ func (s *Store) getReceivedPath(name string) string {
 	return s.engine.config.FS.PathJoin(s.directory, "received", name)
 }
 
-// ReceiveCheckpoint starts or resumes the copy of a checkpoint from the leader of term.
-// The result stays usable after the store is closed.
-func (s *Store) ReceiveCheckpoint(term uint64, fileNames []string) (*IncomingCheckpoint, error) {
+// ReceiveCheckpoint starts or resumes the copy of a checkpoint for the leader of term, and deletes
+// any from another source. sourceID is empty for an unnamed store of that leader. The result stays
+// usable after the store is closed.
+func (s *Store) ReceiveCheckpoint(term uint64, sourceID string, fileNames []string) (*IncomingCheckpoint, error) {
 	fs := s.engine.config.FS
-	for _, name := range fileNames {
+	sourceID = cmp.Or(sourceID, fmt.Sprint(term))
+	for _, name := range append([]string{sourceID}, fileNames...) {
 		if err := checkFileName(name); err != nil {
 			return nil, err
 		}
 	}
-	directory, _, err := s.takeOverAttempt(term, func(attemptTerm uint64) bool { return attemptTerm == term })
-	if err := errors.Join(err, fs.MkdirAll(directory, 0o700)); err != nil {
+	isResumable := func(_ uint64, attemptSourceID string) bool { return attemptSourceID == sourceID }
+	discardErr := s.discardAttempts(func(_ uint64, attemptSourceID string) bool { return attemptSourceID != sourceID })
+	directory, _, err := s.takeOverAttempt(fmt.Sprint(term, "-", sourceID), isResumable)
+	if err := errors.Join(discardErr, err, fs.MkdirAll(directory, 0o700)); err != nil {
 		return nil, err
 	}
 	storedNames, err := fs.List(directory)
@@ -59,10 +64,16 @@ func (s *Store) ReceiveCheckpoint(term uint64, fileNames []string) (*IncomingChe
 	return &IncomingCheckpoint{s, directory}, err
 }
 
-// DiscardIncomingCheckpoints deletes the incomplete copies from leaders of terms before term.
+// DiscardIncomingCheckpoints deletes the incomplete copies for leaders of terms before term.
 func (s *Store) DiscardIncomingCheckpoints(term uint64) error {
+	return s.discardAttempts(func(attemptTerm uint64, _ string) bool { return attemptTerm < term })
+}
+
+type attemptFilter func(term uint64, sourceID string) bool
+
+func (s *Store) discardAttempts(isMatch attemptFilter) error {
 	for {
-		directory, found, err := s.takeOverAttempt(0, func(attemptTerm uint64) bool { return attemptTerm < term })
+		directory, found, err := s.takeOverAttempt("0-", isMatch)
 		if err != nil || !found {
 			return err
 		}
@@ -72,16 +83,17 @@ func (s *Store) DiscardIncomingCheckpoints(term uint64) error {
 	}
 }
 
-// takeOverAttempt returns a new path for term, to which it moves the first attempt with a matching term.
-func (s *Store) takeOverAttempt(term uint64, isMatch func(uint64) bool) (directory string, found bool, err error) {
-	directory = s.getReceivedPath(fmt.Sprint(term, "-", rand.Text()))
+// takeOverAttempt returns a new path whose name has prefix, to which it moves the first matching attempt.
+func (s *Store) takeOverAttempt(prefix string, isMatch attemptFilter) (directory string, found bool, err error) {
+	directory = s.getReceivedPath(prefix + "-" + rand.Text())
 	names, err := s.engine.config.FS.List(s.getReceivedPath(""))
 	if errors.Is(err, os.ErrNotExist) {
 		return directory, false, nil
 	}
 	for _, name := range names {
-		prefix, _, _ := strings.Cut(name, "-")
-		if attemptTerm, _ := strconv.ParseUint(prefix, 10, 64); isMatch(attemptTerm) {
+		encodedTerm, suffix, _ := strings.Cut(name, "-")
+		sourceID, _, _ := strings.Cut(suffix, "-")
+		if term, _ := strconv.ParseUint(encodedTerm, 10, 64); isMatch(term, sourceID) {
 			return directory, true, s.engine.config.FS.Rename(s.getReceivedPath(name), directory)
 		}
 	}

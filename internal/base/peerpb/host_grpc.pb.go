@@ -22,6 +22,7 @@ const (
 	HostService_ProbeReplica_FullMethodName     = "/cellindex.peer.v1.HostService/ProbeReplica"
 	HostService_CreateLearner_FullMethodName    = "/cellindex.peer.v1.HostService/CreateLearner"
 	HostService_SendSnapshot_FullMethodName     = "/cellindex.peer.v1.HostService/SendSnapshot"
+	HostService_DelegateSnapshot_FullMethodName = "/cellindex.peer.v1.HostService/DelegateSnapshot"
 	HostService_ReportDivergence_FullMethodName = "/cellindex.peer.v1.HostService/ReportDivergence"
 	HostService_InspectReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/InspectReplicas"
 	HostService_InspectArchives_FullMethodName  = "/cellindex.peer.v1.HostService/InspectArchives"
@@ -42,6 +43,9 @@ type HostServiceClient interface {
 	// SendSnapshot offers a copy of a store in one message. The receiver fetches its files,
 	// and ends the call after the installation, without a response.
 	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotOffer, SendSnapshotResponse], error)
+	// DelegateSnapshot makes a follower send a snapshot for its leader. Each response shows
+	// progress, and the call ends with the result. It needs protocol version 3.
+	DelegateSnapshot(ctx context.Context, in *DelegateSnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DelegateSnapshotResponse], error)
 	// ReportDivergence makes a replica suspect because a majority has other data.
 	ReportDivergence(ctx context.Context, in *ReportDivergenceRequest, opts ...grpc.CallOption) (*ReportDivergenceResponse, error)
 	// InspectReplicas describes every replica directory of a cell, suspect ones too.
@@ -96,6 +100,25 @@ func (c *hostServiceClient) SendSnapshot(ctx context.Context, opts ...grpc.CallO
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type HostService_SendSnapshotClient = grpc.BidiStreamingClient[SnapshotOffer, SendSnapshotResponse]
+
+func (c *hostServiceClient) DelegateSnapshot(ctx context.Context, in *DelegateSnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DelegateSnapshotResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &HostService_ServiceDesc.Streams[1], HostService_DelegateSnapshot_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[DelegateSnapshotRequest, DelegateSnapshotResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type HostService_DelegateSnapshotClient = grpc.ServerStreamingClient[DelegateSnapshotResponse]
 
 func (c *hostServiceClient) ReportDivergence(ctx context.Context, in *ReportDivergenceRequest, opts ...grpc.CallOption) (*ReportDivergenceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -169,6 +192,9 @@ type HostServiceServer interface {
 	// SendSnapshot offers a copy of a store in one message. The receiver fetches its files,
 	// and ends the call after the installation, without a response.
 	SendSnapshot(grpc.BidiStreamingServer[SnapshotOffer, SendSnapshotResponse]) error
+	// DelegateSnapshot makes a follower send a snapshot for its leader. Each response shows
+	// progress, and the call ends with the result. It needs protocol version 3.
+	DelegateSnapshot(*DelegateSnapshotRequest, grpc.ServerStreamingServer[DelegateSnapshotResponse]) error
 	// ReportDivergence makes a replica suspect because a majority has other data.
 	ReportDivergence(context.Context, *ReportDivergenceRequest) (*ReportDivergenceResponse, error)
 	// InspectReplicas describes every replica directory of a cell, suspect ones too.
@@ -199,6 +225,9 @@ func (UnimplementedHostServiceServer) CreateLearner(context.Context, *CreateLear
 }
 func (UnimplementedHostServiceServer) SendSnapshot(grpc.BidiStreamingServer[SnapshotOffer, SendSnapshotResponse]) error {
 	return status.Error(codes.Unimplemented, "method SendSnapshot not implemented")
+}
+func (UnimplementedHostServiceServer) DelegateSnapshot(*DelegateSnapshotRequest, grpc.ServerStreamingServer[DelegateSnapshotResponse]) error {
+	return status.Error(codes.Unimplemented, "method DelegateSnapshot not implemented")
 }
 func (UnimplementedHostServiceServer) ReportDivergence(context.Context, *ReportDivergenceRequest) (*ReportDivergenceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDivergence not implemented")
@@ -281,6 +310,17 @@ func _HostService_SendSnapshot_Handler(srv interface{}, stream grpc.ServerStream
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type HostService_SendSnapshotServer = grpc.BidiStreamingServer[SnapshotOffer, SendSnapshotResponse]
+
+func _HostService_DelegateSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(DelegateSnapshotRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(HostServiceServer).DelegateSnapshot(m, &grpc.GenericServerStream[DelegateSnapshotRequest, DelegateSnapshotResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type HostService_DelegateSnapshotServer = grpc.ServerStreamingServer[DelegateSnapshotResponse]
 
 func _HostService_ReportDivergence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReportDivergenceRequest)
@@ -436,6 +476,11 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _HostService_SendSnapshot_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "DelegateSnapshot",
+			Handler:       _HostService_DelegateSnapshot_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "internal/base/peerpb/host.proto",

@@ -87,6 +87,7 @@ type instance struct {
 	startTime time.Time
 	// storeUsers is acquired by whoever uses store from outside the run.
 	storeUsers *semaphore.Weighted
+	snapshots  *snapshotState
 }
 
 // maxStoreUserCount only needs to exceed the number of concurrent RPCs.
@@ -202,7 +203,8 @@ func (r *hostedReplica) serveInstance(application Application, started *replica.
 	if ctx.Err() != nil {
 		return
 	}
-	running := &instance{r, ctx, started, store, time.Now(), semaphore.NewWeighted(maxStoreUserCount)}
+	storeUsers := semaphore.NewWeighted(maxStoreUserCount)
+	running := &instance{r, ctx, started, store, time.Now(), storeUsers, newSnapshotState()}
 	r.publishInstance(running)
 	helpers.Go(running.runScrubs)
 	helpers.Go(running.shareTables)

@@ -38,6 +38,9 @@ func (h *Host) ProbeReplica(_ context.Context, target *peerpb.HostTarget) (*peer
 	if current := h.findCurrentReplica(cell); current != nil {
 		response.Replica = current.describe()
 	}
+	if running := h.network.findInstance(cell); running != nil {
+		response.SnapshotSourceId = running.snapshots.sourceID.Load()
+	}
 	return response, nil
 }
 

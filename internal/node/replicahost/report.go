@@ -109,7 +109,8 @@ func (r *hostedReplica) isReplayed() bool {
 // between writes of its metadata.
 func (i *instance) monitorDiskUsage() {
 	for lastTerm := uint64(0); i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(diskUsageInterval)) {
-		if term := i.replica.TermState().Term; term != lastTerm {
+		// An empty replica needs a snapshot in any term, so it keeps what it has received.
+		if term := i.replica.TermState().Term; term != lastTerm && i.replica.Status().AppliedIndex > 0 {
 			lastTerm = term
 			_ = i.store.DiscardIncomingCheckpoints(term) // The next term or snapshot removes what remains.
 		}

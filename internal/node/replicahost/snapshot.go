@@ -50,12 +50,16 @@ func acquireTransferSlot(ctx context.Context, slots *semaphore.Weighted, directi
 	return func() { slots.Release(1) }, nil
 }
 
-// SendSnapshot implements replica.Network. The sender enforces the timeouts, and
-// the receiver detects a dead sender by keepalive.
-func (n replicaNetwork) SendSnapshot(
-	ctx context.Context, address string, header *peerpb.SnapshotHeader, checkpoint *storage.Checkpoint,
+// sendCheckpoint sends a snapshot from this node, and calls reportProgress after each read of a
+// file. The sender enforces the timeouts, and the receiver detects a dead sender by keepalive.
+func (i *instance) sendCheckpoint(
+	ctx context.Context,
+	address string,
+	header *peerpb.SnapshotHeader,
+	checkpoint *storage.Checkpoint,
+	reportProgress func(),
 ) error {
-	limits := n.host.snapshots
+	limits := i.host.snapshots
 	release, err := acquireTransferSlot(ctx, limits.outgoing, "outgoing")
 	if err != nil {
 		return err
@@ -74,11 +78,11 @@ func (n replicaNetwork) SendSnapshot(
 	if err != nil {
 		return err
 	}
-	sender := &snapshotSender{n.host, stream, watchdog, cancel}
-	offer := &peerpb.SnapshotOffer{Target: n.newTarget(header.Cell.FindMember(header.To).GetNode()), Header: header}
+	sender := &snapshotSender{i, stream, watchdog, cancel, reportProgress}
+	offer := &peerpb.SnapshotOffer{Target: i.newTarget(header.Cell.FindMember(header.To).GetNode()), Header: header}
 	switch err := sender.send(offer, checkpoint); {
 	case status.Code(err) == codes.DataLoss:
-		return cmp.Or(checkpoint.VerifyTables(n.runContext), err)
+		return cmp.Or(checkpoint.VerifyTables(i.runContext), err)
 	case err != nil:
 		return cmp.Or(context.Cause(ctx), err)
 	default:
@@ -87,10 +91,11 @@ func (n replicaNetwork) SendSnapshot(
 }
 
 type snapshotSender struct {
-	host     *Host
-	stream   peerpb.HostService_SendSnapshotClient
-	watchdog *time.Timer
-	cancel   context.CancelCauseFunc
+	source         *instance
+	stream         peerpb.HostService_SendSnapshotClient
+	watchdog       *time.Timer
+	cancel         context.CancelCauseFunc
+	reportProgress func()
 }
 
 func (s *snapshotSender) send(offer *peerpb.SnapshotOffer, checkpoint *storage.Checkpoint) error {

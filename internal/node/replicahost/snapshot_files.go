@@ -4,13 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/shipping"
@@ -23,8 +21,13 @@ const concurrentFileCount = 2
 func (s *snapshotSender) shareFiles(
 	offer *peerpb.SnapshotOffer, checkpoint *storage.Checkpoint,
 ) (release func(), err error) {
-	offer.Files = &peerpb.SnapshotFiles{Address: s.host.config.Self.Address, Share: rand.Text()}
-	fs := s.host.config.Directory.FS()
+	offer.Files = &peerpb.SnapshotFiles{
+		Address:  s.source.host.config.Self.Address,
+		Share:    rand.Text(),
+		SourceId: s.source.getManifest().ReplicaId,
+		StoreId:  s.source.snapshots.storeID,
+	}
+	fs := s.source.host.config.Directory.FS()
 	for _, name := range checkpoint.FileNames() {
 		info, err := fs.Stat(fs.PathJoin(checkpoint.Directory(), name))
 		if err != nil {
@@ -33,12 +36,13 @@ func (s *snapshotSender) shareFiles(
 		offer.Files.Files = append(offer.Files.Files, &peerpb.SnapshotFiles_File{Name: name, Size: info.Size()})
 	}
 	share := shipping.Share{Directory: checkpoint.Directory(), BypassPageCache: true, ObserveRead: s.observeRead}
-	return s.host.config.Shipping.Share(offer.Files.Share, share), nil
+	return s.source.host.config.Shipping.Share(offer.Files.Share, share), nil
 }
 
 func (s *snapshotSender) observeRead(err error) {
 	s.watchdog.Reset(snapshotIdleTimeout)
-	if errors.Is(err, kv.ErrCorruption) || errors.Is(err, syscall.EIO) {
+	s.reportProgress()
+	if storage.IsDamage(err) {
 		s.cancel(err)
 	}
 }
@@ -54,9 +58,12 @@ func (i *instance) receiveFiles(
 	for _, file := range source.Files {
 		names = append(names, file.Name)
 	}
+	i.snapshots.sourceID.Store(source.SourceId)
 	var incoming *storage.IncomingCheckpoint
 	err := context.Canceled
-	i.useStore(func(store *storage.Store) { incoming, err = store.ReceiveCheckpoint(header.Term, names) })
+	i.useStore(func(store *storage.Store) {
+		incoming, err = store.ReceiveCheckpoint(header.Term, source.StoreId, names)
+	})
 	if err == nil {
 		err = i.fetchFiles(ctx, source, incoming)
 	}

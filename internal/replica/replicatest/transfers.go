@@ -55,7 +55,7 @@ func (e endpoint) SendSnapshot(
 	}
 	time.Sleep(rand.N(maxSnapshotDuration))
 	return recipient.useRun(func(receiver *process, run *replicaRun) error {
-		incoming, err := run.store.ReceiveCheckpoint(header.Term, checkpoint.FileNames())
+		incoming, err := run.store.ReceiveCheckpoint(header.Term, "", checkpoint.FileNames())
 		if err != nil {
 			return err
 		}

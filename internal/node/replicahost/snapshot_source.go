@@ -1,0 +1,108 @@
+package replicahost
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+const (
+	// A follower sends a snapshot if its call delay is delegationMargin below the leader's.
+	// The leader's delay alone always includes a round trip.
+	delegationMargin = 5 * time.Millisecond
+	// minDelegationInterval limits the flushes that a failing recipient causes on a follower.
+	minDelegationInterval = 5 * time.Second
+)
+
+// snapshotState belongs to one run of a replica.
+type snapshotState struct {
+	// storeID differs between runs, because a crash or an installed snapshot reuses the names of tables.
+	storeID     string
+	delegations *rate.Limiter
+	// sourceID is the replica from which this one last received files.
+	sourceID atomic.Uint64
+}
+
+func newSnapshotState() *snapshotState {
+	return &snapshotState{storeID: rand.Text(), delegations: rate.NewLimiter(rate.Every(minDelegationInterval), 2)}
+}
+
+// SendSnapshot implements replica.Network. It tries the voters in order of their headroom, until
+// one sends anything. A copy that then fails is resumed by the next call.
+func (n replicaNetwork) SendSnapshot(
+	ctx context.Context, address string, header *peerpb.SnapshotHeader, checkpoint *storage.Checkpoint,
+) error {
+	running := n.getInstance()
+	if running == nil {
+		return replica.ErrStopped
+	}
+	sources, err := running.listSnapshotSources(ctx, address, header)
+	var hasProgress atomic.Bool
+	reportProgress := func() { hasProgress.Store(true) }
+	for _, sourceID := range sources {
+		if sourceID == header.From {
+			err = running.sendCheckpoint(ctx, address, header, checkpoint, reportProgress)
+		} else {
+			request := &peerpb.DelegateSnapshotRequest{Header: header, SourceId: sourceID, RecipientAddress: address}
+			err = running.delegateSnapshot(ctx, request, reportProgress)
+		}
+		if err == nil || hasProgress.Load() || storage.IsDamage(err) {
+			break
+		}
+	}
+	return err
+}
+
+// listSnapshotSources returns replica IDs: the source of an interrupted copy, and then by call delay.
+func (i *instance) listSnapshotSources(
+	ctx context.Context, address string, header *peerpb.SnapshotHeader,
+) (sources []uint64, err error) {
+	if header.Cell.ProtocolVersion < peerpb.ProtocolV3 {
+		return []uint64{header.From}, nil
+	}
+	previousID, err := i.fetchPreviousSource(ctx, address, header)
+	if err != nil {
+		return nil, err
+	}
+	delays, sources := map[uint64]time.Duration{}, []uint64{header.From}
+	for _, progress := range i.replica.Status().Members {
+		id := progress.ReplicaId
+		delays[id] = time.Duration(progress.CallDelayNanoseconds)
+		canSend := progress.Healthy || (progress.Active && id == previousID)
+		if canSend && id != header.From && id != header.To && header.Cell.FindMember(id).IsVoter() {
+			sources = append(sources, id)
+		}
+	}
+	delays[header.From] -= delegationMargin
+	delays[previousID] = -2 * delegationMargin
+	slices.SortStableFunc(sources, func(a, b uint64) int { return cmp.Compare(delays[a], delays[b]) })
+	return sources, nil
+}
+
+// fetchPreviousSource fails unless the recipient runs, so that no follower flushes in vain.
+func (i *instance) fetchPreviousSource(
+	ctx context.Context, address string, header *peerpb.SnapshotHeader,
+) (sourceID uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, snapshotIdleTimeout)
+	defer cancel()
+	connection, err := i.host.snapshots.pool.Get(address)
+	if err != nil {
+		return 0, err
+	}
+	target := i.newTarget(header.Cell.FindMember(header.To).GetNode())
+	response, err := peerpb.NewHostServiceClient(connection).ProbeReplica(ctx, target)
+	if err == nil && response.Replica.GetStatus().GetReplicaId() != header.To {
+		err = fmt.Errorf("replica %d is not running on %s", header.To, target.Node)
+	}
+	return response.GetSnapshotSourceId(), err
+}
