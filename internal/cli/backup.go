@@ -38,8 +38,8 @@ func newBackupEnableCommand(env *environment) *cobra.Command {
 restorable. Garbage is then withheld for the restore window. Ctrl-C and
 --wait-timeout end only the wait. Repeat the command to change the window.
 
-A shorter window or another URL gives up earlier states. Without --confirm, the
-command then prints its plan, changes nothing and exits 3.
+A shorter window, a longer upload interval or another URL removes protection. Without
+--confirm, the command then prints its plan, changes nothing and exits 3.
 
 URL is file:///DIRECTORY on a file system that all nodes share, or
 s3://BUCKET/PREFIX with the optional parameters endpoint and region. Each node takes

@@ -76,6 +76,9 @@ func (v *backupVerifier) run(ctx context.Context) error {
 		return err
 	}
 	defer region.Close()
+	if _, err := region.FindFirstRestorableRevision(ctx); err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp("", "cellindex-backup-")
 	if err != nil {
 		return err

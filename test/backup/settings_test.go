@@ -41,10 +41,11 @@ func TestNoUnconfirmedCommandRemovesProtection(t *testing.T) {
 	f.putObject("photos", "wrong", "wrong")
 
 	for command, loss := range map[string]string{
-		"backup enable --restore-window 2s " + store.url: "No state before",
-		"backup enable " + otherStore.url:                "would be retired",
-		"backup disable":                                 "would be retired",
-		"garbage grace-period 1m":                        "59m0s sooner",
+		"backup enable --restore-window 2s " + store.url:  "No state before",
+		"backup enable " + otherStore.url:                 "would be retired",
+		"backup enable --upload-interval 1m " + store.url: "its last 1m0s",
+		"backup disable":          "would be retired",
+		"garbage grace-period 1m": "59m0s sooner",
 	} {
 		require.Contains(t, f.requireFailure(3, "requires --confirm", strings.Fields(command)...).Stdout, loss)
 	}
@@ -101,6 +102,7 @@ func TestRetiredBackupIsRestoredOnlyIfFreedLocationsAreAccepted(t *testing.T) {
 	f.WaitUntil(devcluster.IsFullyReplicated)
 
 	f.RequireCLI("backup", "disable", "--confirm")
+	f.requireFailure(1, "has retired its backup", "backup", "verify", store.url)
 	require.ErrorContains(t, tryRegionRestore(t, store.url), "has retired its backup")
 	require.NoError(t, tryRegionRestore(t, store.url, "--accept-freed-locations"))
 
@@ -155,7 +157,8 @@ func TestCellThatMissedALongerWindowRestoresNoFreedLocation(t *testing.T) {
 func TestRestoredRegionKeepsItsSettings(t *testing.T) {
 	t.Parallel()
 	store, layout := newDirectoryStore(t), devcluster.Layout{NodeCount: 5, RackCount: 5, CellCount: 1}
-	source := newFixture(t, devtest.Start(t, devcluster.Config{Layout: layout, InitArguments: []string{"--replicas=5"}}))
+	config := devcluster.Config{Layout: layout, InitArguments: []string{"--replicas=5"}}
+	source := newFixture(t, devtest.Start(t, config))
 	expectedLimits := source.RequireCLI("limit", "set", "acme/logs", "5000")
 	expectedAutomation := source.RequireCLI("automation", "cell-limits", "--calls-per-second=30000", "--records=7000")
 	source.RequireCLI("garbage", "grace-period", "3h")

@@ -256,7 +256,7 @@ type RetentionPlan struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Current  *RetentionSettings     `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`
 	Proposed *RetentionSettings     `protobuf:"bytes,2,opt,name=proposed,proto3" json:"proposed,omitempty"`
-	// One sentence for each irreversible effect.
+	// One sentence for each protection that it removes.
 	Losses        []string `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/redact"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -100,7 +101,7 @@ func (r *Region) readMapAt(ctx context.Context, instant wallTime) (_ *routing.Ma
 		return nil, nil, err
 	}
 	if len(names) == 0 {
-		return nil, nil, fmt.Errorf("%s holds no routing map of region %s", r.url, r.id)
+		return nil, nil, fmt.Errorf("%s holds no routing map of region %s", redact.URL(r.url), r.id)
 	}
 	laterIndex, _ := slices.BinarySearch(names, mapName(instant))
 	for index := max(laterIndex-1, 0); ; index-- {

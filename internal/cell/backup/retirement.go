@@ -17,7 +17,7 @@ const (
 )
 
 // ErrRetired is wrapped by the error for a state whose garbage was released.
-var ErrRetired = errors.New("can reference freed locations; to restore it anyway, pass --accept-freed-locations")
+var ErrRetired = errors.New("can reference freed locations; a restore requires --accept-freed-locations")
 
 // revisionName is a revision of the RetentionSettings.
 type revisionName uint64

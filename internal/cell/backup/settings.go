@@ -80,7 +80,7 @@ func GetEnableTime(settings *cellindexv1.RetentionSettings) *timestamppb.Timesta
 	return cmp.Or(settings.BackupEnableTime, settings.EarliestRestoreTime)
 }
 
-// ListLosses describes each protection of current that proposed removes irreversibly.
+// ListLosses describes each protection of current that proposed removes.
 func ListLosses(current, proposed *cellindexv1.RetentionSettings, now time.Time) (losses []string) {
 	switch window := proposed.RestoreWindow.AsDuration(); {
 	case current.BackupUrl == "":
@@ -90,6 +90,10 @@ func ListLosses(current, proposed *cellindexv1.RetentionSettings, now time.Time)
 	case window < current.RestoreWindow.AsDuration():
 		losses = append(losses, fmt.Sprintf("No state before %s could be restored, even with a longer window later.",
 			formatTime(now.Add(-window).Truncate(time.Second))))
+	}
+	if interval := getUploadInterval(proposed); current.BackupUrl != "" && interval > getUploadInterval(current) {
+		losses = append(losses, fmt.Sprintf("A destroyed cell would lose the writes of its last %v instead of %v.",
+			interval, getUploadInterval(current)))
 	}
 	if reduction := current.GarbageGracePeriod.AsDuration() - proposed.GarbageGracePeriod.AsDuration(); reduction > 0 {
 		losses = append(losses, fmt.Sprintf(

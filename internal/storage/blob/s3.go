@@ -18,6 +18,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/vokara/cellindex/internal/base/redact"
 )
 
 const (
@@ -48,6 +50,7 @@ func openBucket(location *url.URL) (Store, error) {
 	}
 	address := cmp.Or(
 		parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint)
+	address = redact.URL(address) // The client uses no credentials of an endpoint, but its errors repeat them.
 	scheme, host, _ := strings.Cut(strings.TrimSuffix(address, "/"), "://")
 	if scheme != "http" && scheme != "https" {
 		return nil, fmt.Errorf("the endpoint is %q, expected http://HOST:PORT or https://HOST:PORT", address)
