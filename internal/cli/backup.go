@@ -59,10 +59,14 @@ its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/cred
 				request.UploadInterval = durationpb.New(uploadInterval)
 			}
 			response, err := updateRetention(command.Context(), env, request)
-			if err := cmp.Or(err, checkNoPendingCells(response)); err != nil {
+			if err != nil {
 				return err
 			}
-			return waitUntilRestorable(command.Context(), env, waitTimeout)
+			deadline := time.Now().Add(waitTimeout)
+			if err := waitForPendingCells(command.Context(), env, response, deadline); err != nil {
+				return err
+			}
+			return waitUntilRestorable(command.Context(), env, max(time.Until(deadline), 0).Round(time.Millisecond))
 		},
 	}
 	command.Flags().DurationVar(&window, "restore-window", 0,

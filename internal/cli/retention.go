@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
@@ -36,10 +38,7 @@ func updateRetention(
 	if err := backup.ValidateUpdate(request); err != nil {
 		return nil, withExitCode(exitUsage, err)
 	}
-	update := func(connection *grpc.ClientConn) (*cellindexv1.UpdateRetentionResponse, error) {
-		return cellindexv1.NewBackupServiceClient(connection).UpdateRetention(ctx, request)
-	}
-	response, err := callAnyEndpoint(ctx, env, update)
+	response, err := sendRetentionUpdate(ctx, env, request)
 	for _, detail := range status.Convert(err).Details() {
 		if plan, isPlan := detail.(*cellindexv1.RetentionPlan); isPlan {
 			printPlan := func(output io.Writer) error { return printRetentionPlan(output, plan) }
@@ -47,6 +46,14 @@ func updateRetention(
 		}
 	}
 	return response, explainRefusal(env, "change", err)
+}
+
+func sendRetentionUpdate(
+	ctx context.Context, env *environment, request *cellindexv1.UpdateRetentionRequest,
+) (*cellindexv1.UpdateRetentionResponse, error) {
+	return callAnyEndpoint(ctx, env, func(connection *grpc.ClientConn) (*cellindexv1.UpdateRetentionResponse, error) {
+		return cellindexv1.NewBackupServiceClient(connection).UpdateRetention(ctx, request)
+	})
 }
 
 func printRetentionPlan(output io.Writer, plan *cellindexv1.RetentionPlan) error {
@@ -77,6 +84,21 @@ func updateAndPrintRetention(ctx context.Context, env *environment, request *cel
 		return err
 	}
 	return cmp.Or(printResult(env, response, describeRetention(response.Settings).print), checkNoPendingCells(response))
+}
+
+// waitForPendingCells repeats an empty update, which spreads the newest settings, until every cell has answered.
+func waitForPendingCells(
+	ctx context.Context, env *environment, response *cellindexv1.UpdateRetentionResponse, deadline time.Time,
+) (err error) {
+	for err == nil && len(response.PendingCells) > 0 {
+		if time.Now().After(deadline) {
+			return withExitCode(exitWaitTimeout, checkNoPendingCells(response))
+		}
+		fmt.Fprintln(env.stderr, "Waiting for", strings.Join(response.PendingCells, ", "))
+		concurrent.Sleep(ctx, backupPollInterval)
+		response, err = sendRetentionUpdate(ctx, env, &cellindexv1.UpdateRetentionRequest{})
+	}
+	return err
 }
 
 func checkNoPendingCells(response *cellindexv1.UpdateRetentionResponse) error {

@@ -113,17 +113,23 @@ func TestRetiredBackupIsRestoredOnlyIfFreedLocationsAreAccepted(t *testing.T) {
 	require.ErrorContains(t, tryRegionRestore(t, store.url), "cell-001 ends where it was disabled")
 }
 
+func (f fixture) enableWithoutLostCell(arguments ...string) {
+	f.t.Helper()
+	arguments = append([]string{"backup", "enable", "--wait-timeout", "0s"}, arguments...)
+	f.requireFailure(4, "cell-001 did not answer", arguments...)
+}
+
 func TestLostCellIsRestorableAfterALongerWindowButNotAfterARetirement(t *testing.T) {
 	t.Parallel()
 	store, f := newDirectoryStore(t), startSeparateCells(t)
 	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1s")
 	f.destroyDisks(f.WaitForCell(lostCell).Voters...)
 	time.Sleep(time.Second)
-	f.requireFailure(1, "cell-001 did not answer", "backup", "enable", store.url, "--restore-window", "1h")
+	f.enableWithoutLostCell(store.url, "--restore-window", "1h")
 	f.requireFailure(3, "requires --confirm", "cell", "restore", "cell-001")
 
 	f.requireFailure(1, "cell-001 did not answer", "backup", "disable", "--confirm")
-	f.requireFailure(1, "cell-001 did not answer", "backup", "enable", store.url)
+	f.enableWithoutLostCell(store.url)
 	f.requireFailure(3, "can reference freed locations", "cell", "restore", "cell-001", "--confirm")
 	f.RequireCLI("cell", "restore", "cell-001", "--confirm", "--accept-freed-locations")
 }
@@ -138,7 +144,7 @@ func TestCellThatMissedALongerWindowRestoresNoFreedLocation(t *testing.T) {
 		voters = append(voters, f.FindNode(name))
 	}
 	devcluster.KillAll(append(voters, f.Nodes[6:]...)...) // The control cell would repeat the change.
-	f.requireFailure(1, "cell-001 did not answer", "backup", "enable", store.url, "--restore-window", "1h")
+	f.enableWithoutLostCell(store.url, "--restore-window", "1h")
 	require.NoError(t, devcluster.StartAll(voters...))
 	f.WaitForCell(lostCell)
 	f.putObject(bucket, "key", "freed")
