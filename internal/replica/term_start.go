@@ -10,11 +10,12 @@ type TermStart struct {
 	FollowedTerm, ReleasedIndex uint64
 }
 
-// DescribeTermStart returns the zero TermStart unless the replica leads and serves.
+// DescribeTermStart returns the zero TermStart unless the replica leads and has applied an entry of its term.
+// That holds from StateMachine.BeginTerm on, slightly before the replica serves.
 func (r *Replica) DescribeTermStart() (start TermStart) {
 	r.executor.readState(func() {
 		lead := r.role.leading
-		if lead == nil || !lead.serving {
+		if lead == nil {
 			return
 		}
 		start = TermStart{lead.term, r.log.appliedIndex, r.follower.heartbeatTerm, r.follower.replicatedIndex}
@@ -23,6 +24,9 @@ func (r *Replica) DescribeTermStart() (start TermStart) {
 			if term, err := r.log.Term(start.PreviousIndex); err == nil && term < lead.term {
 				break
 			}
+		}
+		if start.PreviousIndex == r.log.appliedIndex {
+			start = TermStart{}
 		}
 	})
 	return start
