@@ -37,6 +37,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/directio"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
@@ -50,6 +51,8 @@ type Node struct {
 	self      routing.Node
 	startTime time.Time
 
+	loop      *scheduling.Loop
+	logWrites *directio.Queue
 	directory *datadir.Directory
 	maps      *mapstore.Store
 	dialer    transport.Dialer
@@ -87,6 +90,7 @@ func Start(config Config) (*Node, error) {
 	n := &Node{config: config.withDefaults(), startTime: time.Now()}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	for _, step := range []func() error{
+		n.openLoop,
 		n.openDirectory,
 		n.openNetwork,
 		n.openHost,
@@ -151,6 +155,19 @@ func (n *Node) runOnExit(release func()) {
 	})
 }
 
+func (n *Node) openLoop() (err error) {
+	if n.loop, err = transport.NewLoop(n.config.Network); err != nil {
+		return err
+	}
+	n.runOnExit(n.loop.Close)
+	if n.logWrites, err = directio.NewQueue(n.loop); err == nil {
+		n.runOnExit(n.logWrites.Close)
+	} else if n.loop.CanWatch() {
+		n.config.Logger.Warn("asynchronous I/O is unavailable, so each log write occupies a thread", "error", err)
+	}
+	return nil
+}
+
 func (n *Node) openDirectory() (err error) {
 	if n.directory, err = datadir.Open(n.config.FS, n.config.DataDirectory, n.config.Name); err != nil {
 		return err
@@ -182,6 +199,7 @@ func (n *Node) openNetwork() error {
 		return fmt.Errorf("open audit log: %w", err)
 	}
 	n.server, err = transport.Listen(transport.ServerConfig{
+		Loop:    n.loop,
 		Network: n.config.Network,
 		Address: n.config.ListenAddress,
 		TLS:     n.config.Credentials.ServerConfig("h2"),
@@ -200,7 +218,7 @@ func (n *Node) openNetwork() error {
 		Rack:    n.config.Rack,
 		Address: cmp.Or(n.config.AdvertiseAddress, n.server.Address()),
 	}
-	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig}
+	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig, Loop: n.loop}
 	n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, gossip.IdentifyCaller(n.self))
 	n.pool = transport.NewPool(n.dialer)
 	n.runOnExit(n.pool.Close)
@@ -227,6 +245,7 @@ func (n *Node) openAuditOutput() (io.Writer, error) {
 
 func (n *Node) openHost() (err error) {
 	n.engine = storage.NewEngine(storage.EngineConfig{
+		Loop:      n.loop,
 		FS:        n.config.FS,
 		CacheSize: n.config.CacheSizeBytes,
 		Logger:    n.config.Logger,
@@ -245,6 +264,9 @@ func (n *Node) openHost() (err error) {
 	})
 	n.runInBackground(n.callStats.LogSlowCalls)
 	shared := replica.NodeConfig{
+		Loop:           n.loop,
+		Ticker:         replica.NewTicker(n.loop),
+		LogWrites:      n.logWrites,
 		ProcessDelay:   processDelay,
 		Congestion:     &scheduling.CongestionMeter{},
 		ObserveLogSync: n.callStats.RecordLogSync,

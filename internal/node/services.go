@@ -1,14 +1,13 @@
 package node
 
 import (
-	"runtime"
-
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/bulk"
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
@@ -26,11 +25,12 @@ import (
 // Package security decides who may call what.
 func (n *Node) registerServices() error {
 	n.calls = callserver.New(callserver.Config{
+		Loop:        n.loop,
 		Maps:        n.maps,
 		FindCell:    n.findCell,
 		Dialer:      n.dialer,
 		Address:     n.self.Address,
-		CoreCount:   runtime.GOMAXPROCS(0),
+		CoreCount:   scheduling.GetCoreCount(),
 		ControlOnly: n.config.ControlOnly,
 		UseLeases:   n.config.ReadLease,
 		LeaseClock:  n.config.LeaseClock,

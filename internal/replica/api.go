@@ -12,7 +12,7 @@ import (
 // This file holds the calls of a cell's request path and of the network. admin.go holds those of the control plane.
 
 // Propose queues commands for evaluation, in order, without waiting for them to
-// commit. It prefetches and may evaluate on the calling goroutine, so it can
+// commit. It prefetches on the calling goroutine, so it can
 // block on this replica's disk.
 func (r *Replica) Propose(commands ...Command) { r.proposer.submitCommands(commands) }
 

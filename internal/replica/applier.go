@@ -18,14 +18,11 @@ type applier struct {
 	role         *role
 	log          *logView
 	election     *election
-	lock         *machineLock
 	term         *machineTerm
 	scrubber     *scrubber
 	descriptors  *descriptorChanger
 	store        *storage.Store
 	stateMachine StateMachine
-	// wake is the channel of the machineWorker.
-	wake <-chan struct{}
 }
 
 // applyCommitted is the task that applies entries and completes their commands.
@@ -66,6 +63,7 @@ func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Me
 }
 
 func (a *applier) beginServing(lead *leadership) error {
+	a.executor.loop.PrepareToBlock()
 	if err := a.term.beginTerm(lead); err != nil {
 		return err
 	}
@@ -82,29 +80,6 @@ func (a *applier) reportAppliedLocked(responses []*raftpb.Message) {
 		a.log.evictEntries(response.Entries[len(response.Entries)-1].GetIndex())
 	}
 	a.election.attemptTakeover()
-}
-
-// runStoreWrite lets callers of Propose evaluate during write, which takes about
-// as long as evaluation. They read the same state before, during and after it,
-// because the overlay keeps the written effects until the task continues.
-func (a *applier) runStoreWrite(write func() error) error {
-	if a.term.lead == nil {
-		return write()
-	}
-	a.executor.runEvent(a.lock.beginStoreWrite)
-	if err := write(); err != nil {
-		return err
-	}
-	for {
-		isResumed := false
-		a.executor.runEvent(func() { isResumed = a.lock.tryResumeTask() })
-		if isResumed {
-			return nil
-		}
-		if !a.executor.waitForSignal(a.wake) {
-			return a.executor.getStopCause()
-		}
-	}
 }
 
 func (a *applier) observeEffects(index uint64, effects kv.Batch) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/directio"
 	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
@@ -51,6 +52,11 @@ type Config struct {
 
 // NodeConfig is the part of Config that all replicas of a node share. The zero value is usable.
 type NodeConfig struct {
+	// Loop runs the replica's tasks, and Ticker its timeouts. The replica creates each that is nil.
+	Loop   *scheduling.Loop
+	Ticker *Ticker
+	// LogWrites, unless it is nil, syncs logs without blocking a thread.
+	LogWrites *directio.Queue
 	// ProcessDelay and Congestion may be nil.
 	ProcessDelay *scheduling.DelayMeter
 	Congestion   *scheduling.CongestionMeter
@@ -69,11 +75,9 @@ type NodeConfig struct {
 // Network carries messages to other replicas. It may lose, duplicate, delay
 // and reorder them.
 type Network interface {
-	// Queue buffers message for the node at address. It must not block, retain
+	// Queue sends message to the node at address soon. It must not perform I/O, retain
 	// message or call the replica.
 	Queue(address string, message *peerpb.RaftMessage)
-	// Flush sends the messages buffered for address. It must not block.
-	Flush(address string)
 	// FetchTable copies the file of table from the member at address to path, and syncs it.
 	FetchTable(ctx context.Context, address string, table kv.Table, path string) error
 	// SendSnapshot copies snapshot to the node at address, and returns the

@@ -28,9 +28,9 @@
 // The struct of a part lists its dependencies and then its own state. wiring.go
 // connects the parts; none refers to the Replica.
 //
-//	executor           the mutex, the goroutines and failures
+//	executor           the mutex, tasks, goroutines and failures
 //	localState         ID, descriptor, TermState, ticks and counters
-//	outbox             peer addresses and unflushed messages
+//	outbox             peer addresses
 //	raftNode           the Raft library and its mirrored state
 //	logView            the library's Storage, without I/O
 //	readQuorum         rounds with the other members, and their barriers
@@ -60,16 +60,15 @@
 //	applyQueue         committed entries that wait
 //	applier            from committed entries to the store
 //	machineTerm        the leader-only state of the StateMachine
-//	machineLock        who may use the StateMachine
 //	machineWorker      the order of applies, restores and evaluations
 //
 // # Concurrency
 //
 // There is no Raft goroutine. One mutex, under which no I/O happens, guards all
 // parts, and the goroutine that has an event processes it: see executor.runEvent.
-// Three goroutines do the work that can block or must recur: the logWriter, the
-// machineWorker and the ticker. Transfers of files, scrubs, catch-up reads and
-// membership changes each get a goroutine while they last.
+// The logWriter, the machineWorker and the Ticker run as tasks of the node's
+// scheduling.Loop, so a replica at rest has no goroutine. Transfers of files, scrubs,
+// catch-up reads and membership changes each get a goroutine while they last.
 //
 // In a part that also runs without the mutex, the suffix Locked marks the methods
 // that need it. The methods of the other parts all need it, unless they say otherwise.

@@ -116,7 +116,6 @@ func replayLog(log *raftlog.Log, store *storage.Store, lastIndex uint64) error {
 // replayObserver ignores entries, because in-memory state is loaded after a replay.
 type replayObserver struct{}
 
-func (replayObserver) runStoreWrite(write func() error) error         { return write() }
 func (replayObserver) observeEffects(uint64, kv.Batch) error          { return nil }
 func (replayObserver) observeSystemEntry(uint64, *peerpb.SystemEntry) {}
 

@@ -20,8 +20,6 @@ func isSystemEntry(entry *raftpb.Entry) bool { return entry.GetType() == systemE
 
 // applyObserver is told of each entry as soon as the store includes it.
 type applyObserver interface {
-	// runStoreWrite calls write, which adds ordinary entries to the store.
-	runStoreWrite(write func() error) error
 	observeEffects(index uint64, effects kv.Batch) error
 	// observeSystemEntry is called before the store includes any later entry.
 	observeSystemEntry(index uint64, entry *peerpb.SystemEntry)
@@ -59,8 +57,7 @@ func applyEffects(store *storage.Store, entries []*raftpb.Entry, observer applyO
 		batches[i] = entry.Data
 	}
 	last := entries[len(entries)-1]
-	write := func() error { return store.Apply(last.GetIndex(), last.GetTerm(), batches...) }
-	if err := observer.runStoreWrite(write); err != nil {
+	if err := store.Apply(last.GetIndex(), last.GetTerm(), batches...); err != nil {
 		return err
 	}
 	for _, entry := range entries {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"runtime"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -87,26 +86,7 @@ func (r *Replica) observeLogSyncLocked(duration time.Duration) {
 }
 
 func (r *Replica) isStalledLocked() bool {
-	return r.writer.isStalledLocked() || r.machineLock.isStalled(r.local.tickCount)
-}
-
-// runTimers drives all timeouts.
-func (r *Replica) runTimers() error {
-	runTicker(r.executor.ctx, r.runTick, r.election.timer, func() { r.executor.runEvent(r.election.startCampaign) })
-	return nil
-}
-
-func (r *Replica) runTick(heartbeatDue bool) {
-	var addresses []string
-	r.executor.runEvent(func() {
-		r.tickLocked(heartbeatDue)
-		r.raft.drainReady()
-		addresses = r.outbox.takeUnflushed(nil)
-	})
-	if len(addresses) > 0 {
-		runtime.Gosched() // The other replicas queue their heartbeats meanwhile.
-		r.outbox.flushMessages(addresses)
-	}
+	return r.writer.isStalledLocked() || r.machine.isStalledLocked()
 }
 
 func (r *Replica) tickLocked(heartbeatDue bool) {

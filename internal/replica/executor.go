@@ -6,12 +6,14 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
-// executor serializes the events of a replica, runs its goroutines and contains their failures.
+// executor serializes the events of a replica, runs its tasks and goroutines, and contains their failures.
 type executor struct {
 	logger *slog.Logger
-	outbox *outbox
+	loop   *scheduling.Loop
 	// afterEvent does the work that an event has made possible, and afterFailure fails
 	// the pending calls. Both run under mu.
 	afterEvent, afterFailure func()
@@ -33,7 +35,7 @@ func (e *executor) isRunning() bool { return e.ctx.Err() == nil }
 func (e *executor) getStopCause() error { return context.Cause(e.ctx) }
 
 // runEvent runs event under the mutex and processes its consequences. After
-// releasing the mutex it sends messages and runs callbacks. It returns false,
+// releasing the mutex it runs callbacks. It returns false,
 // and skips event, if the replica has stopped.
 //
 // Processing an event on the goroutine that has it saves a goroutine wake-up
@@ -62,13 +64,10 @@ func (e *executor) readState(read func()) {
 func (e *executor) queueCallbackLocked(callback func()) { e.callbacks = append(e.callbacks, callback) }
 
 func (e *executor) unlockAndDispatch() {
-	var buffer [8]string
-	addresses := e.outbox.takeUnflushed(buffer[:0])
 	callbacks := e.callbacks
 	e.callbacks = nil
 	e.mu.Unlock()
 
-	e.outbox.flushMessages(addresses)
 	for _, callback := range callbacks {
 		e.runCallback(callback)
 	}
@@ -80,14 +79,25 @@ func (e *executor) runCallback(callback func()) {
 }
 
 // startWorker runs work on a goroutine that Stop waits for. An error or panic
-// stops the replica. After Start has returned, call it only inside update.
+// stops the replica. After Start has returned, call it only inside an event.
 func (e *executor) startWorker(work func() error) {
-	e.workers.Go(func() {
-		defer e.containPanic()
-		if err := work(); err != nil {
-			e.fail(err)
-		}
-	})
+	e.workers.Add(1)
+	go e.runWork(work)
+}
+
+// postTask is startWorker for work that runs on the loop.
+func (e *executor) postTask(work func() error) {
+	e.workers.Add(1)
+	e.loop.Post(func() { e.runWork(work) })
+}
+
+// runWork runs work that has been added to workers.
+func (e *executor) runWork(work func() error) {
+	defer e.workers.Done()
+	defer e.containPanic()
+	if err := work(); err != nil {
+		e.fail(err)
+	}
 }
 
 // containPanic turns a panic into a failure of the replica. It must be deferred.
@@ -113,23 +123,5 @@ func (e *executor) failLocked(cause error) {
 	if e.isRunning() {
 		e.cancel(cause)
 		e.afterFailure()
-	}
-}
-
-// waitForSignal reports false if the replica stops before wake is signaled.
-func (e *executor) waitForSignal(wake <-chan struct{}) bool {
-	select {
-	case <-wake:
-		return true
-	case <-e.ctx.Done():
-		return false
-	}
-}
-
-// sendSignal wakes the receiver of a channel with capacity 1.
-func sendSignal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
 const (
@@ -17,18 +19,19 @@ const (
 	logStallTicks = 6
 )
 
-// logWriter makes raft's writes durable on a goroutine of its own.
+// logWriter makes raft's writes durable in tasks of the loop, with one sync at a time.
 type logWriter struct {
 	executor  *executor
 	local     *localState
 	log       *logView
 	snapshots *snapshotReceiver
 	truncator *logTruncator
+	// disk may be nil.
+	disk *directio.Queue
 	// deliverResponses and observeSync run under executor.mu.
 	deliverResponses func([]*raftpb.Message)
 	observeSync      func(time.Duration)
 
-	wake       chan struct{}
 	queue      []logWrite
 	queuedSize int
 	// lastQueuedIndex is the last index of the log once all writes are done.
@@ -80,7 +83,7 @@ func (w *logWriter) queueWriteLocked(message *raftpb.Message, hardState *raftpb.
 func (w *logWriter) wakeWorkerLocked() {
 	if !w.busy {
 		w.busy, w.startTick = true, w.local.tickCount
-		sendSignal(w.wake)
+		w.executor.postTask(w.startWrites)
 	}
 }
 
@@ -91,42 +94,71 @@ func (w *logWriter) scheduleTruncationLocked() {
 	}
 }
 
-// runWorker makes all queued writes durable with one sync, and repeats.
-func (w *logWriter) runWorker() error {
+// startWrites makes all queued writes durable with one sync.
+func (w *logWriter) startWrites() error {
 	var writes []logWrite
-	var syncDuration time.Duration
-	for w.executor.waitForSignal(w.wake) {
-		for {
-			busy, truncationDue := false, false
-			w.executor.runEvent(func() {
-				w.finishWritesLocked(writes, syncDuration)
-				clear(writes)
-				writes, w.queue, w.queuedSize = w.queue, writes[:0], 0
-				truncationDue, w.truncationDue = w.truncationDue, false
-				busy = len(writes) > 0 || truncationDue
-				w.busy, w.startTick = busy, w.local.tickCount
-			})
-			if !busy {
-				break
-			}
-			start := time.Now()
-			if err := w.persistWrites(writes); err != nil {
-				return fmt.Errorf("write log: %w", err)
-			}
-			syncDuration = time.Since(start)
-			if truncationDue {
-				if err := w.truncator.truncateLog(); err != nil {
-					return fmt.Errorf("truncate log: %w", err)
-				}
-			}
-		}
+	truncationDue := false
+	isRunning := w.executor.runEvent(func() {
+		writes, w.queue, w.queuedSize = w.queue, nil, 0
+		truncationDue, w.truncationDue = w.truncationDue, false
+	})
+	if !isRunning {
+		return nil
 	}
+	startTime := time.Now()
+	if err := w.appendWrites(writes); err != nil {
+		return fmt.Errorf("write log: %w", err)
+	}
+	finish := func(err error) error {
+		if err != nil {
+			return fmt.Errorf("write log: %w", err)
+		}
+		w.finishSync(writes, time.Since(startTime), truncationDue)
+		return nil
+	}
+	if !w.log.durable.CanStartSync(w.disk) {
+		w.executor.loop.PrepareToBlock()
+		return finish(w.log.durable.Sync())
+	}
+	w.executor.workers.Add(1)
+	w.log.durable.StartSync(w.disk, func(err error) {
+		w.executor.runWork(func() error { return finish(err) })
+	})
 	return nil
 }
 
-func (w *logWriter) persistWrites(writes []logWrite) error {
+// finishSync delivers the responses of durable writes, and starts the next ones.
+func (w *logWriter) finishSync(writes []logWrite, duration time.Duration, truncationDue bool) {
+	w.executor.runEvent(func() {
+		w.finishWritesLocked(writes, duration)
+		if truncationDue {
+			w.executor.postTask(w.truncateLog)
+		} else {
+			w.continueLocked()
+		}
+	})
+}
+
+func (w *logWriter) truncateLog() error {
+	w.executor.loop.PrepareToBlock()
+	if err := w.truncator.truncateLog(); err != nil {
+		return fmt.Errorf("truncate log: %w", err)
+	}
+	w.executor.runEvent(w.continueLocked)
+	return nil
+}
+
+func (w *logWriter) continueLocked() {
+	w.busy = false
+	if len(w.queue) > 0 || w.truncationDue {
+		w.wakeWorkerLocked()
+	}
+}
+
+func (w *logWriter) appendWrites(writes []logWrite) error {
 	for _, write := range writes {
 		if write.snapshot != nil {
+			w.executor.loop.PrepareToBlock()
 			if err := w.snapshots.persistSnapshot(write.snapshot, write.hardState); err != nil {
 				return err
 			}
@@ -135,7 +167,7 @@ func (w *logWriter) persistWrites(writes []logWrite) error {
 			w.log.durable.Append(write.hardState, write.entries)
 		}
 	}
-	return w.log.durable.Sync()
+	return nil
 }
 
 func (w *logWriter) finishWritesLocked(writes []logWrite, duration time.Duration) {

@@ -7,8 +7,8 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 )
 
-// machineTerm is the leader-only state of the StateMachine. The holder of the machineLock
-// accesses it. Others may read lead under executor.mu while the lock allows an evaluation.
+// machineTerm is the leader-only state of the StateMachine. The tasks of the machineWorker
+// access it. Others may read lead under executor.mu while no task runs.
 type machineTerm struct {
 	store        *storage.Store
 	stateMachine StateMachine

@@ -1,61 +1,47 @@
 package replica
 
-// machineWorker schedules the tasks that use the StateMachine or write to the store, and
-// runs them on a goroutine of its own.
+// machineStallTicks is how long a task may take before the disk counts as stalled. It exceeds
+// logStallTicks because a write burst can stall the stores of all replicas alike.
+const machineStallTicks = 20
+
+// machineWorker runs the tasks that use the StateMachine or write to the store on the loop, one at a time.
 type machineWorker struct {
 	executor  *executor
 	local     *localState
 	role      *role
-	lock      *machineLock
 	term      *machineTerm
 	committed *applyQueue
 	applier   *applier
 	proposer  *proposer
 
-	wake chan struct{}
+	// isBusy is true while a task, which was posted at startTick, waits or runs.
+	isBusy    bool
+	startTick uint64
 }
 
-func (w *machineWorker) runWorker() error {
-	for w.executor.waitForSignal(w.wake) {
-		if err := w.runTasks(); err != nil {
-			return err
-		}
+func (w *machineWorker) isStalledLocked() bool {
+	return w.isBusy && w.local.ticksSince(w.startTick) >= machineStallTicks
+}
+
+// wakeIfNeededLocked posts a task if new work can begin.
+func (w *machineWorker) wakeIfNeededLocked() {
+	if !w.isBusy && w.executor.isRunning() && w.hasWorkLocked() {
+		w.isBusy, w.startTick = true, w.local.tickCount
+		w.executor.postTask(w.runTask)
 	}
-	return nil
 }
 
-// runTasks runs tasks until none is left. It ends with an evaluation if one is possible.
-func (w *machineWorker) runTasks() error {
-	for {
-		var task func() error
-		var batch *evaluation
-		w.executor.runEvent(func() { task, batch = w.takeWorkLocked() })
-		if batch != nil {
-			w.proposer.evaluateBatch(batch)
-		}
-		if task == nil {
-			return nil
-		}
+// runTask chooses its work only now, so that it covers whatever has arrived since it was posted.
+func (w *machineWorker) runTask() error {
+	var task func() error
+	w.executor.runEvent(func() { task = w.takeTaskLocked() })
+	if task != nil {
 		if err := task(); err != nil {
 			return err
 		}
 	}
-}
-
-// takeWorkLocked ends the previous task. It begins a task, an evaluation or neither.
-func (w *machineWorker) takeWorkLocked() (task func() error, batch *evaluation) {
-	if w.lock.state == machineInTask {
-		w.lock.endTask()
-	}
-	if w.lock.state != machineIdle {
-		return nil, nil
-	}
-	task = w.takeTaskLocked()
-	if task == nil {
-		return nil, w.proposer.tryBeginEvaluationLocked()
-	}
-	w.lock.beginTask(w.local.tickCount)
-	return task, nil
+	w.executor.runEvent(func() { w.isBusy = false })
+	return nil
 }
 
 func (w *machineWorker) takeTaskLocked() func() error {
@@ -68,15 +54,12 @@ func (w *machineWorker) takeTaskLocked() func() error {
 	case w.canApplyLocked():
 		entries, responses := w.committed.takeEntries()
 		return func() error { return w.applier.applyCommitted(entries, responses) }
+	case w.proposer.canEvaluateLocked():
+		lead := w.role.leading
+		commands := lead.proposals.takeBatch()
+		return func() error { return w.proposer.evaluateBatch(lead, commands) }
 	}
 	return nil
-}
-
-// wakeIfNeededLocked signals the worker if its task can resume, or if new work can begin.
-func (w *machineWorker) wakeIfNeededLocked() {
-	if w.lock.state == machineResumable || (w.lock.allowsEvaluation() && w.hasWorkLocked()) {
-		sendSignal(w.wake)
-	}
 }
 
 func (w *machineWorker) hasWorkLocked() bool {

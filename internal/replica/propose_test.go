@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -148,6 +149,7 @@ func TestIsolatedLeaderDistinguishesProposedFromQueuedCommands(t *testing.T) {
 		var commands []*incrementCommand
 		for range 20 {
 			commands = append(commands, proposeIncrement(leader.Replica(), "counter"))
+			synctest.Wait() // Commands that arrive together share an entry.
 		}
 		require.ErrorIs(t, <-commands[0].result, replica.ErrOutcomeUnknown)
 		require.True(t, isNotLeader(<-commands[19].result))

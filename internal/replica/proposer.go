@@ -27,18 +27,11 @@ type proposer struct {
 	local    *localState
 	raft     *raftNode
 	role     *role
-	lock     *machineLock
 	term     *machineTerm
 	store    *storage.Store
 
 	// callers is read-locked while submitCommands uses the store.
 	callers sync.RWMutex
-}
-
-// evaluation is the task of turning commands into one log entry.
-type evaluation struct {
-	lead     *leadership
-	commands []Command
 }
 
 // submitCommands implements Replica.Propose.
@@ -52,7 +45,6 @@ func (p *proposer) submitCommands(commands []Command) {
 	defer p.executor.containPanic()
 	p.prefetchCommands(commands)
 
-	var batch *evaluation
 	var err error
 	queued := false
 	p.executor.runEvent(func() {
@@ -63,12 +55,9 @@ func (p *proposer) submitCommands(commands []Command) {
 		default:
 			lead.proposals.addCommands(commands...)
 			queued = true
-			batch = p.tryBeginEvaluationLocked()
 		}
 	})
 	switch {
-	case batch != nil:
-		p.evaluateBatch(batch)
 	case err != nil:
 		completeCommands(commands, err)
 	case !queued:
@@ -111,32 +100,22 @@ func (p *proposer) canEvaluateLocked() bool {
 	return p.role.leading != nil && p.role.leading.canEvaluateLocked()
 }
 
-// tryBeginEvaluationLocked takes the machine lock and the next commands for evaluateBatch, or returns nil.
-func (p *proposer) tryBeginEvaluationLocked() *evaluation {
-	if !p.lock.allowsEvaluation() || !p.canEvaluateLocked() {
-		return nil
-	}
-	p.lock.beginEvaluation(p.local.tickCount)
-	lead := p.role.leading
-	return &evaluation{lead: lead, commands: lead.proposals.takeBatch()}
-}
-
-// evaluateBatch proposes batch and releases the machine lock. Commands that do not
+// evaluateBatch is the task that turns commands into one log entry. Commands that do not
 // fit in the entry return to the front of the queue.
-func (p *proposer) evaluateBatch(batch *evaluation) {
-	effects, count := p.evaluateOrFail(batch.commands)
+func (p *proposer) evaluateBatch(lead *leadership, commands []Command) error {
+	effects, count := p.evaluateOrFail(commands)
 	accepted := false
 	p.executor.runEvent(func() {
-		p.lock.endEvaluation()
-		if lead := batch.lead; !lead.ended {
-			lead.proposals.addEvaluated(&proposal{effects: effects, commands: batch.commands[:count]})
-			lead.proposals.requeueCommands(batch.commands[count:])
+		if !lead.ended {
+			lead.proposals.addEvaluated(&proposal{effects: effects, commands: commands[:count]})
+			lead.proposals.requeueCommands(commands[count:])
 			accepted = true
 		}
 	})
 	if !accepted {
-		completeCommands(batch.commands, p.local.newNotLeaderError())
+		completeCommands(commands, p.local.newNotLeaderError())
 	}
+	return p.executor.getStopCause()
 }
 
 // evaluateOrFail returns the effects of the first count commands, or fails the replica.

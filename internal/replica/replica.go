@@ -52,7 +52,6 @@ type Replica struct {
 	// The state machine.
 	committed   applyQueue
 	reads       readQueue
-	machineLock machineLock
 	machineTerm machineTerm
 	proposer    proposer
 	applier     applier
@@ -71,6 +70,7 @@ func (r *Replica) Err() error { return r.executor.getStopCause() }
 func (r *Replica) Stop() {
 	r.stopOnce.Do(func() {
 		r.executor.fail(ErrStopped)
+		r.election.timer.Stop()
 		r.proposer.excludeCallers()
 		r.executor.workers.Wait()
 		defer r.executor.containPanic()

@@ -37,9 +37,7 @@ func Start(config Config) (*Replica, error) {
 		}
 		r.role.publishTermStateLocked()
 		r.election.scheduleFirstCampaign()
-		r.executor.startWorker(r.writer.runWorker)
-		r.executor.startWorker(r.machine.runWorker)
-		r.executor.startWorker(r.runTimers)
+		r.config.Node.Ticker.addReplica(r)
 	})
 	return r, nil
 }

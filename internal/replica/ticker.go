@@ -1,35 +1,68 @@
 package replica
 
 import (
-	"context"
+	"slices"
+	"sync"
 	"time"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
-// runTicker calls tick once per tickInterval, and campaign when campaignTimer fires, until ctx ends.
-//
-// The replicas of a process tick and send heartbeats at the same instants. An
-// idle process therefore wakes once per interval, and its heartbeats share
-// frames, however many replicas it has.
-func runTicker(ctx context.Context, tick func(heartbeatDue bool), campaignTimer *time.Timer, campaign func()) {
-	// The wall clock sets the phase once. Intervals are monotonic.
-	start := time.Now()
-	origin := start.Add(-(time.Duration(start.UnixNano()) % (heartbeatTicks * tickInterval)).Abs())
-	getDelay := func() time.Duration { return tickInterval - time.Since(origin)%tickInterval }
-	timer := time.NewTimer(getDelay())
-	defer timer.Stop()
-	defer campaignTimer.Stop()
-	var lastPeriod time.Duration
-	for {
-		select {
-		case <-timer.C:
-			timer.Reset(getDelay())
-			period := time.Since(origin).Truncate(heartbeatTicks * tickInterval)
-			tick(period != lastPeriod)
-			lastPeriod = period
-		case <-campaignTimer.C:
-			campaign()
-		case <-ctx.Done():
-			return
-		}
+// Ticker ticks all replicas of a node in one task of its loop. An idle node therefore wakes once
+// per tickInterval, and its heartbeats share frames, however many replicas it has.
+type Ticker struct {
+	// origin is the start of a heartbeat period. The wall clock sets it once; intervals are monotonic.
+	origin time.Time
+
+	mutex sync.Mutex
+	timer *time.Timer
+	// isRunning is true from setting timer until a tick finds no running replica.
+	isRunning  bool
+	replicas   []*Replica
+	lastPeriod time.Duration
+}
+
+// NewTicker returns a ticker that runs only while it has running replicas.
+func NewTicker(loop *scheduling.Loop) *Ticker {
+	now := time.Now()
+	t := &Ticker{origin: now.Add(-(time.Duration(now.UnixNano()) % (heartbeatTicks * tickInterval)).Abs())}
+	t.timer = newStoppedTimer(func() { loop.Post(t.tickReplicas) })
+	return t
+}
+
+func newStoppedTimer(expire func()) *time.Timer {
+	timer := time.AfterFunc(time.Hour, expire)
+	timer.Stop()
+	return timer
+}
+
+// addReplica ticks r until it stops.
+func (t *Ticker) addReplica(r *Replica) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.replicas = append(t.replicas, r)
+	if !t.isRunning {
+		t.scheduleTickLocked()
+	}
+}
+
+func (t *Ticker) scheduleTickLocked() {
+	t.isRunning = len(t.replicas) > 0
+	if t.isRunning {
+		t.timer.Reset(tickInterval - time.Since(t.origin)%tickInterval)
+	}
+}
+
+func (t *Ticker) tickReplicas() {
+	t.mutex.Lock()
+	t.replicas = slices.DeleteFunc(t.replicas, func(r *Replica) bool { return r.Err() != nil })
+	replicas, period := slices.Clone(t.replicas), time.Since(t.origin).Truncate(heartbeatTicks*tickInterval)
+	heartbeatDue := period != t.lastPeriod
+	t.lastPeriod = period
+	t.scheduleTickLocked()
+	t.mutex.Unlock()
+
+	for _, r := range replicas {
+		r.executor.runEvent(func() { r.tickLocked(heartbeatDue) })
 	}
 }

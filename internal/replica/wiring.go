@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"time"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // connectParts gives each part its dependencies. No part refers to the Replica.
@@ -18,12 +19,18 @@ func (r *Replica) connectParts() {
 
 func (r *Replica) connectBase() {
 	config := &r.config
+	if config.Node.Loop == nil {
+		config.Node.Loop = scheduling.NewLoop()
+	}
+	if config.Node.Ticker == nil {
+		config.Node.Ticker = NewTicker(config.Node.Loop)
+	}
 	r.local = localState{id: config.ReplicaID, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	r.local.descriptor.Store(config.Descriptor)
 	r.outbox = outbox{local: &r.local, network: config.Network, addresses: make(map[uint64]string)}
 	r.executor = executor{
 		logger:       r.local.logger,
-		outbox:       &r.outbox,
+		loop:         config.Node.Loop,
 		afterEvent:   r.advanceLocked,
 		afterFailure: r.failCallsLocked,
 	}
@@ -45,7 +52,7 @@ func (r *Replica) connectRoles() {
 		speed:        &r.speed,
 		isWritingLog: r.writer.isBusyLocked,
 		isStalled:    r.isStalledLocked,
-		timer:        time.NewTimer(electionTimeout),
+		timer:        newStoppedTimer(func() { r.executor.runEvent(r.election.startCampaign) }),
 	}
 	r.speed = speedMonitor{
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,
@@ -95,9 +102,9 @@ func (r *Replica) connectLog() {
 		log:              &r.log,
 		snapshots:        &r.snapshots,
 		truncator:        &r.truncator,
+		disk:             config.Node.LogWrites,
 		deliverResponses: r.deliverResponsesLocked,
 		observeSync:      r.observeLogSyncLocked,
-		wake:             make(chan struct{}, 1),
 	}
 	r.history = historyChecker{raft: &r.raft, role: &r.role, log: &r.log, writer: &r.writer}
 }
@@ -125,7 +132,7 @@ func (r *Replica) connectMembership() {
 }
 
 func (r *Replica) connectStateMachine() {
-	config, wake := &r.config, make(chan struct{}, 1)
+	config := &r.config
 	r.reads = readQueue{
 		executor:  &r.executor,
 		local:     &r.local,
@@ -143,7 +150,6 @@ func (r *Replica) connectStateMachine() {
 		local:    &r.local,
 		raft:     &r.raft,
 		role:     &r.role,
-		lock:     &r.machineLock,
 		term:     &r.machineTerm,
 		store:    config.Store,
 	}
@@ -153,23 +159,19 @@ func (r *Replica) connectStateMachine() {
 		role:         &r.role,
 		log:          &r.log,
 		election:     &r.election,
-		lock:         &r.machineLock,
 		term:         &r.machineTerm,
 		scrubber:     &r.scrubber,
 		descriptors:  &r.descriptors,
 		store:        config.Store,
 		stateMachine: config.StateMachine,
-		wake:         wake,
 	}
 	r.machine = machineWorker{
 		executor:  &r.executor,
 		local:     &r.local,
 		role:      &r.role,
-		lock:      &r.machineLock,
 		term:      &r.machineTerm,
 		committed: &r.committed,
 		applier:   &r.applier,
 		proposer:  &r.proposer,
-		wake:      wake,
 	}
 }

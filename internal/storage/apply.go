@@ -73,6 +73,7 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 	if s.sizeUntilFlush >= 0 && !s.ingestions.isFlushDue() {
 		return nil
 	}
+	s.engine.config.Loop.PrepareToBlock()
 	if s.lastFlush != nil {
 		if err := s.health.waitForFlush(s.lastFlush); err != nil {
 			return err
@@ -148,8 +149,10 @@ func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation
 	case kv.OperationDelete:
 		return batch.Delete(operation.Key, nil)
 	case kv.OperationIngestTable:
+		s.engine.config.Loop.PrepareToBlock()
 		return s.applyIngestion(state, operation.Table())
 	case kv.OperationTableChunk:
+		s.engine.config.Loop.PrepareToBlock()
 		return s.applyTableChunk(state, operation)
 	default:
 		s.sizeUntilFlush -= rangeDeletionCost

@@ -1,10 +1,11 @@
 package storage
 
 import (
-	"runtime"
 	_ "unsafe" // Required by go:linkname.
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // newBlockCache returns a cache of size bytes, with more shards than pebble.NewCache
 // chooses. See journal/request-path.md.
 func newBlockCache(size int64) *pebble.Cache {
-	shardCount := min(shardsPerAddedProcessor*(runtime.GOMAXPROCS(0)-1), int(size/minShardSize))
+	shardCount := min(shardsPerAddedProcessor*(scheduling.GetCoreCount()-1), int(size/minShardSize))
 	return newCacheWithShards(size, max(shardCount, minShardCount))
 }
 

@@ -13,7 +13,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,6 +48,8 @@ const (
 // EngineConfig configures an Engine. Each zero field selects a default.
 type EngineConfig struct {
 	FS vfs.FS
+	// Loop, unless it is nil, is told before a read or Apply waits for the disk.
+	Loop *scheduling.Loop
 	// CacheSize is the size in bytes of all caches and memtables.
 	CacheSize int64
 	Logger    *slog.Logger
@@ -74,11 +75,12 @@ func NewEngine(config EngineConfig) *Engine {
 	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
 	return &Engine{
 		config:      config,
+		idle:        scheduling.IdleWaiter{Loop: config.Loop},
 		rows:        rowcache.New(rowCacheSize),
 		ranges:      rangecache.New(rangeCacheSize / 2), // The garbage collector needs as much again.
 		blocks:      newBlockCache(config.CacheSize - rowCacheSize - rangeCacheSize),
-		files:       pebble.NewFileCache(runtime.GOMAXPROCS(0), maxOpenFileCount),
-		compactions: &compactionPool{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/2)},
+		files:       pebble.NewFileCache(scheduling.GetCoreCount(), maxOpenFileCount),
+		compactions: &compactionPool{freeSlotCount: max(1, scheduling.GetCoreCount()/2)},
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
 	}
 }

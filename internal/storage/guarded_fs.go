@@ -98,7 +98,7 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, er
 	if err != nil {
 		return nil, err
 	}
-	return readFile{file, fs.store.health, fs.store.engine.warmup.findTable(path)}, nil
+	return readFile{file, fs.store.engine, fs.store.health, fs.store.engine.warmup.findTable(path)}, nil
 }
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {

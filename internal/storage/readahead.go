@@ -8,6 +8,7 @@ const minScanReadaheadSize = 256 << 10
 // readFile decides what a read of a table brings into the page cache.
 type readFile struct {
 	vfs.File
+	engine *Engine
 	health *health
 	// cold is nil unless the whole table is to be fetched.
 	cold *coldTable
@@ -17,6 +18,11 @@ type readFile struct {
 // a leader would keep failing the calls that another replica can answer.
 func (f readFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	defer f.health.containPanic(&err)
+	// A wrapper of the file system may inject faults, which its descriptor would bypass.
+	if f.engine.config.FS == vfs.Default && readFromPageCache(f.File, buffer, offset) {
+		return len(buffer), nil
+	}
+	f.engine.config.Loop.PrepareToBlock()
 	if f.cold != nil {
 		f.cold.prepareRead(f.File, offset)
 	}

@@ -1,6 +1,8 @@
-// Package scheduling gives long-running goroutines a lower priority than those
-// that handle messages. The Go scheduler has no priorities, and preempts a
-// goroutine only after 10 ms, so the long-running ones yield voluntarily.
+// Package scheduling decides what runs on the cores of a node.
 //
-// journal/tail-latency.md has the measurements.
+// A Loop runs the request path, as short tasks on as few threads as possible. Long-running
+// goroutines get a lower priority. The Go scheduler has no priorities, and preempts a
+// goroutine only after 10 ms, so they yield voluntarily through a Pacer.
+//
+// journal/event-loops.md and journal/tail-latency.md have the measurements.
 package scheduling

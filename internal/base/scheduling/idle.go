@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 )
 
 // IdleWaiter blocks goroutines until a processor has nothing else to run.
@@ -17,6 +18,8 @@ import (
 //
 // The zero IdleWaiter is ready for use. It is safe for concurrent use.
 type IdleWaiter struct {
+	// Loop may be nil. A polling loop has a processor of its own, so callers compete with it for cores.
+	Loop *Loop
 	// The pipe is created at its first use.
 	readEnd, writeEnd *os.File
 
@@ -25,8 +28,13 @@ type IdleWaiter struct {
 	roundDone chan struct{}
 }
 
-// Wait returns after the runtime has next polled the network.
+// Wait returns after the runtime has next polled the network. If Loop is busy, it leaves the core to that.
 func (w *IdleWaiter) Wait() {
+	if w.Loop.isBusy() {
+		time.Sleep(busyTimeout)
+		return
+	}
+	yieldThread()
 	w.mutex.Lock()
 	if roundDone := w.roundDone; roundDone != nil {
 		w.mutex.Unlock()

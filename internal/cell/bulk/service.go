@@ -9,13 +9,13 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/rpc/security"
@@ -55,7 +55,7 @@ func NewService(getMap func() *routing.Map, findCell func(routing.CellID) *cell.
 		getMap:      getMap,
 		findCell:    findCell,
 		exportSlots: semaphore.NewWeighted(maxConcurrentExportCount),
-		batchSlots:  semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0)+1, maxConcurrentBatchCount))),
+		batchSlots:  semaphore.NewWeighted(int64(min(scheduling.GetCoreCount()+1, maxConcurrentBatchCount))),
 	}
 }
 

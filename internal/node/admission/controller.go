@@ -9,33 +9,14 @@ import (
 
 // Controller holds what the queues of one node share.
 type Controller struct {
-	idle scheduling.IdleWaiter
-	// workerCount counts the goroutines that work for a queue.
-	workerCount atomic.Int32
-	// The other goroutines wait for tasks. A new one would first have to grow its stack.
-	tasks      chan func()
-	goroutines sync.WaitGroup
+	loop *scheduling.Loop
+	// batchCount is the sum of Stats.Batches, and batches waits for them.
+	batchCount atomic.Int32
+	batches    sync.WaitGroup
 }
 
-// NewController returns a controller without queues.
-func NewController() *Controller { return &Controller{tasks: make(chan func())} }
+// NewController returns a controller whose queues execute their calls on loop.
+func NewController(loop *scheduling.Loop) *Controller { return &Controller{loop: loop} }
 
-// Close waits for all workers. Close every Queue first.
-func (c *Controller) Close() {
-	close(c.tasks)
-	c.goroutines.Wait()
-	c.idle.Close()
-}
-
-func (c *Controller) startTask(task func()) {
-	select {
-	case c.tasks <- task:
-	default:
-		c.goroutines.Go(func() {
-			task()
-			for next := range c.tasks {
-				next()
-			}
-		})
-	}
-}
+// Close waits for all batches. Close every Queue first.
+func (c *Controller) Close() { c.batches.Wait() }

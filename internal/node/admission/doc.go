@@ -1,8 +1,8 @@
 // Package admission decides when the calls to a node's cells run, and
 // which of them are refused.
 //
-// Each cell has its own Queue and its own workers, which yield the processor to all
-// other work between batches. So a cell that is flooded, or whose disk is slow, can
+// Each cell has its own Queue. Queues take turns on the node's event loop, with one
+// short batch of calls each. So a cell that is flooded, or whose disk is slow, can
 // occupy neither a connection nor the node's cores.
 //
 // Within a cell, accounts are served in round-robin order. Only an account that

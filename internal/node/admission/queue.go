@@ -6,7 +6,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/fairqueue"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -71,7 +70,8 @@ type Executor[C any] interface {
 
 // Stats describes one Queue.
 type Stats struct {
-	QueuedCalls, Workers int
+	// Batches counts those that run or wait in the loop.
+	QueuedCalls, Batches int
 	// These count since the creation of the queue.
 	ExecutedCalls, RefusedCalls uint64
 }
@@ -80,6 +80,7 @@ type Stats struct {
 type Queue[C any] struct {
 	controller *Controller
 	executor   Executor[C]
+	batchTask  func()
 
 	// mutex guards the fields below. Release it with dispatchAndUnlock.
 	mutex                            sync.Mutex
@@ -93,11 +94,9 @@ type Queue[C any] struct {
 
 	// unitDuration is the moving average of the execution time per unit of cost.
 	unitDuration time.Duration
-	// batchStartTime is when a worker was last started or last took a batch.
-	batchStartTime time.Time
-	// lastQueueDelay is how long the most recently started call was queued.
-	lastQueueDelay time.Duration
-	processors     scheduling.ProcessorGauge
+	// isBatchPosted is true while batchTask waits in the loop.
+	isBatchPosted bool
+	spareBatch    []C
 }
 
 type refusal[C any] struct {
@@ -107,19 +106,20 @@ type refusal[C any] struct {
 
 // NewQueue returns an empty queue that lasts as long as controller.
 func NewQueue[C any](controller *Controller, executor Executor[C]) *Queue[C] {
-	return &Queue[C]{
+	q := &Queue[C]{
 		controller: controller,
 		executor:   executor,
 		waiting:    fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
 	}
+	q.batchTask = q.runBatch
+	return q
 }
 
-// Enqueue passes calls to the cell's workers, or refuses them. It does not block.
+// Enqueue queues calls, or refuses them. It does not block.
 func (q *Queue[C]) Enqueue(tickets []*Ticket[C]) {
 	q.mutex.Lock()
 	defer q.dispatchAndUnlock()
 	q.admitLocked(tickets)
-	q.addWorkerIfBlockedLocked(tickets[0].ArrivalTime)
 }
 
 // Release ends an executed call. It does not block.
@@ -150,12 +150,10 @@ func (q *Queue[C]) Close() {
 	})
 }
 
-// dispatchAndUnlock ensures that calls which can run have a worker, releases the
+// dispatchAndUnlock ensures that calls which can run have a batch, releases the
 // mutex and delivers refusals.
 func (q *Queue[C]) dispatchAndUnlock() {
-	if q.stats.Workers == 0 && q.canRunLocked() {
-		q.addWorkerLocked()
-	}
+	q.postBatchLocked()
 	refusals := q.refusals
 	q.refusals = nil
 	q.mutex.Unlock()
@@ -210,7 +208,6 @@ func (q *Queue[C]) takeBatchLocked(batch []C, costLimit int, now time.Time) (_ [
 			q.refuseLocked(ticket, errExpired)
 			continue
 		}
-		q.lastQueueDelay = now.Sub(ticket.ArrivalTime)
 		flow.SkipTurns(ticket.Cost - 1)
 		q.activeCost += ticket.Cost
 		q.activeSize += ticket.Size
@@ -218,20 +215,4 @@ func (q *Queue[C]) takeBatchLocked(batch []C, costLimit int, now time.Time) (_ [
 		batch = append(batch, ticket.Call)
 	}
 	return batch, cost
-}
-
-// executeLocked releases the mutex while it executes batch, and returns the time afterwards.
-func (q *Queue[C]) executeLocked(batch []C, cost int, startTime time.Time) time.Time {
-	if len(batch) == 0 {
-		return startTime
-	}
-	q.dispatchAndUnlock()
-	q.executor.Execute(batch)
-	clear(batch)
-	endTime := time.Now()
-	q.mutex.Lock()
-	// The bound on a sample keeps one preemption from shrinking many batches.
-	sample := min(endTime.Sub(startTime)/time.Duration(cost), 4*q.unitDuration+minUnitDuration)
-	q.unitDuration += (sample - q.unitDuration) / 4
-	return endTime
 }

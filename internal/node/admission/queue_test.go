@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 type testCall struct {
@@ -29,7 +31,7 @@ type testCell struct {
 }
 
 func newTestCell(t *testing.T) *testCell {
-	controller := NewController()
+	controller := NewController(scheduling.NewLoop())
 	cell := &testCell{refusals: make(map[string][]*cellindexv1.Error)}
 	cell.Queue = NewQueue(controller, cell)
 	t.Cleanup(controller.Close)
@@ -42,6 +44,7 @@ func (c *testCell) Execute(calls []*testCall) {
 	c.executed = append(c.executed, calls...)
 	c.mutex.Unlock()
 	for _, call := range calls {
+		c.controller.loop.PrepareToBlock()
 		time.Sleep(c.callDuration)
 		if !call.isMutation {
 			c.Release(&call.ticket)
@@ -78,15 +81,15 @@ func newMutations(account string, count, size int) []*Ticket[*testCall] {
 	return tickets
 }
 
-func TestQueue_AddsBoundedWorkersForBlockedCalls(t *testing.T) {
+func TestQueue_BoundsTheBatchesThatWaitForTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cell := newTestCell(t)
 		cell.callDuration = time.Minute
-		for range maxWorkers + 3 {
+		for range maxBatches + 3 {
 			cell.Enqueue(newReads("a", 1))
-			time.Sleep(2 * blockedTimeout)
+			time.Sleep(4 * time.Millisecond)
 		}
-		require.Equal(t, Stats{QueuedCalls: 3, Workers: maxWorkers, ExecutedCalls: maxWorkers}, cell.Stats())
+		require.Equal(t, Stats{QueuedCalls: 3, Batches: maxBatches, ExecutedCalls: maxBatches}, cell.Stats())
 	})
 }
 
@@ -97,14 +100,14 @@ func TestQueue_RefusesOnlyTheOverloadingAccount(t *testing.T) {
 		cell.callDuration = 10 * time.Millisecond
 		cell.unitDuration = cell.callDuration
 		for range roundCount {
-			cell.Enqueue(newReads("busy", 3*maxWorkers))
+			cell.Enqueue(newReads("busy", 3*maxBatches))
 			cell.Enqueue(newReads("quiet", 2))
 			time.Sleep(cell.callDuration)
 		}
 		synctest.Wait()
 		require.Zero(t, len(cell.refusals["quiet"]))
 		require.Contains(t, cell.refusals["busy"], errAccountBacklog)
-		require.Greater(t, len(cell.executed), roundCount*maxWorkers*9/10)
+		require.Greater(t, len(cell.executed), roundCount*maxBatches*9/10)
 	})
 }
 

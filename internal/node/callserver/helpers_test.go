@@ -71,7 +71,11 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 	require.NoError(t, err)
 	node := &testNode{t: t, network: network, authority: authority}
 	credentials := node.issueCredentials(security.Identity{Name: "node-1", Role: security.RoleNode}, "127.0.0.1")
+	loop, err := transport.NewLoop(network)
+	require.NoError(t, err)
+	t.Cleanup(loop.Close)
 	listener, err := transport.Listen(transport.ServerConfig{
+		Loop:    loop,
 		Network: network,
 		Address: "127.0.0.1:0",
 		TLS:     credentials.ServerConfig("h2"),
@@ -87,9 +91,10 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 		2: &fakeCell{span: routes[1].Span},
 	}
 	server := New(Config{
+		Loop:       loop,
 		Maps:       maps,
 		FindCell:   func(id routing.CellID) CellReplica { return cells[id] },
-		Dialer:     transport.Dialer{Network: network, TLS: credentials.ClientConfig},
+		Dialer:     transport.Dialer{Network: network, TLS: credentials.ClientConfig, Loop: loop},
 		Address:    node.address,
 		CoreCount:  1,
 		Statistics: callstats.NewNode(callstats.Config{GetMap: maps.Current}),

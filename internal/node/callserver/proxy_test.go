@@ -15,6 +15,7 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/routing/routingtest"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
@@ -24,7 +25,7 @@ import (
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
-// delayedCell answers each call after delay, without occupying a worker.
+// delayedCell answers each call after delay, without occupying the loop.
 type delayedCell struct {
 	fakeCell
 	delay time.Duration
@@ -79,12 +80,14 @@ func startProxyRegion(t *testing.T, callDelay time.Duration) *proxyRegion {
 func (r *proxyRegion) startNode(t *testing.T, routingMap *routing.Map, node routing.Node, hosted CellReplica) {
 	endpoint, maps := r.network.NewEndpoint(node.Name), mapstore.Open(mapstore.Config{})
 	require.NoError(t, maps.Set(routingMap))
-	listener, err := transport.Listen(transport.ServerConfig{Network: endpoint, Address: node.Address})
+	loop := scheduling.NewLoop()
+	listener, err := transport.Listen(transport.ServerConfig{Network: endpoint, Address: node.Address, Loop: loop})
 	require.NoError(t, err)
 	server := New(Config{
+		Loop:       loop,
 		Maps:       maps,
 		FindCell:   func(routing.CellID) CellReplica { return hosted },
-		Dialer:     transport.Dialer{Network: endpoint},
+		Dialer:     transport.Dialer{Network: endpoint, Loop: loop},
 		Address:    node.Address,
 		CoreCount:  1,
 		Statistics: callstats.NewNode(callstats.Config{GetMap: maps.Current}),

@@ -15,6 +15,7 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/node/admission"
 	"github.com/vokara/cellindex/internal/node/callstats"
@@ -36,6 +37,8 @@ type CellReplica interface {
 
 // Config configures a Server.
 type Config struct {
+	// Loop executes the calls.
+	Loop *scheduling.Loop
 	// Maps supplies the region's ID and routing hash.
 	Maps *mapstore.Store
 	// FindCell returns nil unless the node has a replica of the cell that may
@@ -80,7 +83,7 @@ type Server struct {
 
 // New returns a server. Register Accept for callpb.Protocol, and Do as the IndexService.
 func New(config Config) *Server {
-	s := &Server{config: config, controller: admission.NewController()}
+	s := &Server{config: config, controller: admission.NewController(config.Loop)}
 	s.proxy = newProxy(config.Dialer, proxyRatePerCore*config.CoreCount)
 	s.proxies = newProxyPool(config.Dialer, config.Address)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -163,7 +166,7 @@ func (s *Server) getSpareProxyRate(now time.Time) int {
 	return s.proxy.getSpareRate(now)
 }
 
-// Close refuses queued calls and waits for workers. Stop the transport.Server first.
+// Close refuses queued calls and waits for running ones. Stop the transport.Server first.
 func (s *Server) Close() {
 	s.cancel()
 	for _, e := range s.executors.All() {

@@ -115,7 +115,7 @@ type replicaNetwork struct {
 func (n replicaNetwork) Queue(address string, message *peerpb.RaftMessage) {
 	if n.allowsOutgoing(message) {
 		message.RegionHash = n.host.network.getRegionHash()
-		_ = n.host.network.mesh.Stream(address).Queue(message) // Raft repeats lost messages.
+		_ = n.host.network.mesh.Stream(address).Send(message) // Raft repeats lost messages.
 	}
 	if message.Type == peerpb.RaftMessage_VOTE ||
 		(message.Type == peerpb.RaftMessage_VOTE_RESPONSE && !message.Reject) {
@@ -128,5 +128,3 @@ func (n replicaNetwork) Queue(address string, message *peerpb.RaftMessage) {
 
 // Voted implements gossip.Host.
 func (h *Host) Voted() <-chan struct{} { return h.voted }
-
-func (n replicaNetwork) Flush(address string) { n.host.network.mesh.Stream(address).Flush() }

@@ -2,13 +2,13 @@ package replicahost
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -55,7 +55,7 @@ func (h *Host) recoverStoredReplicas(stored []*hostedReplica) {
 func (h *Host) replayInOrder(stored []*hostedReplica) {
 	var replays errgroup.Group
 	// A second replay uses a single core while the first waits for the disk.
-	replays.SetLimit(max(2, runtime.GOMAXPROCS(0)))
+	replays.SetLimit(max(2, scheduling.GetCoreCount()))
 	for _, r := range stored {
 		replays.Go(func() error {
 			r.start()

@@ -3,12 +3,12 @@ package resources
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -39,7 +39,7 @@ func TuneGarbageCollector(ctx context.Context) {
 func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
 	isPercentFixed := os.Getenv("GOGC") != ""
 	maxLimit := debug.SetMemoryLimit(-1) // A negative argument only reads the limit.
-	headroomBytes := min(GetMemoryBytes()/headroomDivisor, int64(runtime.GOMAXPROCS(0))*headroomBytesPerCore)
+	headroomBytes := min(GetMemoryBytes()/headroomDivisor, int64(scheduling.GetCoreCount())*headroomBytesPerCore)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	// A quarter is left for the program's code and the C allocator's overhead.
 	targetBytes := b.HeapBytes / 4 * 3

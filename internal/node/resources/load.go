@@ -6,13 +6,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -39,7 +39,7 @@ func StartLoadMonitor(ctx context.Context) *LoadMonitor {
 		monitor.latest.Store(sampler.addSample(processSample{
 			time:           time.Now(),
 			cpuTime:        GetProcessUsage().CPUTime,
-			processorCount: runtime.GOMAXPROCS(0),
+			processorCount: scheduling.GetCoreCount(),
 			coreSpeed:      measureCoreSpeed(),
 		}))
 	}

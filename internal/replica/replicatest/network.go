@@ -89,8 +89,6 @@ func (e endpoint) Queue(address string, message *peerpb.RaftMessage) {
 	}
 }
 
-func (endpoint) Flush(string) {}
-
 func (n *Node) deliverMessages(ctx context.Context) {
 	for {
 		select {

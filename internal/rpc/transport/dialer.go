@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -29,6 +31,8 @@ type Dialer struct {
 	// TLS is called for each connection, so that authorities can rotate. It is nil,
 	// or returns nil, for plaintext. An empty ServerName defaults to the dialed host.
 	TLS func() *tls.Config
+	// Loop, unless it is nil, reads and writes the streams. It must outlast them.
+	Loop *scheduling.Loop
 	// GRPCOptions apply to the connections of a Pool.
 	GRPCOptions []grpc.DialOption
 }
@@ -37,7 +41,7 @@ type Dialer struct {
 // connection. If connecting fails, receiver.Closed gets an error that wraps
 // ErrNotConnected.
 func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver) *Stream {
-	stream := newStream(address, newDirectWriteLimiter())
+	stream := newStream(address, d.Loop)
 	d.startStream(stream, hello{protocol: protocol}, receiver)
 	return stream
 }
@@ -65,7 +69,7 @@ func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
 	return d.Network.Dial(ctx, address)
 }
 
-func (d Dialer) connect(stream *Stream) (link, error) {
+func (d Dialer) connect(stream *Stream) (*socket, error) {
 	ctx, address := stream.ctx, stream.peerAddress
 	conn, err := d.dial(ctx, address)
 	if err != nil {
@@ -73,7 +77,7 @@ func (d Dialer) connect(stream *Stream) (link, error) {
 	}
 	stream.isDialing.Store(false)
 	defer limitHandshake(ctx, conn)()
-	output := &bufferedConn{Conn: wrapRaw(conn)}
+	output := newBufferedConn(conn)
 	var secure *tls.Conn
 	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.usesTLS() {
 		secure = tls.Client(output, d.configureTLS(address))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
@@ -66,8 +67,16 @@ func receiveValue[T any](t testing.TB, values <-chan T) (value T) {
 	return value
 }
 
+func startLoop(t testing.TB) *scheduling.Loop {
+	loop, err := NewLoop(TCP{})
+	require.NoError(t, err)
+	t.Cleanup(loop.Close)
+	return loop
+}
+
+// listenOnLoopback returns a server with a loop, like that of a node.
 func listenOnLoopback(t testing.TB, config *tls.Config) *Server {
-	server, err := Listen(ServerConfig{Address: "127.0.0.1:0", TLS: config})
+	server, err := Listen(ServerConfig{Address: "127.0.0.1:0", TLS: config, Loop: startLoop(t)})
 	require.NoError(t, err)
 	t.Cleanup(server.Stop)
 	return server

@@ -6,6 +6,8 @@ import "time"
 // TCP alone takes minutes to do so, and its retransmission backoff delays
 // recovery from a partition by about as long as the partition lasted.
 type liveness struct {
+	// Intervals count from origin, so that the timers of a Mesh share one wake-up.
+	origin       time.Time
 	timer        *time.Timer
 	timerRunning bool
 	// unansweredTime is when a message was first queued after the last bytes arrived, or zero.
@@ -40,10 +42,11 @@ func (s *Stream) expectAnswerLocked() {
 		return
 	}
 	l.timerRunning = true
+	delay := livenessInterval - time.Since(l.origin)%livenessInterval
 	if l.timer == nil {
-		l.timer = time.AfterFunc(livenessInterval, s.checkLiveness)
+		l.timer = time.AfterFunc(delay, s.checkLiveness)
 	} else {
-		l.timer.Reset(livenessInterval)
+		l.timer.Reset(delay)
 	}
 }
 

@@ -3,8 +3,6 @@ package transport
 import (
 	"sync"
 	"time"
-
-	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // redialInterval is the minimum time between two connection attempts to one peer.
@@ -31,7 +29,7 @@ type MeshConfig struct {
 // If both have dialed, they use the connection dialed by the lower address.
 type Mesh struct {
 	config       MeshConfig
-	directWrites *scheduling.DutyCycleLimiter
+	creationTime time.Time
 
 	mutex  sync.Mutex
 	peers  map[string]*meshPeer
@@ -47,7 +45,7 @@ type meshPeer struct {
 
 // NewMesh returns a mesh without streams. Register Accept with a Server.
 func NewMesh(config MeshConfig) *Mesh {
-	return &Mesh{config: config, directWrites: newDirectWriteLimiter(), peers: make(map[string]*meshPeer)}
+	return &Mesh{config: config, creationTime: time.Now(), peers: make(map[string]*meshPeer)}
 }
 
 // Accept is an Acceptor that adds a stream to the mesh. The mesh trusts the
@@ -79,13 +77,13 @@ func (m *Mesh) Stream(address string) *Stream {
 	case alternative != nil && alternative.Err() == nil:
 		return alternative
 	case m.closed:
-		closed := newStream(address, m.directWrites)
+		closed := newStream(address, m.config.Dialer.Loop)
 		closed.Close()
 		return closed
 	case time.Since(peer.dialTime) >= redialInterval:
 		handshake := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
-		stream := newStream(address, m.directWrites)
-		stream.window.enabled = m.config.FrameWindow
+		stream := newStream(address, m.config.Dialer.Loop)
+		stream.window.enabled, stream.liveness.origin = m.config.FrameWindow, m.creationTime
 		m.config.Dialer.startStream(stream, handshake, m.config.Receiver)
 		m.dialedStreams.Go(func() { <-stream.Done() })
 		peer.dialed, peer.dialTime = stream, time.Now()

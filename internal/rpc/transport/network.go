@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"net"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // Network creates listeners and connections. Tests replace it to inject faults.
@@ -31,4 +33,12 @@ func networkOrDefault(network Network) Network {
 		return TCP{}
 	}
 	return network
+}
+
+// NewLoop returns a loop for the streams of network, which defaults to TCP.
+func NewLoop(network Network) (*scheduling.Loop, error) {
+	if _, hasDescriptors := networkOrDefault(network).(TCP); hasDescriptors {
+		return scheduling.NewPollingLoop()
+	}
+	return scheduling.NewLoop(), nil
 }

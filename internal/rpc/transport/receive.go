@@ -1,36 +1,88 @@
 package transport
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
+)
+
+// maxReadsPerTask keeps a peer that sends without a pause from occupying the loop.
+const maxReadsPerTask = 8
 
 // Receiver consumes the messages of a Stream.
 type Receiver interface {
-	// Receive handles the messages that arrived together, in order, on the
-	// goroutine that reads the stream. Their bytes are valid until it returns.
-	// Messages sent on stream meanwhile leave in one frame when it returns.
-	// An error closes the stream.
+	// Receive handles the messages that arrived together, in order. Their bytes are
+	// valid until it returns. Messages sent on stream meanwhile leave in one frame.
+	// An error closes the stream. On a stream with a loop, it must not block.
 	Receive(stream *Stream, messages [][]byte) error
 	// Closed is called once, after the last Receive, with the cause.
 	Closed(stream *Stream, err error)
 }
 
-// readMessages is the body of the reader goroutine.
-func (s *Stream) readMessages() error {
-	var messages [][]byte
-	for {
-		err := s.records.fill()
-		if err != nil {
-			return err
-		}
-		s.beginReceive()
-		if messages, err = s.parseRecords(messages[:0]); err == nil && len(messages) > 0 {
-			err = s.receiver.Receive(s, messages)
-			clear(messages)
-		}
-		s.endReceive()
-		if err != nil {
-			return err
-		}
+// startReading passes input to the receiver, and closes the result once that has failed. It reads
+// in tasks of the loop if that can watch established, and otherwise on a goroutine.
+func (s *Stream) startReading(established *socket) <-chan struct{} {
+	done := make(chan struct{})
+	finish := func(err error) {
+		s.fail(err)
+		close(done)
 	}
+	if conn, ok := established.output.wire.(watchableConn); ok && s.loop.CanWatch() {
+		s.readOnLoop(established, conn, finish)
+		return done
+	}
+	go func() {
+		var err error
+		for err == nil {
+			err = s.readMessages()
+		}
+		finish(err)
+	}()
+	return done
+}
+
+func (s *Stream) readOnLoop(established *socket, conn watchableConn, finish func(error)) {
+	var watch *scheduling.Watch
+	isFinished := false
+	watched, err := conn.moveToLoop(s.loop, func() {
+		if isFinished {
+			return
+		}
+		var err error
+		for i := 0; i < maxReadsPerTask && err == nil; i++ {
+			err = s.readMessages()
+		}
+		if err == nil {
+			watch.Trigger()
+		} else if isFinished = !errors.Is(err, errWouldBlock); isFinished {
+			finish(err)
+		}
+	})
+	if err != nil {
+		finish(err)
+		return
+	}
+	established.output.wire, watch = watched, watched.getWatch()
+	if err := watch.Start(); err != nil {
+		s.fail(err)
+	}
+	watch.Trigger() // crypto/tls may have buffered input during the handshake.
+}
+
+// readMessages reads once, and handles the records that are then complete.
+func (s *Stream) readMessages() error {
+	err := s.records.fill()
+	if err != nil {
+		return err
+	}
+	s.beginReceive()
+	defer s.endReceive()
+	if s.messages, err = s.parseRecords(s.messages[:0]); err == nil && len(s.messages) > 0 {
+		err = s.receiver.Receive(s, s.messages)
+		clear(s.messages)
+	}
+	return err
 }
 
 func (s *Stream) beginReceive() {

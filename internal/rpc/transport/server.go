@@ -29,6 +29,8 @@ type ServerConfig struct {
 	Address string
 	// TLS is nil for plaintext.
 	TLS *tls.Config
+	// Loop, unless it is nil, reads and writes the streams. It must outlast them.
+	Loop *scheduling.Loop
 	// GRPCOptions, such as interceptors, are applied after the package's defaults.
 	GRPCOptions []grpc.ServerOption
 }
@@ -44,7 +46,7 @@ type Server struct {
 	grpc         *requestlimit.GRPCServer
 	grpcListener *channelListener
 	acceptors    map[Protocol]Acceptor
-	directWrites *scheduling.DutyCycleLimiter
+	loop         *scheduling.Loop
 
 	// ctx is canceled by Stop. mutex orders that with additions to goroutines.
 	ctx        context.Context
@@ -65,7 +67,7 @@ func Listen(config ServerConfig) (*Server, error) {
 		grpc:         newGRPCServer(newServerCredentials(config.TLS), config.GRPCOptions),
 		grpcListener: newChannelListener(listener.Addr()),
 		acceptors:    make(map[Protocol]Acceptor),
-		directWrites: newDirectWriteLimiter(),
+		loop:         config.Loop,
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server, nil
@@ -175,8 +177,8 @@ func (s *Server) serveConnection(conn net.Conn) {
 }
 
 // secureConnection performs the TLS handshake, if the server has a TLS configuration.
-func (s *Server) secureConnection(conn net.Conn) (link, *tls.ConnectionState, error) {
-	output := &bufferedConn{Conn: wrapRaw(conn)}
+func (s *Server) secureConnection(conn net.Conn) (*socket, *tls.ConnectionState, error) {
+	output := newBufferedConn(conn)
 	if s.tls == nil {
 		return newSocket(output, nil), nil, nil
 	}
@@ -188,7 +190,7 @@ func (s *Server) secureConnection(conn net.Conn) (link, *tls.ConnectionState, er
 }
 
 func (s *Server) acceptStream(
-	established link, tlsState *tls.ConnectionState, source net.Addr,
+	established *socket, tlsState *tls.ConnectionState, source net.Addr,
 ) (*Stream, Receiver, error) {
 	handshake, err := readHello(established)
 	if err != nil {
@@ -198,7 +200,7 @@ func (s *Server) acceptStream(
 	if acceptor == nil {
 		return nil, nil, fmt.Errorf("protocol %q is not served at this address", handshake.protocol)
 	}
-	stream := newStream(handshake.address, s.directWrites)
+	stream := newStream(handshake.address, s.loop)
 	stream.tlsState, stream.source = tlsState, source
 	receiver, err := acceptor(stream)
 	if err != nil {
@@ -210,7 +212,7 @@ func (s *Server) acceptStream(
 // sendRefusal tells the peer why its stream was not accepted. It then reads until
 // the peer closes or the handshake times out, because closing a connection with
 // unread data resets it, which can discard the refusal.
-func sendRefusal(established link, reason error) {
+func sendRefusal(established *socket, reason error) {
 	if established.write(appendRecord(nil, recordRefusal, reason.Error())) == nil {
 		_, _ = io.Copy(io.Discard, established)
 	}

@@ -5,20 +5,27 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
-// link is an established connection under a Stream. One goroutine at a time
-// reads and one at a time writes. Close interrupts both.
-type link interface {
-	io.ReadCloser
-	// tryWrite accepts all of frame without blocking, and reports whether it was
-	// sent. If not, the next write sends the remainder first.
-	tryWrite(frame []byte) (sent bool, err error)
-	// write blocks until frame, which may be empty, has been sent.
-	write(frame []byte) error
+// errWouldBlock is a temporary net.Error, after which crypto/tls can resume a read.
+var errWouldBlock error = syscall.EAGAIN
+
+// watchedConn is a connection whose Read returns errWouldBlock instead of waiting.
+type watchedConn interface {
+	io.ReadWriteCloser
+	getWatch() *scheduling.Watch
 }
 
-// socket is a link over a network connection, with or without TLS.
+// watchableConn is a connection that has a file descriptor.
+type watchableConn interface {
+	moveToLoop(loop *scheduling.Loop, handler func()) (watchedConn, error)
+}
+
+// socket is an established connection under a Stream, with or without TLS. One goroutine
+// at a time reads and one at a time writes. Close interrupts both.
 //
 // crypto/tls cannot resume a partial write and issues one system call per
 // 16 KiB record. So it encrypts into a buffer, and socket sends that buffer.
@@ -32,7 +39,7 @@ type socket struct {
 	sentSize int
 }
 
-// newSocket returns the link over output. secure is nil for plaintext, or a
+// newSocket returns the socket over output. secure is nil for plaintext, or a
 // connection over output that has completed its handshake.
 func newSocket(output *bufferedConn, secure *tls.Conn) *socket {
 	output.startBuffering()
@@ -46,23 +53,26 @@ func newSocket(output *bufferedConn, secure *tls.Conn) *socket {
 func (s *socket) Read(buffer []byte) (int, error) { return s.plaintext.Read(buffer) }
 
 // Close sends no TLS alert: it could block, and records delimit themselves.
-func (s *socket) Close() error { return s.output.Close() }
+func (s *socket) Close() error { return s.output.wire.Close() }
 
+// tryWrite accepts all of frame without blocking, and reports whether it was
+// sent. If not, the next write sends the remainder first.
 func (s *socket) tryWrite(frame []byte) (bool, error) {
 	if err := s.encode(frame); err != nil {
 		return false, err
 	}
-	if raw, ok := s.output.Conn.(interface{ tryWrite([]byte) int }); ok {
+	if raw, ok := s.output.wire.(interface{ tryWrite([]byte) int }); ok {
 		s.sentSize += raw.tryWrite(s.sending[s.sentSize:])
 	}
 	return s.releaseIfSent(), nil
 }
 
+// write blocks until frame, which may be empty, has been sent.
 func (s *socket) write(frame []byte) error {
 	if err := s.encode(frame); err != nil || len(s.sending) == 0 {
 		return err
 	}
-	count, err := s.output.Conn.Write(s.sending[s.sentSize:])
+	count, err := s.output.wire.Write(s.sending[s.sentSize:])
 	s.sentSize += count
 	s.releaseIfSent()
 	return err
@@ -94,6 +104,8 @@ func resetBuffer(buffer []byte) []byte {
 // bufferedConn is a connection whose writes, after startBuffering, collect in memory.
 type bufferedConn struct {
 	net.Conn
+	// wire carries the bytes. It is Conn, or has taken over its file descriptor.
+	wire io.ReadWriteCloser
 
 	// mutex is needed because a TLS read can write a key update or an alert.
 	mutex     sync.Mutex
@@ -101,11 +113,17 @@ type bufferedConn struct {
 	buffer    []byte
 }
 
+func newBufferedConn(conn net.Conn) *bufferedConn {
+	return &bufferedConn{Conn: conn, wire: wrapRaw(conn)}
+}
+
+func (c *bufferedConn) Read(buffer []byte) (int, error) { return c.wire.Read(buffer) }
+
 func (c *bufferedConn) startBuffering() { c.buffering = true }
 
 func (c *bufferedConn) Write(data []byte) (int, error) {
 	if !c.buffering {
-		return c.Conn.Write(data)
+		return c.wire.Write(data)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -18,12 +18,6 @@ const (
 	// One message may exceed it.
 	maxQueuedSize = 32 << 20
 
-	// After sparseFrameInterval without a frame, a message probably has nothing to
-	// be batched with, and a direct write is cheaper than waking a goroutine.
-	sparseFrameInterval = 250 * time.Microsecond
-	directWriteShare    = 1.0 / 3
-	directWriteBurst    = 250 * time.Microsecond
-
 	// A stream that has sent data and received nothing for livenessInterval
 	// pings its peer, and fails after maxSilentIntervals. An idle stream sends
 	// nothing. Counting intervals, instead of measuring time, keeps a pause of
@@ -54,8 +48,9 @@ type Stream struct {
 	isDialing atomic.Bool
 	tlsState  *tls.ConnectionState
 	source    net.Addr
-	// directWrites is shared by the streams of a Server or Mesh.
-	directWrites *scheduling.DutyCycleLimiter
+	// loop may be nil. flushTask is its task that writes a frame.
+	loop      *scheduling.Loop
+	flushTask func()
 	// ctx is canceled when err is set.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -63,17 +58,17 @@ type Stream struct {
 	writeSignal chan struct{}
 	done        chan struct{}
 
-	// Only the reader goroutine uses these.
+	// Only the reader uses these.
 	receiver Receiver
 	records  recordReader
+	messages [][]byte
 
 	mutex sync.Mutex
 	err   error
-	link  link
+	link  *socket
 	// queue holds the records of the next frame; spare is the other buffer.
-	queue, spare []byte
-	// frameTime is when Send last started a frame.
-	frameTime time.Time
+	queue, spare  []byte
+	isFlushPosted bool
 	// writing is true while a goroutine has the exclusive right to write to
 	// link. It gives the right up only when queue is empty or receiving is true.
 	writing bool
@@ -84,17 +79,19 @@ type Stream struct {
 }
 
 // newStream returns a stream that queues messages until run is called.
-func newStream(peerAddress string, directWrites *scheduling.DutyCycleLimiter) *Stream {
+func newStream(peerAddress string, loop *scheduling.Loop) *Stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Stream{
-		peerAddress:  peerAddress,
-		directWrites: directWrites,
-		ctx:          ctx,
-		cancel:       cancel,
-		writeSignal:  make(chan struct{}, 1),
-		done:         make(chan struct{}),
-		writing:      true,
+	s := &Stream{
+		peerAddress: peerAddress,
+		loop:        loop,
+		ctx:         ctx,
+		cancel:      cancel,
+		writeSignal: make(chan struct{}, 1),
+		done:        make(chan struct{}),
+		writing:     true,
 	}
+	s.flushTask, s.liveness.origin = s.runPostedFlush, time.Now()
+	return s
 }
 
 // PeerAddress returns the address at which the peer accepts connections. It is
@@ -144,32 +141,14 @@ func (s *Stream) failLocked(err error) {
 	}
 }
 
-// Send encodes message and sends it. On a stream with little traffic it writes
-// directly, like Flush. Otherwise it leaves the message to the writer goroutine,
-// which sends it with whatever else is queued by the time it runs.
+// Send is Queue followed by Flush.
 func (s *Stream) Send(message Message) error {
 	size := message.SizeVT()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	err := s.queueLocked(message, size)
-	if !s.needsWriterLocked() {
-		return err
-	}
-	now, previousFrameTime := time.Now(), s.frameTime
-	s.frameTime = now
-	if now.Sub(previousFrameTime) >= sparseFrameInterval && s.directWrites.Allows(now) {
-		s.flushLocked()
-		s.directWrites.Charge(now, time.Now())
-	} else {
-		s.signalWriterLocked()
-	}
+	s.flushLocked()
 	return err
-}
-
-// newDirectWriteLimiter keeps the system calls of Send from limiting the rate
-// of a goroutine that sends to many peers.
-func newDirectWriteLimiter() *scheduling.DutyCycleLimiter {
-	return scheduling.NewDutyCycleLimiter(directWriteShare, directWriteBurst)
 }
 
 // Queue encodes message. The caller must call Flush afterwards.
@@ -198,17 +177,33 @@ func (s *Stream) queueLocked(message Message, size int) (err error) {
 	return err
 }
 
-// Flush writes the queued messages on the calling goroutine. Compared with
-// Send it saves a goroutine wake-up, and costs the caller one system call.
-// Whatever the socket does not accept at once is left to the writer goroutine.
+// Flush sends the queued messages. A stream with a loop writes them after the tasks that are
+// already queued, whose messages share the frame. Any other writes on the calling goroutine.
 func (s *Stream) Flush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.flushLocked()
 }
 
-// flushLocked releases the mutex during the write.
 func (s *Stream) flushLocked() {
+	if s.loop == nil {
+		s.tryWriteLocked()
+	} else if !s.isFlushPosted && s.needsWriterLocked() {
+		s.isFlushPosted = true
+		s.loop.Post(s.flushTask)
+	}
+}
+
+func (s *Stream) runPostedFlush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFlushPosted = false
+	s.tryWriteLocked()
+}
+
+// tryWriteLocked releases the mutex during the write. Whatever the socket does not accept
+// at once, or is queued meanwhile, is left to the writer goroutine.
+func (s *Stream) tryWriteLocked() {
 	if !s.needsWriterLocked() {
 		return
 	}
@@ -251,18 +246,23 @@ func (s *Stream) endWriteLocked(frame []byte, err error) {
 	}
 }
 
-// run serves the stream over an established link until it fails.
-func (s *Stream) run(established link, receiver Receiver) {
-	context.AfterFunc(s.ctx, func() { established.Close() })
+// run serves the stream over established until it fails.
+func (s *Stream) run(established *socket, receiver Receiver) {
+	s.receiver, s.records.source = receiver, established
+	readerDone := s.startReading(established)
+	closed := make(chan struct{})
+	context.AfterFunc(s.ctx, func() {
+		established.Close()
+		close(closed)
+	})
 	s.mutex.Lock()
-	s.link, s.receiver, s.records.source = established, receiver, established
+	s.link = established
 	s.signalWriterLocked()
 	s.mutex.Unlock()
 
-	var reader sync.WaitGroup
-	reader.Go(func() { s.fail(s.readMessages()) })
 	s.writeFrames()
-	reader.Wait()
+	<-readerDone
+	<-closed
 	s.finish(receiver)
 }
 

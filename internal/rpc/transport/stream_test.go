@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
@@ -93,6 +97,44 @@ func TestStream_ReportsStoppedServer(t *testing.T) {
 	cause := receiveValue(t, receiver.causes)
 	require.NotErrorIs(t, cause, ErrNotConnected)
 	require.Equal(t, cause, stream.Send(textMessage("late")))
+}
+
+// An edge-triggered poller reports both with one event.
+func TestStream_OnALoopReportsAnEndThatArrivesWithTheLastMessage(t *testing.T) {
+	entered, resume := make(chan struct{}, 2), make(chan struct{})
+	receiver := newTestReceiver()
+	receiver.handle = func(*Stream, string) error {
+		entered <- struct{}{}
+		<-resume
+		return nil
+	}
+	conn, err := net.Dial("tcp", startServer(t, nil, receiver.acceptStream).Address())
+	require.NoError(t, err)
+	record := appendRecord(nil, recordMessage, "x")
+	_, err = conn.Write(slices.Concat([]byte{streamMarker}, hello{protocol: testProtocol}.encode(), record))
+	require.NoError(t, err)
+	receiveValue(t, entered)
+	_, err = conn.Write(record)
+	require.NoError(t, errors.Join(err, conn.Close()))
+	close(resume)
+	require.ErrorIs(t, receiveValue(t, receiver.causes), io.EOF)
+	require.Len(t, entered, 1)
+}
+
+func TestStream_OnALoopSendsTheMessagesOfOneTaskInOneFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batchSizes := make(slowReceiver)
+		stream := openInMemoryStream(t, func(*Stream) (Receiver, error) { return batchSizes, nil })
+		synctest.Wait()
+		stream.loop = scheduling.NewLoop()
+		stream.loop.Post(func() {
+			for range 3 {
+				assert.NoError(t, stream.Send(textMessage("x")))
+				time.Sleep(time.Microsecond)
+			}
+		})
+		require.Equal(t, 3, receiveValue(t, batchSizes))
+	})
 }
 
 func TestStream_FailsWhenPeerIsSilent(t *testing.T) {

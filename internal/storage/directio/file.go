@@ -1,9 +1,5 @@
-// Package directio reads and durably writes a file without the page cache. A
-// write occupies no Go processor while the disk works.
-//
-// A goroutine in fdatasync keeps its processor until the runtime's monitor thread
-// takes it away, which on a busy machine takes longer than the sync. A node with
-// eight logs then runs its calls on half of its cores. See journal/raft-log.md.
+// Package directio reads and durably writes a file without the page cache. A write
+// through a Queue occupies no thread while the disk works. See journal/raft-log.md.
 package directio
 
 import (
@@ -29,21 +25,22 @@ type Interceptor interface {
 	InterceptDirectWrites(write WriteFunc) WriteFunc
 }
 
-// File is open for direct I/O. One goroutine at a time may call WriteBlocks. ReadAt
-// is safe for concurrent use.
+// File is open for direct I/O. It allows one write at a time. ReadAt is safe for concurrent use.
 type File struct {
 	Reader
-	write WriteFunc
+	write         WriteFunc
+	isIntercepted bool
 	// buffer is aligned, and reused by all writes that fit in it.
 	buffer []byte
 }
 
 // Open opens an existing file that has no unsynced writes. It fails if the system
-// or the file system does not support direct, asynchronous I/O, and if fs is a
+// or the file system does not support direct I/O, and if fs is a
 // wrapper whose faults direct I/O would bypass.
 func Open(fs vfs.FS, path string) (*File, error) {
 	write := writeDurably
-	if interceptor, ok := fs.(Interceptor); ok {
+	interceptor, isIntercepted := fs.(Interceptor)
+	if isIntercepted {
 		write = interceptor.InterceptDirectWrites(write)
 	} else if fs != vfs.Default {
 		return nil, errors.ErrUnsupported
@@ -55,12 +52,22 @@ func Open(fs vfs.FS, path string) (*File, error) {
 	if err := checkAlignment(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &File{Reader: Reader{file}, write: write}, nil
+	return &File{Reader: Reader{file}, write: write, isIntercepted: isIntercepted}, nil
 }
 
 // WriteBlocks writes the concatenation of parts at offset, which must be a multiple of
 // BlockSize, and returns once it is durable. It fills the rest of the last block with zeros.
 func (f *File) WriteBlocks(offset int64, parts ...[]byte) error {
+	return f.write(f.file, f.fillBuffer(parts), offset)
+}
+
+func writeDurably(file *os.File, data []byte, offset int64) error {
+	_, err := file.WriteAt(data, offset)
+	return err
+}
+
+// fillBuffer returns the concatenation of parts as aligned blocks, which are valid until the next call.
+func (f *File) fillBuffer(parts [][]byte) []byte {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
@@ -77,10 +84,7 @@ func (f *File) WriteBlocks(offset int64, parts ...[]byte) error {
 	}
 	buffer = buffer[:AlignUp(size)]
 	clear(buffer[size:])
-	if err := f.write(f.file, buffer, offset); err != nil {
-		return &os.PathError{Op: "write", Path: f.file.Name(), Err: err}
-	}
-	return nil
+	return buffer
 }
 
 // AlignUp rounds size up to a multiple of BlockSize.

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // Constants of linux/aio_abi.h.
@@ -19,7 +21,7 @@ const (
 
 // aioRequest is struct iocb.
 type aioRequest struct {
-	_              [2]uint64
+	id, _          uint64
 	command        uint16
 	_              int16
 	descriptor     uint32
@@ -31,43 +33,9 @@ type aioRequest struct {
 
 // aioEvent is struct io_event.
 type aioEvent struct {
-	_      [2]uint64
+	id, _  uint64
 	result int64
 	_      int64
-}
-
-// aioContext performs one write at a time, and waits for it in Go's network poller.
-type aioContext struct {
-	id uintptr
-	// The kernel signals eventFD for each finished request. poller keeps it open.
-	eventFD uint32
-	poller  syscall.RawConn
-}
-
-// idleContexts lasts as long as the process, because destroying a context takes
-// tens of milliseconds. It grows to the highest number of concurrent writes.
-var idleContexts contextPool
-
-type contextPool struct {
-	mutex    sync.Mutex
-	contexts []*aioContext
-}
-
-func (p *contextPool) get() (*aioContext, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.contexts) == 0 {
-		return newAIOContext()
-	}
-	last := p.contexts[len(p.contexts)-1]
-	p.contexts = p.contexts[:len(p.contexts)-1]
-	return last, nil
-}
-
-func (p *contextPool) put(c *aioContext) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.contexts = append(p.contexts, c)
 }
 
 func openForReading(path string) (*os.File, error) {
@@ -75,80 +43,133 @@ func openForReading(path string) (*os.File, error) {
 }
 
 func openDirect(path string) (*os.File, error) {
-	c, err := idleContexts.get()
-	if err != nil {
-		return nil, err
-	}
-	idleContexts.put(c)
 	return os.OpenFile(path, os.O_RDWR|unix.O_DIRECT|unix.O_DSYNC, 0)
 }
 
-func writeDurably(file *os.File, data []byte, offset int64) error {
-	count := 0
-	if c, err := idleContexts.get(); err == nil {
-		defer idleContexts.put(c)
-		if count, err = c.write(file, data, offset); err != nil {
-			return err
-		}
-	}
-	// Data remains if the kernel has no resources for AIO, or after a short write.
-	_, err := file.WriteAt(data[count:], offset+int64(count))
-	return err
+// queueDepth is the number of concurrent writes beyond which each may occupy a thread.
+const queueDepth = 128
+
+// Queue performs the writes of many files with Linux's asynchronous I/O, and completes
+// them on a loop. It is safe for concurrent use.
+type Queue struct {
+	loop *scheduling.Loop
+	// The kernel signals eventFD for each finished request of the AIO context contextID.
+	contextID uintptr
+	eventFD   int
+	watch     *scheduling.Watch
+
+	mutex   sync.Mutex
+	pending map[uint64]*pendingWrite
+	lastID  uint64
+	events  [queueDepth]aioEvent
 }
 
-func newAIOContext() (*aioContext, error) {
+type pendingWrite struct {
+	request  aioRequest
+	file     *File
+	data     []byte
+	pinner   runtime.Pinner
+	complete func(error)
+}
+
+// NewQueue fails if loop cannot watch file descriptors, or if the system refuses asynchronous I/O.
+func NewQueue(loop *scheduling.Loop) (*Queue, error) {
+	if !loop.CanWatch() {
+		return nil, errors.ErrUnsupported
+	}
 	eventFD, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	c, completions := &aioContext{eventFD: uint32(eventFD)}, os.NewFile(uintptr(eventFD), "eventfd")
-	if c.poller, err = completions.SyscallConn(); err != nil {
-		return nil, errors.Join(err, completions.Close())
+	q := &Queue{loop: loop, eventFD: eventFD, pending: make(map[uint64]*pendingWrite)}
+	q.watch = loop.NewWatch(eventFD, q.collectResults)
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.contextID)), 0); errno != 0 {
+		return nil, errors.Join(os.NewSyscallError("io_setup", errno), unix.Close(eventFD))
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&c.id)), 0); errno != 0 {
-		return nil, errors.Join(os.NewSyscallError("io_setup", errno), completions.Close())
+	if err := q.watch.Start(); err != nil {
+		q.Close()
+		return nil, err
 	}
-	return c, nil
+	return q, nil
 }
 
-// write returns the number of bytes written, which can be short without an error.
-func (c *aioContext) write(file *os.File, data []byte, offset int64) (int, error) {
-	var pinner runtime.Pinner
-	pinner.Pin(&data[0])
-	defer pinner.Unpin()
-	request := &aioRequest{
-		command: aioCommandWrite, descriptor: uint32(file.Fd()), flags: aioFlagEventFD, eventFD: c.eventFD,
+// Close must follow the completion of all writes.
+func (q *Queue) Close() {
+	q.watch.Stop()
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.contextID, 0, 0)
+	_ = unix.Close(q.eventFD)
+}
+
+// CanWrite reports whether StartWrite accepts file. q and file may be nil.
+func (q *Queue) CanWrite(file *File) bool { return q != nil && file != nil }
+
+// StartWrite is File.WriteBlocks with its result passed to complete, in a task of the loop.
+func (q *Queue) StartWrite(file *File, complete func(error), offset int64, parts ...[]byte) {
+	data := file.fillBuffer(parts)
+	write := &pendingWrite{file: file, data: data, complete: complete}
+	write.pinner.Pin(&data[0])
+	request := &write.request
+	*request = aioRequest{
+		command: aioCommandWrite, descriptor: uint32(file.file.Fd()), flags: aioFlagEventFD, eventFD: uint32(q.eventFD),
 		address: uint64(uintptr(unsafe.Pointer(&data[0]))), size: uint64(len(data)), offset: offset,
 	}
-	// Submission can block on a stalled disk, so it must not be a raw system call.
-	switch _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&request))); errno {
-	case 0:
-		return c.awaitResult()
-	case unix.EAGAIN:
-		return 0, nil
-	default:
-		return 0, os.NewSyscallError("io_submit", errno)
+	q.mutex.Lock()
+	q.lastID++
+	request.id, q.pending[q.lastID] = q.lastID, write
+	q.mutex.Unlock()
+
+	if file.isIntercepted || !q.submitRequest(request) {
+		// finishWrite succeeds if the kernel only lacks resources, and otherwise reports the cause.
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.postResultLocked(aioEvent{id: request.id})
 	}
 }
 
-func (c *aioContext) awaitResult() (int, error) {
-	var event aioEvent
-	var errno syscall.Errno
-	// The poller is edge-triggered, so the counter of eventFD need not be read.
-	err := c.poller.Read(func(uintptr) (done bool) {
-		var count uintptr
-		var noWait unix.Timespec
-		count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, c.id, 0, 1,
-			uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
-		return count != 0 && errno != unix.EINTR // EINTR implies that there is no event yet.
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, os.NewSyscallError("io_getevents", errno)
-	case event.result < 0:
-		return 0, syscall.Errno(-event.result)
+// submitRequest can block on a stalled disk, so it must not be a raw system call.
+func (q *Queue) submitRequest(request *aioRequest) (isAccepted bool) {
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.contextID, 1, uintptr(unsafe.Pointer(&request)))
+	return errno == 0
+}
+
+// collectResults need not read the counter of eventFD, because the watch is edge-triggered.
+func (q *Queue) collectResults() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.pending) == 0 {
+		return
 	}
-	return int(event.result), nil
+	var noWait unix.Timespec
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.contextID, 0, queueDepth,
+		uintptr(unsafe.Pointer(&q.events)), uintptr(unsafe.Pointer(&noWait)), 0)
+	if errno != 0 {
+		count = 0 // With valid arguments, the only error is EINTR.
+	}
+	for _, event := range q.events[:count] {
+		q.postResultLocked(event)
+	}
+	if errno != 0 || count == queueDepth {
+		q.watch.Trigger()
+	}
+}
+
+// postResultLocked gives each write its own task, so that a completion that blocks delays no other.
+func (q *Queue) postResultLocked(event aioEvent) {
+	write := q.pending[event.id]
+	delete(q.pending, event.id)
+	q.loop.Post(func() { write.complete(q.finishWrite(write, event.result)) })
+}
+
+// finishWrite writes whatever the kernel has not. result is a size or a negated error number.
+func (q *Queue) finishWrite(write *pendingWrite, result int64) error {
+	write.pinner.Unpin()
+	switch {
+	case result < 0:
+		return &os.PathError{Op: "write", Path: write.file.file.Name(), Err: syscall.Errno(-result)}
+	case result < int64(len(write.data)):
+		q.loop.PrepareToBlock()
+		return write.file.write(write.file.file, write.data[result:], write.request.offset+result)
+	default:
+		return nil
+	}
 }

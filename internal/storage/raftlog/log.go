@@ -79,7 +79,12 @@ func (l *Log) Sync() error {
 		return err
 	}
 	l.enableDirectIO(active)
-	if err = l.syncRecord(active); err == nil {
+	return l.finishSync(active, l.syncRecord(active))
+}
+
+// finishSync follows the attempt to add a record to active, whose result was err.
+func (l *Log) finishSync(active *segment, err error) error {
+	if err == nil {
 		err = l.marker.recordSize(active)
 	}
 	if err != nil {
@@ -90,10 +95,15 @@ func (l *Log) Sync() error {
 
 // syncRecord makes l.record durable in active, and then visible.
 func (l *Log) syncRecord(active *segment) error {
-	tail, err := l.writeRecord(active)
-	if err != nil {
+	write := l.prepareWrite(active)
+	if err := active.writeDurably(write.offset, write.parts[:]...); err != nil {
 		return err
 	}
+	return l.publishRecord(active, write.tail)
+}
+
+// publishRecord makes the durable l.record visible.
+func (l *Log) publishRecord(active *segment, tail []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	active.tail = tail

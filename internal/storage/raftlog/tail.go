@@ -53,25 +53,33 @@ func restoreTail(content []byte, header segmentHeader) ([]byte, error) {
 	return content, err
 }
 
-// writeRecord syncs l.record at the end of active, and returns the next tail. It pads
+// recordWrite makes a record durable by writing the concatenation of parts at offset.
+type recordWrite struct {
+	offset int64
+	parts  [2][]byte
+	// tail is that of the segment after the write.
+	tail []byte
+}
+
+// prepareWrite returns the write that adds l.record to the end of active. It pads
 // l.record to the end of its block unless another record of its size would fit in the tail.
-func (l *Log) writeRecord(active *segment) (tail []byte, err error) {
+func (l *Log) prepareWrite(active *segment) recordWrite {
 	salt, tailOffset := active.header.Salt, active.getTailOffset()
 	if len(active.tail)+2*len(l.record) <= maxTailSize {
 		finishRecord(l.record, salt)
-		tail = active.tail
+		tail := active.tail
 		if tail == nil {
 			tail = make([]byte, 0, maxTailSize)
 		}
 		tail = append(tail, l.record...)
 		active.lastSlot = (active.lastSlot + 1) % slotCount
 		l.slot = appendSlot(l.slot[:0], salt, tailOffset, tail)
-		return tail, active.writeDurably(getSlotOffset(active.lastSlot), l.slot)
+		return recordWrite{offset: getSlotOffset(active.lastSlot), parts: [2][]byte{l.slot}, tail: tail}
 	}
 	size := len(active.tail) + len(l.record)
 	l.record = append(l.record, make([]byte, directio.AlignUp(size)-size)...)
 	finishRecord(l.record, salt)
-	return nil, active.writeDurably(tailOffset, active.tail, l.record)
+	return recordWrite{offset: tailOffset, parts: [2][]byte{active.tail, l.record}}
 }
 
 // copyPartialBlock returns the bytes after the last complete block of content, and does not retain content.

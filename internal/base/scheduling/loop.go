@@ -1,0 +1,204 @@
+package scheduling
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// pollInterval is how long tasks may run before the loop looks for new input.
+	pollInterval = 500 * time.Microsecond
+	// A loop that has not been idle for busyTimeout adds a goroutine, up to one per core.
+	busyTimeout = time.Millisecond
+	// If no task has started for stallTimeout, the running ones are assumed to be blocked.
+	stallTimeout = 20 * time.Millisecond
+)
+
+// Loop is the event loop of a node. It starts tasks in the order in which they were posted, on as
+// few goroutines as can keep up with them, because waking a thread costs more than a typical task.
+// Tasks can therefore run concurrently, but usually do not. A Loop is safe for concurrent use.
+//
+// A task should take under a millisecond, or call PrepareToBlock. One that blocks
+// without doing so delays the others by up to stallTimeout.
+type Loop struct {
+	coreCount int
+	// poller is nil unless the loop can watch file descriptors.
+	poller     *poller
+	goroutines sync.WaitGroup
+
+	mutex sync.Mutex
+	// tasks[nextIndex:] have not started.
+	tasks     []func()
+	nextIndex int
+	// runnerCount counts the goroutines that have looked for a task in this generation. Go does
+	// not tell which goroutine blocks, so a new generation makes all of them register again.
+	runnerCount int
+	generation  uint64
+	// isPolling is true while a goroutine uses poller, and needsInterrupt while it waits for input.
+	isPolling, needsInterrupt bool
+	isClosed                  bool
+	// busyStartTime is when the loop was last idle or last added a goroutine.
+	busyStartTime, pollTime time.Time
+	// watchdog calls recoverFromStall, unless tasks keep postponing it. They last did at postponeTime.
+	watchdog     *time.Timer
+	postponeTime time.Time
+}
+
+// NewLoop returns a loop that cannot watch file descriptors. It uses only goroutines and
+// package time, so it runs in a simulation, and it holds no resources while it is idle.
+func NewLoop() *Loop {
+	l := &Loop{coreCount: GetCoreCount()}
+	l.watchdog = time.AfterFunc(time.Hour, l.recoverFromStall)
+	l.watchdog.Stop()
+	return l
+}
+
+// Post queues task. It does not block, and never runs task on the calling goroutine before it returns.
+func (l *Loop) Post(task func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.tasks = append(l.tasks, task)
+	l.ensureRunnerLocked()
+}
+
+// PrepareToBlock lets another goroutine continue the loop, in case the caller is one of its tasks.
+// Call it before waiting for a disk or starting a long computation. It does nothing if l is nil.
+func (l *Loop) PrepareToBlock() {
+	if l == nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startGenerationLocked()
+	l.ensureRunnerLocked()
+}
+
+// Close waits for all tasks. Nothing else may post a task or watch a descriptor any more.
+func (l *Loop) Close() {
+	l.mutex.Lock()
+	l.isClosed = true
+	l.interruptPollLocked()
+	l.mutex.Unlock()
+	l.goroutines.Wait()
+	if l.poller != nil {
+		l.poller.close()
+	}
+}
+
+func (l *Loop) hasTasksLocked() bool { return l.nextIndex < len(l.tasks) }
+
+func (l *Loop) canPollLocked() bool { return l.poller != nil && !l.isPolling && !l.isClosed }
+
+func (l *Loop) startGenerationLocked() {
+	l.generation++
+	l.runnerCount = 0
+}
+
+func (l *Loop) interruptPollLocked() {
+	if l.needsInterrupt {
+		l.needsInterrupt = false
+		l.poller.interrupt()
+	}
+}
+
+// ensureRunnerLocked makes a goroutine attend to the queued tasks and to the poller.
+func (l *Loop) ensureRunnerLocked() {
+	switch {
+	case l.isPolling && l.hasTasksLocked():
+		l.interruptPollLocked()
+	case l.runnerCount == 0 && (l.hasTasksLocked() || l.canPollLocked()):
+		l.addRunnerLocked()
+	}
+}
+
+func (l *Loop) addRunnerLocked() {
+	l.busyStartTime = time.Now()
+	l.runnerCount++
+	generation := l.generation
+	l.goroutines.Go(func() { l.runTasks(generation) })
+}
+
+// runTasks is the body of a goroutine that is counted in generation. It returns once it is not needed.
+func (l *Loop) runTasks(generation uint64) {
+	l.mutex.Lock()
+	for generation == l.generation || l.runnerCount < l.coreCount {
+		if generation != l.generation {
+			generation = l.generation
+			l.runnerCount++
+		}
+		now := time.Now()
+		switch {
+		case l.canPollLocked() && (!l.hasTasksLocked() || now.Sub(l.pollTime) >= pollInterval):
+			l.pollLocked()
+		case !l.hasTasksLocked():
+			l.runnerCount--
+			l.busyStartTime = now
+			l.mutex.Unlock()
+			return
+		case now.Sub(l.postponeTime) >= stallTimeout/4:
+			l.postponeTime, l.busyStartTime = now, now
+			l.watchdog.Reset(stallTimeout)
+			l.startGenerationLocked() // Other goroutines may have blocked.
+		default:
+			l.runNextTaskLocked(now)
+		}
+	}
+	l.mutex.Unlock()
+}
+
+// runNextTaskLocked releases the mutex during the task.
+func (l *Loop) runNextTaskLocked(now time.Time) {
+	task := l.takeTaskLocked()
+	if l.hasTasksLocked() && l.runnerCount < l.coreCount && now.Sub(l.busyStartTime) >= busyTimeout {
+		l.addRunnerLocked()
+	}
+	l.mutex.Unlock()
+	task()
+	l.mutex.Lock()
+}
+
+func (l *Loop) takeTaskLocked() func() {
+	task := l.tasks[l.nextIndex]
+	l.nextIndex++
+	if 2*l.nextIndex >= len(l.tasks) {
+		l.tasks, l.nextIndex = slices.Delete(l.tasks, 0, l.nextIndex), 0
+	}
+	return task
+}
+
+// pollLocked queues the handlers of ready descriptors, and waits for one if there is no
+// task. It releases the mutex meanwhile.
+func (l *Loop) pollLocked() {
+	isIdle := !l.hasTasksLocked()
+	l.isPolling, l.needsInterrupt = true, isIdle
+	l.mutex.Unlock()
+	handlers := l.poller.poll(isIdle)
+	l.mutex.Lock()
+	l.isPolling, l.needsInterrupt, l.pollTime = false, false, time.Now()
+	l.tasks = append(l.tasks, handlers...)
+	if isIdle {
+		l.busyStartTime = l.pollTime
+	}
+}
+
+// recoverFromStall gives each queued task its own goroutine, because the same cause may block all of them.
+func (l *Loop) recoverFromStall() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.hasTasksLocked() {
+		l.goroutines.Go(l.takeTaskLocked())
+	}
+	l.startGenerationLocked()
+	l.ensureRunnerLocked()
+}
+
+// isBusy reports whether a polling loop has no goroutine that waits for input. l may be nil.
+func (l *Loop) isBusy() bool {
+	if !l.CanWatch() {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.needsInterrupt
+}

@@ -1,0 +1,68 @@
+package scheduling
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func startPollingLoop(t *testing.T) *Loop {
+	loop, err := NewPollingLoop()
+	require.NoError(t, err)
+	t.Cleanup(loop.Close)
+	return loop
+}
+
+// watchEvents returns a function that causes an event for handler.
+func watchEvents(t *testing.T, loop *Loop, handler func()) (signal func()) {
+	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK)
+	require.NoError(t, err)
+	watch := loop.NewWatch(descriptor, handler)
+	require.NoError(t, watch.Start())
+	t.Cleanup(func() {
+		watch.Stop()
+		assert.NoError(t, unix.Close(descriptor))
+	})
+	return func() {
+		_, err := unix.Write(descriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+		assert.NoError(t, err)
+	}
+}
+
+func TestWatch_BlockedHandlerDelaysOnlyItsOwnEvents(t *testing.T) {
+	loop := startPollingLoop(t)
+	entered, resume, repeated := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	var runCount atomic.Int32
+	signalBlocked := watchEvents(t, loop, func() {
+		switch runCount.Add(1) {
+		case 1:
+			close(entered)
+			<-resume
+		case 2:
+			close(repeated)
+		}
+	})
+	signalBlocked()
+	<-entered
+	signalBlocked()
+
+	handled := make(chan struct{})
+	watchEvents(t, loop, sync.OnceFunc(func() { close(handled) }))()
+	<-handled
+	assert.EqualValues(t, 1, runCount.Load())
+	close(resume)
+	<-repeated
+}
+
+func TestPollingLoop_AddsAProcessorThatIsNotACore(t *testing.T) {
+	processorCount := runtime.GOMAXPROCS(0)
+	t.Cleanup(func() { require.Equal(t, processorCount, runtime.GOMAXPROCS(0)) })
+	startPollingLoop(t)
+	require.Equal(t, processorCount+1, runtime.GOMAXPROCS(0))
+	require.Equal(t, processorCount, GetCoreCount())
+}

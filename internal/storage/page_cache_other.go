@@ -1,0 +1,8 @@
+//go:build !linux
+
+package storage
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// readFromPageCache returns false, because any read may wait for the disk.
+func readFromPageCache(vfs.File, []byte, int64) bool { return false }

@@ -1,0 +1,33 @@
+package raftlog
+
+import "github.com/vokara/cellindex/internal/storage/directio"
+
+// CanStartSync reports whether queue, which may be nil, can perform the next sync without blocking
+// the caller. It cannot if the sync must open or extend a file, or if the file lacks direct I/O.
+func (l *Log) CanStartSync(queue *directio.Queue) bool {
+	active := l.segments[len(l.segments)-1]
+	fitsInFile := active.size+int64(len(l.record))+blockSize <= active.capacity
+	return len(l.record) == recordHeaderSize || fitsInFile && queue.CanWrite(active.direct.Load())
+}
+
+// StartSync is Sync with its result passed to complete, which can run before StartSync returns.
+// CanStartSync must be true. Until complete runs, the caller counts as being inside Sync.
+func (l *Log) StartSync(queue *directio.Queue, complete func(error)) {
+	if len(l.record) == recordHeaderSize {
+		complete(nil)
+		return
+	}
+	active, err := l.prepareActiveSegment()
+	if err != nil {
+		complete(err)
+		return
+	}
+	write := l.prepareWrite(active)
+	finish := func(err error) {
+		if err == nil {
+			err = l.publishRecord(active, write.tail)
+		}
+		complete(l.finishSync(active, err))
+	}
+	queue.StartWrite(active.direct.Load(), finish, write.offset, write.parts[:]...)
+}
