@@ -64,7 +64,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 		pool := transport.NewPool(transport.Dialer{Network: network})
 		t.Cleanup(pool.Close)
 		r.client = NewClient(r, pool)
-		r.client.batchSize = testBatchSize
+		r.client.BatchSize = testBatchSize
 		test(t, r)
 	})
 }
@@ -228,7 +228,7 @@ func TestSmallBucketsShareLogEntries(t *testing.T) {
 		)
 		leader := r.WaitForLeader().Replica()
 		earlierCount := leader.Status().Counters.EntriesProposed
-		r.client.batchSize = maxBatchSize / 2
+		r.client.BatchSize = maxBatchSize / 2
 		require.NoError(
 			t,
 			r.client.Import(t.Context(), slices.Values(sources), func(*cellindexv1.ImportResult) error { return nil }),
@@ -243,7 +243,7 @@ func TestExportIsASnapshotAndOutlivesTheLeadership(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		// The versions exceed what gRPC buffers, so the node is still reading after the first page.
 		const count = 250_000
-		r.client.batchSize = maxBatchSize / 2
+		r.client.BatchSize = maxBatchSize / 2
 		_, err := r.importBucket(count, continueImport)
 		require.NoError(t, err)
 		r.requireVersions(bucket, count, sync.OnceFunc(func() {

@@ -39,13 +39,13 @@ type Router interface {
 type Client struct {
 	router Router
 	caller *peer.Caller
-	// batchSize is the size of versions at which a batch ends.
-	batchSize int
+	// BatchSize is the size of versions at which a batch ends.
+	BatchSize int
 }
 
 // NewClient returns a Client that takes its connections from pool.
 func NewClient(router Router, pool *transport.Pool) *Client {
-	return &Client{router: router, caller: peer.NewCaller(pool), batchSize: maxBatchSize / 2}
+	return &Client{router: router, caller: peer.NewCaller(pool), BatchSize: maxBatchSize / 2}
 }
 
 type serviceCall func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error

@@ -38,7 +38,7 @@ func (c *Client) Import(
 ) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	batches := make(chan []*cellindexv1.ImportSegment)
-	builder := &batchBuilder{batchSize: c.batchSize, output: batches}
+	builder := &batchBuilder{batchSize: c.BatchSize, output: batches}
 	tasks.Go(func() error {
 		defer close(batches)
 		for source := range sources {

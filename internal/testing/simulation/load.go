@@ -32,7 +32,7 @@ type Load struct {
 func (r *Region) StartLoad(observedMachines ...*Machine) *Load {
 	config := load.Config{Seed: r.config.Seed, CallsPerSecond: float64(callsPerSecondPerCell * r.config.CellCount)}
 	for i, host := range ClientHosts {
-		config.Clients = append(config.Clients, r.connectClient(host, client.Config{
+		config.Clients = append(config.Clients, r.connectClient(r.newEndpoint(host), client.Config{
 			Endpoints: r.listAddresses(), FollowerReads: i > 0,
 		}))
 	}
@@ -43,7 +43,7 @@ func (r *Region) StartLoad(observedMachines ...*Machine) *Load {
 				Blocked: machine != observed,
 			})
 		}
-		config.Observers = append(config.Observers, r.connectClient(host, client.Config{
+		config.Observers = append(config.Observers, r.connectClient(r.newEndpoint(host), client.Config{
 			Endpoints: []string{observed.getAddress()},
 		}))
 	}

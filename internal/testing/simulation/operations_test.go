@@ -111,11 +111,14 @@ func (i *injector) wipeControlNodes(*Machine) (recoverControl func()) {
 
 // shortenRepairDelay makes later faults start repairs, which further faults interrupt.
 func (i *injector) shortenRepairDelay() {
-	adminService := cellindexv1.NewAdminServiceClient(i.ConnectToControl())
-	_, err := adminService.UpdateAutomation(i.t.Context(), &cellindexv1.Automation{
-		RepairDelay: durationpb.New(time.Second),
+	// The controller starts to lead shortly after its replica.
+	i.WaitUntil("the repair delay is set", func(*cellindexv1.RegionStatus) bool {
+		adminService := cellindexv1.NewAdminServiceClient(i.ConnectToControl())
+		_, err := adminService.UpdateAutomation(i.t.Context(), &cellindexv1.Automation{
+			RepairDelay: durationpb.New(time.Second),
+		})
+		return err == nil
 	})
-	require.NoError(i.t, err)
 }
 
 // waitForOperations requires every accepted operation and move to end unattended.

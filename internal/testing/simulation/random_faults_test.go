@@ -53,24 +53,10 @@ func runSeeds(t *testing.T, shapes []Config, test func(*testing.T, *Region)) {
 func runRandomFaults(t *testing.T, region *Region) {
 	load := region.StartLoad(region.DataMachines()...)
 	frontEnd := startFrontEnd(t, region)
-	i := &injector{
-		Region:          region,
-		buckets:         append(load.Buckets(), account+"/"+bucket),
-		writer:          newBulkWriter(region),
-		dataLossMachine: chooseRandomElement(region.Random, region.Machines),
-	}
-	i.shortenRepairDelay()
+	i := newInjector(region, append(load.Buckets(), account+"/"+bucket))
 	// A move takes milliseconds, so only continuous moves are often interrupted.
 	stopMoves := i.moveBucket(nil)
-	for range stepCount {
-		if region.Random.IntN(maxActiveFaultCount) < len(i.active) {
-			i.endFault(region.Random.IntN(len(i.active)))
-		} else {
-			i.startFault()
-		}
-		time.Sleep(time.Duration(region.Random.ExpFloat64() * float64(meanStepInterval)))
-	}
-	i.endAllFaults()
+	i.injectFaults(stepCount)
 	stopMoves()
 	i.waitForOperations()
 
@@ -85,6 +71,7 @@ func runRandomFaults(t *testing.T, region *Region) {
 
 type injector struct {
 	*Region
+	kinds   []faultKind
 	buckets []string
 	writer  bulkWriter
 	// dataLossMachine is the only machine that loses synced data, so that every
@@ -98,11 +85,13 @@ type activeFault struct {
 	end         func()
 }
 
-// faultKinds inject a fault, usually into target, and return the function that ends it.
-var faultKinds = []struct {
-	name   string
+type faultKind struct {
+	name string
+	// inject starts a fault, usually in target, and returns the function that ends it.
 	inject func(i *injector, target *Machine) (end func())
-}{
+}
+
+var faultKinds = []faultKind{
 	{"kill", func(_ *injector, target *Machine) func() { target.Kill(); return target.Start }},
 	{"shutdown", func(_ *injector, target *Machine) func() { target.Shutdown(); return target.Start }},
 	{"power loss", func(_ *injector, target *Machine) func() { PowerOff(target); return target.Start }},
@@ -131,8 +120,38 @@ var faultKinds = []struct {
 	{"drain cancellation", (*injector).cancelDrains},
 }
 
+// newInjector returns an injector that moves buckets, which are ACCOUNT/BUCKET.
+func newInjector(region *Region, buckets []string) *injector {
+	i := &injector{
+		Region:          region,
+		kinds:           slices.Clone(faultKinds),
+		buckets:         buckets,
+		writer:          newBulkWriter(region),
+		dataLossMachine: chooseRandomElement(region.Random, region.Machines),
+	}
+	i.shortenRepairDelay()
+	return i
+}
+
+func (i *injector) omitFaultKinds(names ...string) {
+	i.kinds = slices.DeleteFunc(i.kinds, func(kind faultKind) bool { return slices.Contains(names, kind.name) })
+}
+
+// injectFaults starts or ends a random fault in each step, and then ends those that remain.
+func (i *injector) injectFaults(stepCount int) {
+	for range stepCount {
+		if i.Random.IntN(maxActiveFaultCount) < len(i.active) {
+			i.endFault(i.Random.IntN(len(i.active)))
+		} else {
+			i.startFault()
+		}
+		time.Sleep(time.Duration(i.Random.ExpFloat64() * float64(meanStepInterval)))
+	}
+	i.endAllFaults()
+}
+
 func (i *injector) startFault() {
-	kind := chooseRandomElement(i.Random, faultKinds)
+	kind := chooseRandomElement(i.Random, i.kinds)
 	target := chooseRandomElement(i.Random, slices.Concat(i.DataMachines(), i.Machines))
 	description := fmt.Sprintf("%s (%s)", kind.name, target.Name)
 	i.logger.Info("FAULT starts: " + description)

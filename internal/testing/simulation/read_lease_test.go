@@ -25,7 +25,7 @@ func startLeaseReader(t *testing.T, region *Region, leader *Machine) leaseReader
 			region.Partition(ListHosts(machine), []string{"reader"})
 		}
 	}
-	reader := leaseReader{region.connectClient("reader", client.Config{Endpoints: []string{leader.getAddress()}}), t}
+	reader := leaseReader{region.connectClient(region.newEndpoint("reader"), client.Config{Endpoints: []string{leader.getAddress()}}), t}
 	_, err := reader.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 	require.NoError(t, err)
 	requirePut(t, reader.Client, "old")
@@ -54,7 +54,7 @@ func TestLeaderWhoseClockStandsStillServesNoStaleRead(t *testing.T) {
 	Run(t, Config{LeaseNodeCount: 3}, func(t *testing.T, region *Region) {
 		frozen := region.WaitForVoters(faultedCell)[0]
 		region.Partition(ListHosts(frozen), []string{"writer"})
-		writer := region.connectClient("writer", client.Config{
+		writer := region.connectClient(region.newEndpoint("writer"), client.Config{
 			Endpoints: []string{region.ControlMachines()[0].getAddress()},
 		})
 		reader := startLeaseReader(t, region, frozen)

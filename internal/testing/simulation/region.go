@@ -77,8 +77,7 @@ func Run(t *testing.T, config Config, test func(*testing.T, *Region)) {
 			config:  config,
 			logger:  slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}
-		r.pool = transport.NewPool(transport.Dialer{Network: r.newEndpoint("operator")})
-		t.Cleanup(r.pool.Close)
+		r.pool = r.newPool(r.newEndpoint("operator"))
 		for i := range config.NodeCount {
 			r.addMachine(&Machine{
 				Name: fmt.Sprint("node-", i+1), rack: fmt.Sprint("rack-", i+1), usesLeases: i < config.LeaseNodeCount,
@@ -99,6 +98,12 @@ func (r *Region) newEndpoint(host string) *faultnet.Endpoint {
 	endpoint := r.Network.NewEndpoint(host)
 	r.t.Cleanup(endpoint.Close)
 	return endpoint
+}
+
+func (r *Region) newPool(endpoint *faultnet.Endpoint) *transport.Pool {
+	pool := transport.NewPool(transport.Dialer{Network: endpoint})
+	r.t.Cleanup(pool.Close)
+	return pool
 }
 
 func (r *Region) addMachine(machine *Machine) {
@@ -150,11 +155,11 @@ func (r *Region) StartAll() {
 
 // NewClient returns a client on a host of its own, with no cached routing map.
 func (r *Region) NewClient(host string) *client.Client {
-	return r.connectClient(host, client.Config{Endpoints: r.listAddresses()})
+	return r.connectClient(r.newEndpoint(host), client.Config{Endpoints: r.listAddresses()})
 }
 
-func (r *Region) connectClient(host string, config client.Config) *client.Client {
-	config.Network, config.Logger = r.newEndpoint(host), r.logger
+func (r *Region) connectClient(endpoint *faultnet.Endpoint, config client.Config) *client.Client {
+	config.Network, config.Logger = endpoint, r.logger
 	connected, err := client.New(r.t.Context(), config)
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { connected.Close() })

@@ -17,7 +17,7 @@ import (
 func TestSparseLoadOverlapsItsCallsAndAddsFewOthers(t *testing.T) {
 	Run(t, Config{CellCount: 4}, func(t *testing.T, region *Region) {
 		var sentCount atomic.Int64
-		observed := region.connectClient("recorder", client.Config{
+		observed := region.connectClient(region.newEndpoint("recorder"), client.Config{
 			Endpoints:   region.listAddresses(),
 			ObserveCall: func(client.CallResult) { sentCount.Add(1) },
 		})

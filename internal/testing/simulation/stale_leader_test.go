@@ -16,7 +16,7 @@ func TestReadSentToADeposedLeaderReturnsTheNewerWrite(t *testing.T) {
 		deposed, successor := voters[0], voters[1]
 		// The reader must not hear of the change from the successor itself.
 		reconnectSuccessor := region.Partition(ListHosts(successor), []string{"reader"})
-		reader := region.connectClient("reader", client.Config{Endpoints: []string{deposed.getAddress()}})
+		reader := region.connectClient(region.newEndpoint("reader"), client.Config{Endpoints: []string{deposed.getAddress()}})
 		_, err := reader.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 		require.NoError(t, err)
 
@@ -24,7 +24,7 @@ func TestReadSentToADeposedLeaderReturnsTheNewerWrite(t *testing.T) {
 		region.Depose(deposed)
 		region.Partition(ListHosts(deposed), []string{"writer"})
 		time.Sleep(100 * time.Millisecond)
-		writer := region.connectClient("writer", client.Config{
+		writer := region.connectClient(region.newEndpoint("writer"), client.Config{
 			Endpoints: []string{region.ControlMachines()[0].getAddress()},
 		})
 		_, err = writer.PutObject(t.Context(), &cellindexv1.PutObjectRequest{

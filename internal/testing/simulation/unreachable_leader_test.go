@@ -14,7 +14,7 @@ func TestClientCallsAnUnreachableLeaderThroughAFollower(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		voters := region.WaitForVoters(faultedCell)
 		config := client.Config{Endpoints: region.listAddresses(), CallTimeout: 2 * time.Second}
-		connected := region.connectClient("connected", config)
+		connected := region.connectClient(region.newEndpoint("connected"), config)
 		_, err := connected.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{
 			Account: account, Bucket: bucket,
 		})
@@ -31,7 +31,7 @@ func TestClientCallsAnUnreachableLeaderThroughAFollower(t *testing.T) {
 		}
 
 		heal := region.Partition(ListHosts(voters[0]), []string{"connected", "new"})
-		for _, caller := range []*client.Client{connected, region.connectClient("new", config)} {
+		for _, caller := range []*client.Client{connected, region.connectClient(region.newEndpoint("new"), config)} {
 			for range 10 {
 				requireService(caller)
 				time.Sleep(time.Second)
@@ -50,7 +50,7 @@ func TestWriteWhoseReplyTheRelayLosesHasAnUnknownOutcome(t *testing.T) {
 		voters := region.WaitForVoters(faultedCell)
 		leader, relay := voters[0], voters[1]
 		region.Partition(ListHosts(leader, voters[2]), []string{"relayed"})
-		relayed := region.connectClient("relayed", client.Config{Endpoints: []string{relay.getAddress()}})
+		relayed := region.connectClient(region.newEndpoint("relayed"), client.Config{Endpoints: []string{relay.getAddress()}})
 		_, err := relayed.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 		require.NoError(t, err)
 

@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// restoreWindow is shorter than a run, so that snapshots, expiry and deliveries occur during faults.
+const restoreWindow = 16 * time.Second
+
+// A bucket is restored to a time on its leader's clock, so no clock jumps here.
+func TestBucketRestoresAreExactUnderRandomFaults(t *testing.T) {
+	runSeeds(t, regionShapes, func(t *testing.T, region *Region) {
+		run := startBackupRun(region, true)
+		run.omitFaultKinds("clock jump")
+		run.injectFaultsAndStopTenants()
+		ctx, cancel := context.WithTimeout(t.Context(), RecoveryTimeout)
+		defer cancel()
+		for _, tenant := range run.tenants {
+			for _, bucket := range tenant.buckets {
+				require.NoError(t, tenant.restoreBucket(ctx, bucket))
+			}
+			require.Positive(t, tenant.restoreCount)
+		}
+		run.waitForBackup()
+		run.requireLatestStates()
+	})
+}
+
+// Buckets are moving when their cells are lost, and further faults interrupt the restores.
+func TestCellRestoresAreExactUnderRandomFaults(t *testing.T) {
+	runSeeds(t, regionShapes, func(_ *testing.T, region *Region) {
+		run := startBackupRun(region, false)
+		run.injectFaultsAndStopTenants()
+		stopMoves := run.moveBucket(nil)
+		run.waitForBackup()
+		stopMoves()
+		for _, machine := range region.DataMachines() {
+			machine.WipeDisk()
+		}
+		region.StartAll()
+
+		stopRestores := run.restoreLostCells()
+		run.omitFaultKinds("wipe", "corruption", "rollback", "loss of the control nodes")
+		run.injectFaults(stepCount / 4)
+		region.WaitUntilHealthy()
+		stopRestores()
+		run.waitForOperations()
+		run.requireLatestStates()
+		run.waitForBackup()
+	})
+}
+
+func TestRegionRestoreIsExactAfterRandomFaults(t *testing.T) {
+	runSeeds(t, regionShapes, func(t *testing.T, region *Region) {
+		run := startBackupRun(region, false)
+		run.injectFaultsAndStopTenants()
+		stopMoves := run.moveBucket(nil)
+		run.waitForBackup()
+		stopMoves()
+		PowerOff(region.Machines...)
+		for _, machine := range region.Machines {
+			machine.WipeDisk()
+		}
+		region.StartAll()
+
+		request := &cellindexv1.InitializeRegionRequest{Addresses: region.listAddresses(), BackupUrl: run.store.getURL()}
+		region.pool = region.newPool(region.newEndpoint("operator")) // Its connections have gone silent.
+		bootstrapService := cellindexv1.NewBootstrapServiceClient(region.Connect(region.Machines[0]))
+		restored, err := bootstrapService.InitializeRegion(t.Context(), request)
+		require.NoError(t, err)
+		require.Empty(t, restored.UnacceptedLosses)
+		run.requireLatestStates()
+	})
+}
+
+func TestMoveThatWaitsForTheBackupReportsTheErrorOfTheStore(t *testing.T) {
+	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
+		run := enableBackup(region)
+		run.store.setUnmounted(true)
+		moves := cellindexv1.NewMoveServiceClient(region.ConnectToControl())
+		_, err := moves.MoveBucket(t.Context(), &cellindexv1.MoveBucketRequest{Account: bulkName, Bucket: bulkName})
+		require.NoError(t, err)
+		time.Sleep(backupDelay)
+		listed, err := moves.ListMoves(t.Context(), &cellindexv1.ListMovesRequest{})
+		require.NoError(t, err)
+		require.Regexp(t, `^the backup of cell-\d+ has no copy of the span yet: .*mount`, listed.Moves[0].WaitReason)
+
+		run.store.setUnmounted(false)
+		run.waitForOperations()
+	})
+}
+
+// backupRun is a region whose tenants write and import while its backup is enabled.
+type backupRun struct {
+	*injector
+	store   *backupStore
+	tenants []*tenant
+}
+
+func enableBackup(region *Region) *backupRun {
+	r := &backupRun{injector: newInjector(region, nil), store: newBackupStore(region.t)}
+	_, err := cellindexv1.NewBackupServiceClient(region.ConnectToControl()).UpdateRetention(region.t.Context(),
+		&cellindexv1.UpdateRetentionRequest{BackupUrl: new(r.store.getURL()), RestoreWindow: durationpb.New(restoreWindow)})
+	require.NoError(region.t, err)
+	r.waitForBackup()
+	return r
+}
+
+func startBackupRun(region *Region, restoresBuckets bool) *backupRun {
+	r := enableBackup(region)
+	for _, host := range ClientHosts {
+		started := startTenant(region, r.store, host, restoresBuckets)
+		r.tenants = append(r.tenants, started)
+		for index := range bucketsPerTenant {
+			r.buckets = append(r.buckets, account+"/"+started.formatBucketName(index))
+		}
+	}
+	outage := faultKind{"backup store outage", func(*injector, *Machine) func() { return r.store.unmountDirectory() }}
+	r.kinds = append(r.kinds, outage, outage, outage)
+	return r
+}
+
+func (r *backupRun) injectFaultsAndStopTenants() {
+	for range 2 {
+		stopMoves := r.moveBucket(nil)
+		r.injectFaults(stepCount * 3 / 4)
+		stopMoves()
+	}
+	r.waitForOperations()
+	r.WaitUntilHealthy()
+	for _, tenant := range r.tenants {
+		tenant.stopAndWait()
+	}
+	require.False(r.t, r.t.Failed())
+}
+
+// waitForBackup waits until every cell's backup includes all earlier writes, and reports no problem.
+func (r *backupRun) waitForBackup() {
+	r.t.Helper()
+	startTime := time.Now()
+	isIncomplete := func(cell *cellindexv1.CellBackupStatus) bool {
+		endTime := cell.RestorableUntil.AsTime()
+		return cell.Problem != "" || cell.Damage != "" || cell.Diverged ||
+			!endTime.After(startTime) || endTime.After(time.Now())
+	}
+	var status *cellindexv1.BackupStatus
+	defer func() { r.logger.Info("backup status", "cells", status.GetCells()) }()
+	r.WaitUntil("the backup is current", func(region *cellindexv1.RegionStatus) bool {
+		service := cellindexv1.NewBackupServiceClient(r.Connect(r.FindMachine(region.Observer)))
+		status, _ = service.GetBackupStatus(r.t.Context(), &cellindexv1.GetBackupStatusRequest{})
+		return len(status.GetCells()) > 0 && status.RoutingMapProblem == "" &&
+			!slices.ContainsFunc(status.Cells, isIncomplete)
+	})
+}
+
+// restoreLostCells keeps requesting the restore of each cell that does not serve.
+func (r *backupRun) restoreLostCells() (stop func()) {
+	return r.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
+		status, _ := cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})
+		for _, cell := range status.GetCells() {
+			if !cell.Serving && status.Observer == status.Control.Leader {
+				request := &cellindexv1.RestoreCellRequest{Cell: cell.Id}
+				_, err := cellindexv1.NewBackupServiceClient(connection).RestoreCell(ctx, request)
+				r.logger.Info("requested the restore of a cell", "cell", cell.Id, "error", err)
+			}
+		}
+	})
+}
+
+func (r *backupRun) requireLatestStates() {
+	var stateCount, restoreCount, deliveryCount, importCount int
+	for _, tenant := range r.tenants {
+		tenant.requireLatestStates()
+		restoreCount, importCount = restoreCount+tenant.restoreCount, importCount+len(tenant.buckets)
+		for _, bucket := range tenant.buckets {
+			stateCount, deliveryCount = stateCount+len(bucket.states), deliveryCount+len(bucket.deliveryTimes)
+		}
+	}
+	r.t.Logf("checked %d states, %d imports, %d bucket restores and %d deliveries",
+		stateCount, importCount, restoreCount, deliveryCount)
+}
