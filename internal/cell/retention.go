@@ -164,7 +164,8 @@ func (r *Retention) WaitForOwnershipBackup(ctx context.Context) error {
 	changeTime := time.Duration(r.ownershipChangeTime.Load())
 	for r.isBackupEnabled() && r.getBackupProgress().CellTime < changeTime {
 		if !concurrent.Sleep(ctx, backupPollInterval) {
-			return fmt.Errorf("wait for the backup of %v: %w", r.cell, ctx.Err())
+			return fmt.Errorf("the backup of %v has no copy of the span yet: %s",
+				r.cell, cmp.Or(r.getBackupProgress().Status.Problem, "its upload is pending"))
 		}
 	}
 	return nil

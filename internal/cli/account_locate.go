@@ -14,7 +14,7 @@ import (
 
 func newAccountLocateCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
-		Use:   "locate ACCOUNT[/BUCKET]",
+		Use:   "locate ACCOUNT[/BUCKET[/KEY]]",
 		Short: "Show the cells that serve an account, their latency and their problems",
 		Long: `Show every cell that holds, or would receive, a bucket of ACCOUNT, including the
 cells of moved buckets: their health, the latency and failures that their clients
@@ -23,9 +23,9 @@ while the control cell or those cells are down.`,
 		Example: "  cellindex account locate acme",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			account, bucket, err := parseAccountOrBucket(arguments[0])
+			account, bucket, err := status.ParseLookup(arguments[0])
 			if err != nil {
-				return err
+				return newUsageError("the argument", arguments[0], "ACCOUNT[/BUCKET[/KEY]] with valid names")
 			}
 			regionClient, err := env.newClient(command.Context())
 			if err != nil {
@@ -40,14 +40,6 @@ while the control cell or those cells are down.`,
 			return printResult(env, location, func(output io.Writer) error { return printLocation(output, location) })
 		},
 	}
-}
-
-func parseAccountOrBucket(argument string) (account, bucket string, err error) {
-	account, bucket, hasBucket := strings.Cut(argument, "/")
-	if account == "" || hasBucket && bucket == "" {
-		return "", "", newUsageError("the argument", argument, "ACCOUNT or ACCOUNT/BUCKET")
-	}
-	return account, bucket, nil
 }
 
 func printLocation(output io.Writer, location *cellindexv1.AccountLocation) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/index"
 )
 
 func newLimitCommand(env *environment) *cobra.Command {
@@ -54,9 +55,9 @@ Each cell counts separately: a bucket is in one cell, and an account in those th
 }
 
 func setRateLimit(ctx context.Context, env *environment, scope string, callsPerSecond uint32) error {
-	account, bucket, err := parseAccountOrBucket(scope)
-	if err != nil {
-		return err
+	account, bucket, hasBucket := strings.Cut(scope, "/")
+	if account == "" || (hasBucket && index.ValidateBucketName(account, bucket) != nil) {
+		return newUsageError("the argument", scope, "ACCOUNT or ACCOUNT/BUCKET")
 	}
 	return env.withControl(ctx, func(control *controlConnection) error {
 		limit := &cellindexv1.RateLimit{Account: account, Bucket: bucket, CallsPerSecond: callsPerSecond}

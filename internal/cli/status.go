@@ -132,10 +132,22 @@ func tabulateSummary(region *cellindexv1.RegionStatus) table {
 			cellCounts[cellindexv1.Health_HEALTH_DEGRADED],
 			cellCounts[cellindexv1.Health_HEALTH_UNAVAILABLE],
 		)},
+		{"Backup:", formatRetention(region.Retention)},
 		{"Worst node failure:", formatFailureImpact(region.WorstNodeFailure)},
 		{"Worst rack failure:", formatFailureImpact(region.WorstRackFailure)},
 		{"Cell overlap:", "two cells share at most " + english.Plural(int(region.MaxCellOverlap), "node", "")},
 	}
+}
+
+func formatRetention(summary *cellindexv1.RetentionSummary) string {
+	description, lag := status.DescribeBackup(summary)
+	if lag != "" {
+		description += ", " + lag
+	}
+	if summary.GetGarbagePaused() {
+		description += "; garbage collection is paused"
+	}
+	return description
 }
 
 func formatFailureImpact(impact *cellindexv1.FailureImpact) string {

@@ -12,7 +12,8 @@ import (
 
 func TestStatusOfALargeRegionFitsOneScreen(t *testing.T) {
 	region := &cellindexv1.RegionStatus{
-		RegionId: "east", Observer: "node-1", RoutingMapVersion: "1.9", Health: cellindexv1.Health_HEALTH_UNAVAILABLE,
+		Retention: &cellindexv1.RetentionSummary{BackupEnabled: true, GarbagePaused: true},
+		RegionId:  "east", Observer: "node-1", RoutingMapVersion: "1.9", Health: cellindexv1.Health_HEALTH_UNAVAILABLE,
 		Control: &cellindexv1.CellStatus{
 			Health:            cellindexv1.Health_HEALTH_DEGRADED,
 			HealthyVoterCount: 2,
@@ -60,6 +61,7 @@ node_unreachable  ...       and 95 more
 Region:              east, routing map 1.9, as seen from node-1
 Control cell:        degraded, 2 of 3 voters healthy
 Data cells:          0 healthy, 1 degraded, 1 unavailable
+Backup:              on, lag unknown; garbage collection is paused
 Worst node failure:  node-7 would stop 1 cell, affecting about 75.0% of accounts
 Worst rack failure:  would stop no cell
 Cell overlap:        two cells share at most 0 nodes

@@ -20,13 +20,7 @@ const maxConcurrentCellCalls = 128
 // findRetention returns the settings with the highest revision, or nil if they were never
 // changed. Commands write them to the data cells, so that they work without the control cell.
 func (r *region) findRetention() *cellindexv1.RetentionSettings {
-	newest := r.state.Retention
-	for _, observed := range r.cells {
-		if reported := observed.Leader.GetCell().GetRetention(); reported.GetRevision() > newest.GetRevision() {
-			newest = reported
-		}
-	}
-	return newest
+	return status.FindNewestRetention(r.state.Retention, r.cells)
 }
 
 // spreadRetention records the newest settings, and gives them to the cells that have missed them.

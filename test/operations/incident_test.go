@@ -237,8 +237,12 @@ func TestHealthyRegionFillsTheDashboardAndRaisesNoAlert(t *testing.T) {
 	}
 	require.NoError(t, json.Unmarshal(encoded, &dashboard))
 	require.NotEmpty(t, dashboard.Panels)
+	var targets []struct{ Expr string }
 	for _, panel := range dashboard.Panels {
-		expression := strings.NewReplacer("$cell", ".*", "$__rate_interval", "1m").Replace(panel.Targets[0].Expr)
+		targets = append(targets, panel.Targets...)
+	}
+	for _, target := range targets {
+		expression := strings.NewReplacer("$cell", ".*", "$__rate_interval", "1m").Replace(target.Expr)
 		if strings.Contains(expression, "failed") {
 			require.Empty(t, region.prometheus.querySeries(expression))
 		} else if expression != "cellindex:problem" {

@@ -9,6 +9,7 @@ package cellindexv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -137,7 +138,8 @@ type RegionStatus struct {
 	RateLimits     []*RateLimit   `protobuf:"bytes,13,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
 	Calls          []*CallSummary `protobuf:"bytes,14,rep,name=calls,proto3" json:"calls,omitempty"`
 	// Absent while the counts of the cells would omit or repeat objects.
-	ObjectCount   *int64 `protobuf:"varint,15,opt,name=object_count,json=objectCount,proto3,oneof" json:"object_count,omitempty"`
+	ObjectCount   *int64            `protobuf:"varint,15,opt,name=object_count,json=objectCount,proto3,oneof" json:"object_count,omitempty"`
+	Retention     *RetentionSummary `protobuf:"bytes,25,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,84 @@ func (x *RegionStatus) GetObjectCount() int64 {
 	return 0
 }
 
+func (x *RegionStatus) GetRetention() *RetentionSummary {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+// RetentionSummary condenses BackupStatus, from the reports of the cells' leaders.
+type RetentionSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BackupEnabled bool                   `protobuf:"varint,1,opt,name=backup_enabled,json=backupEnabled,proto3" json:"backup_enabled,omitempty"`
+	// The highest lag of a cell that has a leader. Absent if none reports one.
+	BackupLag *durationpb.Duration `protobuf:"bytes,2,opt,name=backup_lag,json=backupLag,proto3" json:"backup_lag,omitempty"`
+	// The errors and the damage of the backup, as "CELL: MESSAGE" or "NODE: MESSAGE".
+	BackupErrors  []string `protobuf:"bytes,3,rep,name=backup_errors,json=backupErrors,proto3" json:"backup_errors,omitempty"`
+	GarbagePaused bool     `protobuf:"varint,4,opt,name=garbage_paused,json=garbagePaused,proto3" json:"garbage_paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionSummary) Reset() {
+	*x = RetentionSummary{}
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionSummary) ProtoMessage() {}
+
+func (x *RetentionSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionSummary.ProtoReflect.Descriptor instead.
+func (*RetentionSummary) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetentionSummary) GetBackupEnabled() bool {
+	if x != nil {
+		return x.BackupEnabled
+	}
+	return false
+}
+
+func (x *RetentionSummary) GetBackupLag() *durationpb.Duration {
+	if x != nil {
+		return x.BackupLag
+	}
+	return nil
+}
+
+func (x *RetentionSummary) GetBackupErrors() []string {
+	if x != nil {
+		return x.BackupErrors
+	}
+	return nil
+}
+
+func (x *RetentionSummary) GetGarbagePaused() bool {
+	if x != nil {
+		return x.GarbagePaused
+	}
+	return false
+}
+
 // CallSummary is what clients have reported in the last 10 s, with routing and retries.
 type CallSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -296,7 +376,7 @@ type CallSummary struct {
 
 func (x *CallSummary) Reset() {
 	*x = CallSummary{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +388,7 @@ func (x *CallSummary) String() string {
 func (*CallSummary) ProtoMessage() {}
 
 func (x *CallSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +401,7 @@ func (x *CallSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallSummary.ProtoReflect.Descriptor instead.
 func (*CallSummary) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CallSummary) GetMethod() string {
@@ -381,7 +461,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +473,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +486,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Problem) GetSeverity() Health {
@@ -450,7 +530,7 @@ type FailureImpact struct {
 
 func (x *FailureImpact) Reset() {
 	*x = FailureImpact{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +542,7 @@ func (x *FailureImpact) String() string {
 func (*FailureImpact) ProtoMessage() {}
 
 func (x *FailureImpact) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +555,7 @@ func (x *FailureImpact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureImpact.ProtoReflect.Descriptor instead.
 func (*FailureImpact) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FailureImpact) GetSubject() string {
@@ -531,7 +611,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +623,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +636,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CellStatus) GetId() string {
@@ -706,7 +786,7 @@ type CellReplicaStatus struct {
 
 func (x *CellReplicaStatus) Reset() {
 	*x = CellReplicaStatus{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +798,7 @@ func (x *CellReplicaStatus) String() string {
 func (*CellReplicaStatus) ProtoMessage() {}
 
 func (x *CellReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +811,7 @@ func (x *CellReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReplicaStatus.ProtoReflect.Descriptor instead.
 func (*CellReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellReplicaStatus) GetId() uint64 {
@@ -835,7 +915,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +927,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +940,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1022,7 +1102,7 @@ type NodeSlowness struct {
 
 func (x *NodeSlowness) Reset() {
 	*x = NodeSlowness{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1114,7 @@ func (x *NodeSlowness) String() string {
 func (*NodeSlowness) ProtoMessage() {}
 
 func (x *NodeSlowness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1127,7 @@ func (x *NodeSlowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSlowness.ProtoReflect.Descriptor instead.
 func (*NodeSlowness) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeSlowness) GetCallDelaySeconds() float64 {
@@ -1084,7 +1164,7 @@ type AccountLocation struct {
 
 func (x *AccountLocation) Reset() {
 	*x = AccountLocation{}
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1176,7 @@ func (x *AccountLocation) String() string {
 func (*AccountLocation) ProtoMessage() {}
 
 func (x *AccountLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_status_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1189,7 @@ func (x *AccountLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountLocation.ProtoReflect.Descriptor instead.
 func (*AccountLocation) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AccountLocation) GetCells() []*CellStatus {
@@ -1137,8 +1217,8 @@ var File_api_cellindex_v1_status_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/status.proto\x12\fcellindex.v1\x1a\x1capi/cellindex/v1/admin.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x8c\x06\n" +
+	"\x1dapi/cellindex/v1/status.proto\x12\fcellindex.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xca\x06\n" +
 	"\fRegionStatus\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12.\n" +
@@ -1156,8 +1236,15 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\vrate_limits\x18\r \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
 	"rateLimits\x12/\n" +
 	"\x05calls\x18\x0e \x03(\v2\x19.cellindex.v1.CallSummaryR\x05calls\x12&\n" +
-	"\fobject_count\x18\x0f \x01(\x03H\x00R\vobjectCount\x88\x01\x01B\x0f\n" +
-	"\r_object_count\"\xf8\x01\n" +
+	"\fobject_count\x18\x0f \x01(\x03H\x00R\vobjectCount\x88\x01\x01\x12<\n" +
+	"\tretention\x18\x19 \x01(\v2\x1e.cellindex.v1.RetentionSummaryR\tretentionB\x0f\n" +
+	"\r_object_count\"\xbf\x01\n" +
+	"\x10RetentionSummary\x12%\n" +
+	"\x0ebackup_enabled\x18\x01 \x01(\bR\rbackupEnabled\x128\n" +
+	"\n" +
+	"backup_lag\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tbackupLag\x12#\n" +
+	"\rbackup_errors\x18\x03 \x03(\tR\fbackupErrors\x12%\n" +
+	"\x0egarbage_paused\x18\x04 \x01(\bR\rgarbagePaused\"\xf8\x01\n" +
 	"\vCallSummary\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12(\n" +
 	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x125\n" +
@@ -1265,46 +1352,50 @@ func file_api_cellindex_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_cellindex_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_cellindex_v1_status_proto_goTypes = []any{
-	(Health)(0),               // 0: cellindex.v1.Health
-	(*GetStatusRequest)(nil),  // 1: cellindex.v1.GetStatusRequest
-	(*RegionStatus)(nil),      // 2: cellindex.v1.RegionStatus
-	(*CallSummary)(nil),       // 3: cellindex.v1.CallSummary
-	(*Problem)(nil),           // 4: cellindex.v1.Problem
-	(*FailureImpact)(nil),     // 5: cellindex.v1.FailureImpact
-	(*CellStatus)(nil),        // 6: cellindex.v1.CellStatus
-	(*CellReplicaStatus)(nil), // 7: cellindex.v1.CellReplicaStatus
-	(*NodeStatus)(nil),        // 8: cellindex.v1.NodeStatus
-	(*NodeSlowness)(nil),      // 9: cellindex.v1.NodeSlowness
-	(*AccountLocation)(nil),   // 10: cellindex.v1.AccountLocation
-	(*RateLimit)(nil),         // 11: cellindex.v1.RateLimit
+	(Health)(0),                 // 0: cellindex.v1.Health
+	(*GetStatusRequest)(nil),    // 1: cellindex.v1.GetStatusRequest
+	(*RegionStatus)(nil),        // 2: cellindex.v1.RegionStatus
+	(*RetentionSummary)(nil),    // 3: cellindex.v1.RetentionSummary
+	(*CallSummary)(nil),         // 4: cellindex.v1.CallSummary
+	(*Problem)(nil),             // 5: cellindex.v1.Problem
+	(*FailureImpact)(nil),       // 6: cellindex.v1.FailureImpact
+	(*CellStatus)(nil),          // 7: cellindex.v1.CellStatus
+	(*CellReplicaStatus)(nil),   // 8: cellindex.v1.CellReplicaStatus
+	(*NodeStatus)(nil),          // 9: cellindex.v1.NodeStatus
+	(*NodeSlowness)(nil),        // 10: cellindex.v1.NodeSlowness
+	(*AccountLocation)(nil),     // 11: cellindex.v1.AccountLocation
+	(*RateLimit)(nil),           // 12: cellindex.v1.RateLimit
+	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
 }
 var file_api_cellindex_v1_status_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.RegionStatus.health:type_name -> cellindex.v1.Health
-	4,  // 1: cellindex.v1.RegionStatus.problems:type_name -> cellindex.v1.Problem
-	6,  // 2: cellindex.v1.RegionStatus.control:type_name -> cellindex.v1.CellStatus
-	6,  // 3: cellindex.v1.RegionStatus.cells:type_name -> cellindex.v1.CellStatus
-	8,  // 4: cellindex.v1.RegionStatus.nodes:type_name -> cellindex.v1.NodeStatus
-	5,  // 5: cellindex.v1.RegionStatus.worst_node_failure:type_name -> cellindex.v1.FailureImpact
-	5,  // 6: cellindex.v1.RegionStatus.worst_rack_failure:type_name -> cellindex.v1.FailureImpact
-	11, // 7: cellindex.v1.RegionStatus.rate_limits:type_name -> cellindex.v1.RateLimit
-	3,  // 8: cellindex.v1.RegionStatus.calls:type_name -> cellindex.v1.CallSummary
-	0,  // 9: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
-	0,  // 10: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
-	7,  // 11: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
-	3,  // 12: cellindex.v1.CellStatus.calls:type_name -> cellindex.v1.CallSummary
-	9,  // 13: cellindex.v1.NodeStatus.slowness:type_name -> cellindex.v1.NodeSlowness
-	6,  // 14: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
-	4,  // 15: cellindex.v1.AccountLocation.problems:type_name -> cellindex.v1.Problem
-	11, // 16: cellindex.v1.AccountLocation.rate_limits:type_name -> cellindex.v1.RateLimit
-	1,  // 17: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
-	2,  // 18: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
-	18, // [18:19] is the sub-list for method output_type
-	17, // [17:18] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 1: cellindex.v1.RegionStatus.problems:type_name -> cellindex.v1.Problem
+	7,  // 2: cellindex.v1.RegionStatus.control:type_name -> cellindex.v1.CellStatus
+	7,  // 3: cellindex.v1.RegionStatus.cells:type_name -> cellindex.v1.CellStatus
+	9,  // 4: cellindex.v1.RegionStatus.nodes:type_name -> cellindex.v1.NodeStatus
+	6,  // 5: cellindex.v1.RegionStatus.worst_node_failure:type_name -> cellindex.v1.FailureImpact
+	6,  // 6: cellindex.v1.RegionStatus.worst_rack_failure:type_name -> cellindex.v1.FailureImpact
+	12, // 7: cellindex.v1.RegionStatus.rate_limits:type_name -> cellindex.v1.RateLimit
+	4,  // 8: cellindex.v1.RegionStatus.calls:type_name -> cellindex.v1.CallSummary
+	3,  // 9: cellindex.v1.RegionStatus.retention:type_name -> cellindex.v1.RetentionSummary
+	13, // 10: cellindex.v1.RetentionSummary.backup_lag:type_name -> google.protobuf.Duration
+	0,  // 11: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
+	0,  // 12: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
+	8,  // 13: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
+	4,  // 14: cellindex.v1.CellStatus.calls:type_name -> cellindex.v1.CallSummary
+	10, // 15: cellindex.v1.NodeStatus.slowness:type_name -> cellindex.v1.NodeSlowness
+	7,  // 16: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
+	5,  // 17: cellindex.v1.AccountLocation.problems:type_name -> cellindex.v1.Problem
+	12, // 18: cellindex.v1.AccountLocation.rate_limits:type_name -> cellindex.v1.RateLimit
+	1,  // 19: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
+	2,  // 20: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
+	20, // [20:21] is the sub-list for method output_type
+	19, // [19:20] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_status_proto_init() }
@@ -1320,7 +1411,7 @@ func file_api_cellindex_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_status_proto_rawDesc), len(file_api_cellindex_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
@@ -60,6 +63,15 @@ func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb
 	return handleRequest(ctx, s, request.Destination, request, handler)
 }
 
+const (
+	// backupPendingCode answers an activation that has committed, but is not in the backup after backupWaitTimeout.
+	backupPendingCode = codes.Aborted
+	// backupWaitTimeout ends before the source takes the silence for a failure of the network.
+	backupWaitTimeout = callAttemptTimeout / 2
+	// maxBackupWaitCount is how often a source waits for that before it reports the wait.
+	maxBackupWaitCount = 10
+)
+
 // ActivateMove implements peerpb.TransferServiceServer.
 func (s *Service) ActivateMove(
 	ctx context.Context,
@@ -70,7 +82,12 @@ func (s *Service) ActivateMove(
 			return nil, err
 		}
 		// The response lets the source delete its copy.
-		return &peerpb.ActivateMoveResponse{}, t.leader.Retention.WaitForOwnershipBackup(ctx)
+		ctx, cancel := context.WithTimeout(ctx, backupWaitTimeout)
+		defer cancel()
+		if err := t.leader.Retention.WaitForOwnershipBackup(ctx); err != nil {
+			return nil, status.Error(backupPendingCode, err.Error())
+		}
+		return &peerpb.ActivateMoveResponse{}, nil
 	}
 	return handleRequest(ctx, s, request.Move.GetDestination(), request.Move, handler)
 }

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -87,6 +89,12 @@ func (s *source) runAttempt(ctx context.Context) error {
 		return destination.ActivateMove(ctx, request)
 	}
 	_, err := callLeader(ctx, s.config, s.move.Destination, sendRequest)
+	for waitCount := 1; status.Code(err) == backupPendingCode; waitCount++ {
+		if waitCount == maxBackupWaitCount {
+			return err
+		}
+		_, err = callLeader(ctx, s.config, s.move.Destination, sendRequest)
+	}
 	if err != nil {
 		return fmt.Errorf("activate the span in %v: %w", s.move.Destination, err)
 	}

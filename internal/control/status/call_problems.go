@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -17,6 +18,12 @@ const (
 	minSignificantRate = 1
 	// maxMedianSeconds applies to GetObject and PutObject, whose work does not depend on the request.
 	maxMedianSeconds = 0.1
+
+	// A bucket can explain a slow cell from minDominantFraction of its calls or of its read time.
+	// Below minDominantRate calls per second and minDominantReadCores, it slows no cell down.
+	minDominantFraction  = 0.25
+	minDominantRate      = 50
+	minDominantReadCores = 0.1
 )
 
 // findCallProblems reports what the clients of serving cells experience.
@@ -70,14 +77,24 @@ func describeSlowCalls(cell *CellView) string {
 		if calls.GetCallsPerSecond() < minSignificantRate || calls.P50Seconds < maxMedianSeconds {
 			continue
 		}
-		description := fmt.Sprintf("the median %s takes %s", method, FormatLatency(calls.P50Seconds))
-		if buckets := cell.Leader.GetCell().GetLoad().GetBusiestBuckets(); len(buckets) > 0 {
-			busiest := buckets[0]
-			description += fmt.Sprintf("; %s/%s has %.0f of its %.0f calls/s",
-				busiest.Bucket.GetAccount(), busiest.Bucket.GetName(),
-				busiest.ReadsPerSecond+busiest.WritesPerSecond, cell.Status.CallsPerSecond)
+		return fmt.Sprintf("the median %s takes %s", method, FormatLatency(calls.P50Seconds)) +
+			describeDominantBucket(cell.Leader.GetCell().GetLoad())
+	}
+	return ""
+}
+
+// describeDominantBucket names a bucket only for a resource of which it takes a large part. The
+// figures of buckets are sampled, and can therefore exceed the cell's.
+func describeDominantBucket(load *peerpb.CellLoad) string {
+	cellRate := load.GetReadsPerSecond() + load.GetWritesPerSecond()
+	for _, bucket := range load.GetBusiestBuckets() {
+		name := bucket.Bucket.GetAccount() + "/" + bucket.Bucket.GetName()
+		switch rate := min(bucket.ReadsPerSecond+bucket.WritesPerSecond, cellRate); {
+		case bucket.ReadCores >= max(minDominantReadCores, minDominantFraction*load.ReadCores):
+			return fmt.Sprintf("; the reads of %s take %.1f cores", name, bucket.ReadCores)
+		case rate >= max(minDominantRate, minDominantFraction*cellRate):
+			return fmt.Sprintf("; %s has %.0f of its %.0f calls/s", name, rate, cellRate)
 		}
-		return description
 	}
 	return ""
 }

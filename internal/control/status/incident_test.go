@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -72,4 +73,61 @@ func TestObjectCountIsAbsentUnlessItIsComplete(t *testing.T) {
 	} {
 		require.Nil(t, countAfter(change), name)
 	}
+}
+
+func TestSlowCallsNameOnlyABucketThatDominatesItsCell(t *testing.T) {
+	name := &peerpb.BucketSize{Account: "acme", Name: "photos"}
+	for _, test := range []struct {
+		cellRate, bucketRate, readCores float64
+		expected                        string
+	}{
+		{74, 0, 0.016, ""},
+		{74, 24, 0, ""},
+		{9000, 400, 0, ""},
+		{74, 0, 0.8, "; the reads of acme/photos take 0.8 cores"},
+		{9000, 9100, 0, "; acme/photos has 9000 of its 9000 calls/s"},
+	} {
+		load := &peerpb.CellLoad{ReadsPerSecond: test.cellRate, ReadCores: test.readCores}
+		load.BusiestBuckets = []*peerpb.BucketLoad{
+			{Bucket: name, ReadsPerSecond: test.bucketRate, ReadCores: test.readCores},
+		}
+		require.Equal(t, test.expected, describeDominantBucket(load))
+	}
+}
+
+func TestLookupIgnoresAKeyAndRefusesAnImpossibleBucket(t *testing.T) {
+	for lookup, expectedBucket := range map[string]string{
+		"acme": "", "acme/": "", "acme/photos": "photos", "acme/photos/": "photos", "acme/photos/2027/a.jpg": "photos",
+	} {
+		account, bucket, err := ParseLookup(lookup)
+		require.NoError(t, err)
+		require.Equal(t, []string{"acme", expectedBucket}, []string{account, bucket}, lookup)
+	}
+	for _, lookup := range []string{"", "/photos", "acme//a.jpg", "acme/Photos", "acme/ photos", "s3://acme/photos"} {
+		_, _, err := ParseLookup(lookup)
+		require.Error(t, err, lookup)
+	}
+}
+
+func TestStatusSummarizesBackupAndGarbageCollection(t *testing.T) {
+	routingMap := newTestMap(t, 9, 2)
+	reports := newTestReports(routingMap)
+	describeBackup := func() []string {
+		state, lag := DescribeBackup(Evaluate(routingMap, reports).Retention)
+		return []string{state, lag}
+	}
+	require.Equal(t, []string{"off", ""}, describeBackup())
+
+	settings := &cellindexv1.RetentionSettings{Revision: 1, BackupUrl: "file:///backup", GarbagePaused: true}
+	for leader, lag := range map[string]time.Duration{"node-3": 9 * time.Second, "node-6": time.Second} {
+		backup := &cellindexv1.CellBackupStatus{Lag: durationpb.New(lag)}
+		reports[leader].Replicas[0].Cell = &peerpb.CellReport{Retention: settings, Backup: backup}
+	}
+	require.Equal(t, []string{"on", "lag 9s"}, describeBackup())
+
+	reports["node-6"].Replicas[0].Cell.Backup.Problem = "the store is full"
+	require.Equal(t, []string{"failing", "lag 9s"}, describeBackup())
+	summary := Evaluate(routingMap, reports).Retention
+	require.Equal(t, []string{"cell-002: the store is full"}, summary.BackupErrors)
+	require.True(t, summary.GarbagePaused)
 }

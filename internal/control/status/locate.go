@@ -2,10 +2,23 @@ package status
 
 import (
 	"slices"
+	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
 )
+
+// ParseLookup returns the arguments of LocateAccount for ACCOUNT[/BUCKET[/KEY]]. It refuses a
+// name that no bucket can have, which would nevertheless hash to some cell.
+func ParseLookup(lookup string) (account, bucket string, _ error) {
+	account, path, _ := strings.Cut(lookup, "/")
+	if account != "" && path == "" {
+		return account, "", nil
+	}
+	bucket, _, _ = strings.Cut(path, "/")
+	return account, bucket, index.ValidateBucketName(account, bucket)
+}
 
 // LocateAccount returns the part of region that concerns an account or, unless it is empty, one bucket of it.
 func LocateAccount(

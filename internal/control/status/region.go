@@ -8,11 +8,12 @@ import (
 
 // Evaluate computes the status of a region. It performs no I/O.
 func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatus {
+	settings := peerpb.ReadSettings(routingMap.ControlBackup())
 	region := &cellindexv1.RegionStatus{
 		RegionId:          routingMap.RegionID(),
 		RoutingMapVersion: routingMap.Version().String(),
 		Health:            cellindexv1.Health_HEALTH_HEALTHY,
-		RateLimits:        peerpb.ReadSettings(routingMap.ControlBackup()).RateLimits,
+		RateLimits:        settings.RateLimits,
 	}
 	cells := ObserveCells(routingMap, reports)
 	regionResults, resultsByCell := sumClientResults(reports)
@@ -28,6 +29,7 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 			region.Cells = append(region.Cells, cell.Status)
 		}
 	}
+	region.Retention = summarizeRetention(settings.Retention, cells, reports)
 	region.Nodes = evaluateNodes(routingMap, reports, cells)
 	region.Problems = findProblems(routingMap, reports, cells, region.Nodes, resultsByCell)
 	for _, problem := range region.Problems {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -31,6 +32,10 @@ func newLargeSnapshot(context.Context) (status.Snapshot, error) {
 		RegionId: "test",
 		Health:   cellindexv1.Health_HEALTH_DEGRADED,
 		Control:  &cellindexv1.CellStatus{},
+		Retention: &cellindexv1.RetentionSummary{
+			BackupEnabled: true, BackupLag: durationpb.New(75 * time.Second), GarbagePaused: true,
+			BackupErrors: []string{"cell-7: No space left on device."},
+		},
 	}
 	for i := range 1000 {
 		node := &cellindexv1.NodeStatus{
@@ -132,6 +137,9 @@ func TestPageInBrowser(t *testing.T) {
 		`title="cell-`:                        8192,
 		`title="node-`:                        1000,
 		"<dd>960 / 1000</dd>":                 1,
+		">failing</dd><small>lag 1m15s<":      1,
+		">cell-7: No space left on device.<":  1,
+		`class="warning">paused<`:             1,
 		"<dd>down</dd>":                       1,
 		"and 35 more":                         1,
 		`<progress value="2" max="5">`:        1,

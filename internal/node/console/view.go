@@ -33,9 +33,13 @@ type view struct {
 	CallsPerSecond, FailedCallFraction   float64
 	OverloadingAccountCount              int
 
-	// Location is nil unless Lookup names an account or a bucket.
-	Lookup   string
-	Location *cellindexv1.AccountLocation
+	// Location is nil if Lookup is empty, or if it is invalid for the reason LookupError.
+	Lookup      string
+	LookupError error
+	Location    *cellindexv1.AccountLocation
+
+	BackupState, BackupLag string
+	ShownBackupErrors      []string
 
 	ShownProblems   []*cellindexv1.Problem
 	Operations      *cellindexv1.ListOperationsResponse
@@ -82,9 +86,13 @@ func newView(snapshot status.Snapshot, lookup string) *view {
 		ActivityCount:   len(activities),
 		BusiestBuckets:  listBusiestBuckets(snapshot),
 	}
-	if account, bucket, _ := strings.Cut(v.Lookup, "/"); account != "" {
+	account, bucket, err := status.ParseLookup(v.Lookup)
+	if err == nil {
 		v.Location = status.LocateAccount(snapshot.Map, region, account, bucket)
 	}
+	v.LookupError = err
+	v.BackupState, v.BackupLag = status.DescribeBackup(region.Retention)
+	v.ShownBackupErrors = limitRows(region.Retention.GetBackupErrors())
 	if calls := status.FindCalls(region.Calls, status.AllMethods); calls.GetCallsPerSecond() > 0 {
 		v.FailedCallFraction = calls.FailedCallsPerSecond / calls.CallsPerSecond
 	}

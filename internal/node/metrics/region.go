@@ -19,6 +19,12 @@ var regionMetrics = []definition[*cellindexv1.RegionStatus]{
 	{"region_affected_accounts_ratio", "Expected fraction of the accounts whose calls fail.",
 		func(r *cellindexv1.RegionStatus) float64 { return r.AffectedAccountFraction }},
 	{"region_reachable_nodes", "Nodes that answer this node.", countReachableNodes},
+	{"region_backup_enabled", "1 if backup is enabled.",
+		func(r *cellindexv1.RegionStatus) float64 { return toFloat(r.Retention.GetBackupEnabled()) }},
+	{"region_backup_errors", "Current errors of the backups of cells and of the routing map.",
+		func(r *cellindexv1.RegionStatus) float64 { return float64(len(r.Retention.GetBackupErrors())) }},
+	{"region_garbage_paused", "1 if an operator withholds all garbage records.",
+		func(r *cellindexv1.RegionStatus) float64 { return toFloat(r.Retention.GetGarbagePaused()) }},
 }
 
 func countReachableNodes(region *cellindexv1.RegionStatus) (count float64) {
