@@ -50,7 +50,10 @@ func Load(reader kv.Reader, now time.Duration) (*Results, error) {
 		if err != nil {
 			return err
 		}
-		return r.indexPage(id, page, r.table.stageInsert)
+		return scanPage(page, func(result item) {
+			r.table.stageInsert(result.requestHash(), id)
+			r.quota.addResult(result.routingKey(), id.slot)
+		})
 	})
 	r.table.indexStaged()
 	return r, err
@@ -108,9 +111,16 @@ func (r *Results) Import(key, items []byte, timeOffset time.Duration) error {
 	if err != nil || localSlot < r.table.firstSlot {
 		return err
 	}
-	page := r.getPendingPage(localSlot)
-	page.items = append(page.items, items...)
-	return r.indexPage(pageID{localSlot, r.sequence}, items, r.table.insert)
+	return scanPage(items, func(result item) {
+		// A span that returns would otherwise double its results with each round trip.
+		if r.table.isRetainedUntil(result.requestHash(), localSlot) {
+			return
+		}
+		page := r.getPendingPage(localSlot)
+		page.items = append(page.items, result...)
+		r.table.insert(result.requestHash(), pageID{localSlot, r.sequence})
+		r.quota.addResult(result.routingKey(), localSlot)
+	})
 }
 
 // DeferredSize returns the size of the pages that Flush would write.
@@ -135,13 +145,6 @@ func (r *Results) Flush(writer kv.Writer) {
 		})
 		r.deletionSlot, r.firstStoredSlot = 0, r.table.firstSlot
 	}
-}
-
-func (r *Results) indexPage(id pageID, page []byte, add func([2]uint64, pageID)) error {
-	return scanPage(page, func(result item) {
-		add(result.requestHash(), id)
-		r.quota.addResult(result.routingKey(), id.slot)
-	})
 }
 
 func (r *Results) getPendingPage(pageSlot slot) *pendingPage {

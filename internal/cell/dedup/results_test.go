@@ -119,6 +119,19 @@ func TestImportKeepsTheResultsOfOneSpanOnAnotherClock(t *testing.T) {
 	require.Zero(t, results.Count())
 }
 
+func TestSpanThatReturnsToACellDoesNotDuplicateItsResults(t *testing.T) {
+	const resultCount = 200
+	store := kvtest.NewStore()
+	results := mustLoad(t, store, 0)
+	addResults(t, results, store, resultCount, 10*time.Second)
+	results.BeginEntry(resultCount+1, 0)
+	for _, page := range store.Pairs() {
+		require.NoError(t, results.Import(page.Key, page.Value, slotDuration))
+	}
+	require.Equal(t, resultCount, results.Count())
+	require.Zero(t, results.DeferredSize())
+}
+
 func TestIdentifyIgnoresOnlyDeadlineAndMapOrder(t *testing.T) {
 	original := &cellindexv1.PutObjectRequest{
 		RequestId:    "id",

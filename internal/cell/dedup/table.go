@@ -82,6 +82,16 @@ func (t *table) findPages(requestHash [2]uint64) iter.Seq[pageID] {
 	}
 }
 
+// isRetainedUntil compares only tags. In a full table, it errs once in 2^40 calls.
+func (t *table) isRetainedUntil(requestHash [2]uint64, lastSlot slot) bool {
+	for page := range t.findPages(requestHash) {
+		if page.slot >= lastSlot {
+			return true
+		}
+	}
+	return false
+}
+
 // shrink releases the memory of shards that are far larger than liveCount requires.
 func (t *table) shrink(liveCount int) {
 	const maxRebuildCount = shardCount / 8
