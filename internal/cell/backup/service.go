@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -118,8 +119,11 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.
 		uploadRequests: make(requests, 1),
 		checkRequests:  make(requests, 1),
 	}
-	if t.start.Term == 0 {
-		return
+	// The replica serves only once BeginTerm, which starts this call, has returned.
+	for ; t.start.Term == 0; t.start = leader.Replica().DescribeTermStart() {
+		if !concurrent.Sleep(ctx, time.Millisecond) {
+			return
+		}
 	}
 	s.setTerm(t.cell, t)
 	defer t.calls.Wait()
