@@ -91,9 +91,7 @@ func createDiscardedFile() (vfs.File, error) {
 
 func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, err error) {
 	defer fs.store.health.containPanic(&err)
-	if fs.store.health.getFailure() != nil {
-		fs.store.health.waitForRetry() // Pebble reopens a damaged table without a pause, until the store is closed.
-	}
+	fs.store.health.waitForRetryIfFailed()
 	file, err := fs.FS.Open(path, options...)
 	if err != nil {
 		return nil, err

@@ -86,6 +86,14 @@ func (h *health) waitForRetry() {
 	}
 }
 
+// waitForRetryIfFailed precedes each read. Pebble reads a damaged table again without a pause,
+// until the store is closed.
+func (h *health) waitForRetryIfFailed() {
+	if h.isRetryDelayed.Load() && h.getFailure() != nil {
+		h.waitForRetry()
+	}
+}
+
 // recordFlush is called by one flush at a time. Pebble also reports an error
 // for a flush that succeeds without output, so only I/O errors count.
 func (h *health) recordFlush(err error) {

@@ -26,6 +26,7 @@ func (f readFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	if f.cold != nil {
 		f.cold.prepareRead(f.File, offset)
 	}
+	f.health.waitForRetryIfFailed()
 	count, err = f.File.ReadAt(buffer, offset)
 	if isIOError(err) {
 		f.health.fail(err)
