@@ -63,7 +63,9 @@ func CallLeader[Response any](
 	call func(context.Context, *grpc.ClientConn) (Response, error),
 ) (response Response, err error) {
 	if len(target.Nodes) == 0 {
-		return response, fmt.Errorf("call the leader of %s: no node is known to host it", target.Cell)
+		// The cell has been removed, or is newer than the caller's routing map.
+		return response, cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL,
+			"call the leader of %s: no node is known to host it", target.Cell)
 	}
 	nodeIndex := max(0, target.findNode(caller.getPreferredNode(target.Cell)))
 	defer func() { caller.setPreferredNode(target.Cell, target.Nodes[nodeIndex].Name) }()
