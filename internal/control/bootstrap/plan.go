@@ -27,14 +27,14 @@ func ValidateRequest(request *cellindexv1.InitializeRegionRequest) error {
 		return fmt.Errorf("cell count is %d, expected 1 to %d", request.CellCount, control.MaxCellCount)
 	case request.ReplicaCount != 3 && request.ReplicaCount != 5 && !keepsReplicaCount:
 		return fmt.Errorf("replica count is %d, expected 3 or 5", request.ReplicaCount)
+	case request.BackupUrl != "":
+		return blob.ValidateURL(request.BackupUrl)
 	case request.ShardsPerAccount < 1 || request.ShardsPerAccount > routing.MaxShardsPerAccount:
 		return fmt.Errorf("shards per account is %d, expected 1 to %d",
 			request.ShardsPerAccount, routing.MaxShardsPerAccount)
 	case request.GarbageGracePeriodNanoseconds < 0:
 		return fmt.Errorf("garbage grace period is %s, expected at least 0s",
 			time.Duration(request.GarbageGracePeriodNanoseconds))
-	case request.BackupUrl != "":
-		return blob.ValidateURL(request.BackupUrl)
 	}
 	return nil
 }

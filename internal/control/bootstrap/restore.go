@@ -116,7 +116,7 @@ func newRestoredMap(
 ) (*routing.Map, error) {
 	// The region ID covers the points, so a repeated call cannot give one cell replicas of two states.
 	request = request.CloneVT()
-	request.CellCount = uint32(len(cells))
+	request.CellCount, request.ShardsPerAccount = uint32(len(cells)), uint32(source.Hasher().ShardsPerAccount())
 	for _, restored := range cells {
 		request.BackupUrl += fmt.Sprintln(restored.point.GetSnapshot(), restored.point.GetLastIndex())
 	}
