@@ -46,7 +46,7 @@ func TestCellRestoresAreExactUnderRandomFaults(t *testing.T) {
 		for _, machine := range region.DataMachines() {
 			machine.WipeDisk()
 		}
-		region.StartAll()
+		run.recoverControl() // Data nodes may have held its majority.
 
 		stopRestores := run.restoreLostCells()
 		run.omitFaultKinds("wipe", "corruption", "rollback", "loss of the control nodes")

@@ -97,16 +97,18 @@ func (i *injector) wipeControlNodes(*Machine) (recoverControl func()) {
 	for _, machine := range i.ControlMachines() {
 		restartWiped(machine)
 	}
-	return func() {
-		i.endAllFaults()
-		time.Sleep(witnessPeriod)
-		observer := i.WaitUntil("any node answers", func(*cellindexv1.RegionStatus) bool { return true }).Observer
-		// The call is refused if enough of the control cell has moved to other nodes.
-		adminService := cellindexv1.NewAdminServiceClient(i.Connect(i.FindMachine(observer)))
-		_, err := adminService.RecoverControl(i.t.Context(), &cellindexv1.RecoverControlRequest{})
-		i.logger.Info("requested the recovery of the control cell", "error", err)
-		i.ConnectToControl()
-	}
+	return i.recoverControl
+}
+
+func (i *injector) recoverControl() {
+	i.endAllFaults()
+	time.Sleep(witnessPeriod)
+	observer := i.WaitUntil("any node answers", func(*cellindexv1.RegionStatus) bool { return true }).Observer
+	// The call is refused if enough of the control cell has moved to other nodes.
+	adminService := cellindexv1.NewAdminServiceClient(i.Connect(i.FindMachine(observer)))
+	_, err := adminService.RecoverControl(i.t.Context(), &cellindexv1.RecoverControlRequest{})
+	i.logger.Info("requested the recovery of the control cell", "error", err)
+	i.ConnectToControl()
 }
 
 // shortenRepairDelay makes later faults start repairs, which further faults interrupt.

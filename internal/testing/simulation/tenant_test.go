@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -225,8 +223,7 @@ func (t *tenant) requestRestore(ctx context.Context, request *cellindexv1.Restor
 		if strings.Contains(err.Error(), "restore window") && time.Since(request.Time.AsTime()) > restoreWindow {
 			return errWindowPassed
 		}
-		isRefused := status.Code(err) == codes.FailedPrecondition ||
-			strings.Contains(err.Error(), backup.ErrNotRestorable.Error())
+		isRefused := strings.Contains(err.Error(), backup.ErrNotRestorable.Error())
 		if (isRefused && !t.store.wasUnmountedSince(startTime)) || !concurrent.Sleep(ctx, pollInterval) {
 			return err
 		}
