@@ -163,6 +163,9 @@ func (e *executor) recoverFromPowerLoss(ctx context.Context) error {
 	if e.self.Role == roleGenerator {
 		return errors.New("the generator has restarted, and has lost its measurements")
 	}
+	if e.server.isRunning() {
+		return errors.New("the scenario's process was killed but its server was not, expected a power loss of both")
+	}
 	e.startTime = time.Now()
 	return e.startServer(ctx, Action{})
 }
