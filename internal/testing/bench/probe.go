@@ -97,9 +97,14 @@ func newProber(ctx context.Context, target Target, recorder *recorder, config *R
 		request := &cellindexv1.CreateBucketRequest{Account: account, Bucket: probeName}
 		calls = append(calls, workload.Call{Request: request.Envelope(), Check: checkSetupCall})
 	}
-	intervalSeconds := float64(len(p.cells)*minCallsPerProbe) / config.getLowestRate()
-	p.result.Interval = max(minProbeInterval, time.Duration(intervalSeconds*float64(time.Second)))
+	p.result.Interval = ComputeProbeInterval(len(p.cells), config.getLowestRate())
 	return p, runCalls(ctx, target, slices.Values(calls))
+}
+
+// ComputeProbeInterval returns the time between two probes of one cell.
+func ComputeProbeInterval(cellCount int, callsPerSecond float64) time.Duration {
+	intervalSeconds := float64(cellCount*minCallsPerProbe) / callsPerSecond
+	return max(minProbeInterval, time.Duration(intervalSeconds*float64(time.Second)))
 }
 
 func listCellAccounts(dataset *workload.Dataset, bucketCells []routing.CellID, share Share) map[routing.CellID][]int {

@@ -48,6 +48,7 @@ func TestInvalidLayoutNamesItsCause(t *testing.T) {
 		{"{do: power-loss, nodes: all}", "expected it under the key during"},
 		{"{do: floor, duration: 1s}", "needs --floor-binary"},
 		{during("{do: power-loss, nodes: 'cell:cell-001'}"), "selects no host"},
+		{during("{do: power-loss, nodes: all, checks: [{measure: recovery_seconds}]}"), "every 3m20s"},
 		{during("{do: pause, nodes: all}"), "duration is 0s"},
 		{during("{do: random-faults, duration: 1s}"), "interval is 0s"},
 	} {

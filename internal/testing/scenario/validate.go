@@ -11,6 +11,9 @@ import (
 	"github.com/vokara/cellindex/internal/testing/bench"
 )
 
+// maxProbeInterval lets a probe reach each cell between its recovery and the end of the load.
+const maxProbeInterval = powerLossSettleDuration / 2
+
 func (l *Layout) validate() error {
 	if l.Cells < 1 {
 		return fmt.Errorf("cells is %d, expected at least 1", l.Cells)
@@ -33,7 +36,7 @@ func (p *Plan) validateStep(step Action) error {
 	for i, action := range step.listActions() {
 		errs := []error{validatePosition(action, i > 0), p.validateOperands(action)}
 		for _, check := range action.Checks {
-			errs = append(errs, check.validate(step))
+			errs = append(errs, check.validate(step, p.Layout.Cells))
 		}
 		if err := errors.Join(errs...); err != nil {
 			return fmt.Errorf("%s: %w", action, err)
@@ -101,7 +104,7 @@ func (p *Plan) validateTraffic(action Action, traffic Traffic) error {
 	return config.Validate()
 }
 
-func (c Check) validate(step Action) error {
+func (c Check) validate(step Action, cellCount int) error {
 	names := slices.Collect(maps.Keys(actionMeasures))
 	if step.Kind == kindLoad || step.Kind == kindFloor {
 		names = slices.AppendSeq(names, maps.Keys(loadMeasures))
@@ -109,6 +112,11 @@ func (c Check) validate(step Action) error {
 	if !slices.Contains(names, c.Measure) {
 		slices.Sort(names)
 		return fmt.Errorf("measure is %q, expected one of %s", c.Measure, strings.Join(names, ", "))
+	}
+	interval := bench.ComputeProbeInterval(cellCount, step.Rate)
+	if c.Measure == "recovery_seconds" && interval > maxProbeInterval {
+		return fmt.Errorf("rate %g permits a probe of each of %d cells every %v, expected at most %v for %s",
+			step.Rate, cellCount, interval, maxProbeInterval, c.Measure)
 	}
 	if c.From < 0 || c.From%time.Second != 0 {
 		return fmt.Errorf("from is %v, expected a whole number of seconds", c.From)
