@@ -253,7 +253,7 @@ func (n *Node) openHost() (err error) {
 	n.runOnExit(n.engine.Close)
 	n.shipping = shipping.NewService(shipping.Config{
 		FS: n.config.FS, Dialer: n.dialer, BytesPerSecond: n.config.SnapshotBytesPerSecond,
-		NewPacer: n.engine.NewBackgroundPacer,
+		GetMachine: n.config.Load.Report,
 	})
 	n.runOnExit(n.shipping.Close)
 	peers := gossip.NewPeerTable()

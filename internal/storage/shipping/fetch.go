@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
@@ -71,20 +73,19 @@ func (s *Service) receiveChunks(
 	if err != nil {
 		return err
 	}
-	stream, err := peerpb.NewShippingServiceClient(connection).ReadFile(ctx, request)
+	client := peerpb.NewShippingServiceClient(connection)
+	stream, err := client.ReadFile(ctx, request, grpc.ForceCodecV2(newChunkCodec()))
 	if err != nil {
 		return err
 	}
-	pacer := s.newPacer()
+	var chunk peerpb.FileChunk
 	for output.size < request.Size {
-		pacer.YieldIfDue()
 		idleTimer.Reset(idleTimeout)
-		chunk, err := stream.Recv()
-		if err != nil {
+		if err := stream.RecvMsg(&chunk); err != nil {
 			return err
 		}
 		idleTimer.Stop()
-		if err := s.incomingBandwidth.WaitN(ctx, len(chunk.Data)); err != nil {
+		if err := s.incomingBandwidth.waitForBytes(ctx, len(chunk.Data)); err != nil {
 			return err
 		}
 		if err := output.appendData(ctx, chunk.Data); err != nil {

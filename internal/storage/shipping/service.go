@@ -15,11 +15,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -53,32 +51,30 @@ type Config struct {
 	Dialer transport.Dialer
 	// BytesPerSecond limits each direction. Zero selects DefaultBytesPerSecond.
 	BytesPerSecond int64
-	// NewPacer makes each copy yield the processor between chunks.
-	NewPacer func() *scheduling.Pacer
+	// GetMachine returns the current load, which can lower that limit, or nil.
+	GetMachine func() *peerpb.MachineReport
 }
 
 // Service is both ends of the copies of one node. It is safe for concurrent use.
 type Service struct {
 	peerpb.UnimplementedShippingServiceServer
 
-	fs       vfs.FS
-	pool     *transport.Pool
-	newPacer func() *scheduling.Pacer
-	shares   concurrent.Map[string, *Share]
+	fs     vfs.FS
+	pool   *transport.Pool
+	shares concurrent.Map[string, *Share]
 
-	incomingBandwidth, outgoingBandwidth *rate.Limiter
+	incomingBandwidth, outgoingBandwidth *bandwidth
 	fetchSlots, readSlots                *semaphore.Weighted
 }
 
 // NewService returns a Service that the caller must register with its gRPC server, and close.
 func NewService(config Config) *Service {
-	limit := rate.Limit(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond))
+	limit := cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond)
 	return &Service{
 		fs:                config.FS,
 		pool:              transport.NewPool(config.Dialer),
-		newPacer:          config.NewPacer,
-		incomingBandwidth: rate.NewLimiter(limit, chunkSize),
-		outgoingBandwidth: rate.NewLimiter(limit, chunkSize),
+		incomingBandwidth: newBandwidth(limit, config.GetMachine),
+		outgoingBandwidth: newBandwidth(limit, config.GetMachine),
 		fetchSlots:        semaphore.NewWeighted(maxConcurrentFetchCount),
 		readSlots:         semaphore.NewWeighted(maxConcurrentReadCount),
 	}

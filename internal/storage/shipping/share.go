@@ -84,9 +84,7 @@ func (s *Service) sendFile(
 	defer file.Close()
 	buffer := make([]byte, chunkSize)
 	var checksum uint32
-	pacer := s.newPacer()
 	for offset := int64(0); offset < request.Size; offset += chunkSize {
-		pacer.YieldIfDue()
 		end := min(offset+chunkSize, request.Size)
 		data := buffer[:end-offset]
 		err := s.readChunk(ctx, file, data, offset)
@@ -105,7 +103,7 @@ func (s *Service) sendFile(
 			continue
 		}
 		data = data[max(request.Offset-offset, 0):]
-		if err := s.outgoingBandwidth.WaitN(ctx, len(data)); err != nil {
+		if err := s.outgoingBandwidth.waitForBytes(ctx, len(data)); err != nil {
 			return err
 		}
 		if err := stream.Send(&peerpb.FileChunk{Data: data, PrefixChecksum: checksum}); err != nil {

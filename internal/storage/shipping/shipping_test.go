@@ -16,7 +16,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -32,11 +31,9 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, size int) *fixture {
-	var idle scheduling.IdleWaiter
-	t.Cleanup(idle.Close)
-	newPacer := func() *scheduling.Pacer { return scheduling.NewPacer(&idle, func() float64 { return 0 }) }
+	getMachine := func() *peerpb.MachineReport { return nil }
 	f := &fixture{
-		Service:       NewService(Config{FS: vfs.Default, NewPacer: newPacer}),
+		Service:       NewService(Config{FS: vfs.Default, GetMachine: getMachine}),
 		outputPath:    filepath.Join(t.TempDir(), "copy"),
 		content:       make([]byte, size),
 		damageReports: make(chan error, 1),
@@ -84,10 +81,10 @@ func TestFetchReceivesOnlyWhatAnInterruptedFetchLacks(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*idleTimeout)
 	defer cancel()
 	// A limiter refuses a wait that would pass the deadline, so each attempt gets three chunks.
-	f.incomingBandwidth = rate.NewLimiter(1, 3*chunkSize)
+	f.incomingBandwidth.limiter = rate.NewLimiter(1, 3*chunkSize)
 	require.Error(t, f.fetchFile(ctx))
 	require.NoFileExists(t, f.outputPath)
-	f.incomingBandwidth = rate.NewLimiter(1, 3*chunkSize)
+	f.incomingBandwidth.limiter = rate.NewLimiter(1, 3*chunkSize)
 	require.NoError(t, f.fetchFile(ctx))
 	f.requireCopy(t)
 }
