@@ -12,8 +12,8 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 )
 
-// importLog is the log of one term, as an Importer uses it.
-type importLog interface {
+// tableLog is the log of one term, as the parts that ingest tables use it.
+type tableLog interface {
 	proposeEntry(evaluate func(kv.Transaction, *entry) error) *Proposal
 	proposeBulk(evaluate func(*storage.Transaction, *entry) error) *Proposal
 	stageTables(ctx context.Context, encodedTables ...[]byte) ([]kv.Table, error)
@@ -22,7 +22,7 @@ type importLog interface {
 // Importer imports buckets during one term. It is safe for concurrent use.
 type Importer struct {
 	config           *Config
-	log              importLog
+	log              tableLog
 	getOwnership     func() *ownership.State
 	newRedirect      func(*ownership.State, routing.Key) Result
 	newDiskFullError func() *cellindexv1.Error

@@ -44,8 +44,7 @@ type Leader struct {
 	// entry is accessed only by Evaluate and FinishBatch, which never overlap.
 	entry entry
 
-	load     loadTracker
-	contents atomic.Pointer[peerpb.CellContents]
+	load loadTracker
 
 	// mutex guards the fields below, and orders them with stores to applied.
 	mutex sync.Mutex
@@ -183,7 +182,11 @@ func (l *Leader) runTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	l.Go(&tasks, l.runTicks)
 	l.Go(&tasks, l.runWaitingCalls)
-	l.Go(&tasks, l.runStatistics)
+	l.Go(&tasks, func() {
+		if err := l.statistics.run(l.term); err != nil {
+			l.getReplica().Fail(err)
+		}
+	})
 	if lead := l.cell.config.Lead; lead != nil {
 		l.Go(&tasks, func() { lead(l.term, l) })
 	}

@@ -7,12 +7,15 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-// leaderParts are the parts of a Leader that other packages call. Each lists its
-// dependencies, and none refers to the Leader.
+// leaderParts are the parts of a Leader. Each lists its dependencies, and none refers to the Leader.
 type leaderParts struct {
 	Retention   *Retention
 	Transitions Transitions
 	Restorer    BucketRestorer
+	Moves       *MoveReader
+	Stager      *BatchStager
+	Contents    *ContentScanner
+	statistics  *statistics
 }
 
 // proposeFunc is the type of Leader.proposeEntry.
@@ -21,9 +24,19 @@ type proposeFunc func(evaluate func(kv.Transaction, *entry) error) *Proposal
 func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Duration) leaderParts {
 	retention := &Retention{cell: l.cell.config.ID, supportsProtocol: l.SupportsProtocol, proposeEntry: l.proposeEntry}
 	retention.initialize(settings, loggedTime)
+	store := l.cell.config.Store
+	contents := &ContentScanner{store: store, getOwnership: l.applied.Load, readClock: l.readClock}
 	return leaderParts{
 		Retention:   retention,
 		Transitions: Transitions{config: &l.cell.config, proposeEntry: l.proposeEntry},
 		Restorer:    BucketRestorer{cell: l.cell, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope},
+		Moves:       &MoveReader{store: store, proposeEntry: l.proposeEntry, getReplica: l.getReplica, startTask: l.Go},
+		Stager: &BatchStager{
+			config: &l.cell.config, log: l, getReplica: l.getReplica, newDiskFullError: l.cell.newDiskFullError,
+		},
+		Contents: contents,
+		statistics: &statistics{
+			store: store, counters: &l.cell.counters, load: &l.load, contents: contents, getOwnership: l.applied.Load,
+		},
 	}
 }

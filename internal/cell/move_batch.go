@@ -6,16 +6,26 @@ import (
 	"fmt"
 	"slices"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
+// BatchStager checks the batches of incoming moves, and prepares them for the log.
+type BatchStager struct {
+	config           *Config
+	log              tableLog
+	getReplica       func() *replica.Replica
+	newDiskFullError func() *cellindexv1.Error
+}
+
 // StagedBatch is a batch of an incoming move that is ready for the destination's log.
 type StagedBatch struct {
-	leader *Leader
+	log    tableLog
 	move   ownership.Move
 	batch  Batch
 	tables []kv.Table
@@ -23,15 +33,15 @@ type StagedBatch struct {
 
 // CheckCanReceiveSpans returns an error while a voter is down or behind. Copying would
 // lengthen its way back, and a handoff would leave the span without redundancy.
-func (l *Leader) CheckCanReceiveSpans() error {
-	status := l.getReplica().Status()
+func (s *BatchStager) CheckCanReceiveSpans() error {
+	status := s.getReplica().Status()
 	for _, progress := range status.Members {
 		member := status.Cell.FindMember(progress.ReplicaId)
 		if member.IsVoter() && !progress.Healthy {
 			return fmt.Errorf(
 				"%w: the replica of %v on %s is down or behind",
 				ownership.ErrRefused,
-				l.cell.config.ID,
+				s.config.ID,
 				member.Node,
 			)
 		}
@@ -41,29 +51,29 @@ func (l *Leader) CheckCanReceiveSpans() error {
 
 // StageBatch checks a batch whose TableChunk is a whole table or empty, and copies that
 // table to the cell's members. Like a mutation, it is refused with Error_DISK_FULL.
-func (l *Leader) StageBatch(ctx context.Context, move ownership.Move, batch Batch) (_ *StagedBatch, err error) {
-	if l.cell.config.IsAnyDiskFull() {
-		return nil, l.cell.newDiskFullError()
+func (s *BatchStager) StageBatch(ctx context.Context, move ownership.Move, batch Batch) (_ *StagedBatch, err error) {
+	if s.config.IsAnyDiskFull() {
+		return nil, s.newDiskFullError()
 	}
 	if err := checkChanges(batch.Changes, move); err != nil {
 		return nil, err
 	}
-	staged := &StagedBatch{leader: l, move: move, batch: batch}
+	staged := &StagedBatch{log: s.log, move: move, batch: batch}
 	if len(batch.TableChunk) == 0 {
 		return staged, nil
 	}
-	if err := l.checkTable(move, batch); err != nil {
+	if err := s.checkTable(move, batch); err != nil {
 		return nil, fmt.Errorf("check a table of %v: %w", move, err)
 	}
 	staged.batch.TableChunk = nil
-	staged.tables, err = l.stageTables(ctx, batch.TableChunk)
+	staged.tables, err = s.log.stageTables(ctx, batch.TableChunk)
 	return staged, err
 }
 
 // checkTable confines a table to one range of the span, and to the keys that the
 // cursor passes. By the invariant of ownership.Progress, those are absent.
-func (l *Leader) checkTable(move ownership.Move, batch Batch) error {
-	bounds, err := l.cell.config.Store.CheckTable(batch.TableChunk)
+func (s *BatchStager) checkTable(move ownership.Move, batch Batch) error {
+	bounds, err := s.config.Store.CheckTable(batch.TableChunk)
 	if err != nil {
 		return err
 	}
@@ -77,28 +87,7 @@ func (l *Leader) checkTable(move ownership.Move, batch Batch) error {
 }
 
 // Propose adds the batch to the copy, which must be at its From.
-func (b *StagedBatch) Propose() *Proposal { return b.leader.proposeBulk(b.evaluateEntry) }
-
-// Checkpoint proposes, on a source, that the digests of the destination's copy at
-// progress have matched. It deletes the journal through progress.Sequence.
-func (l *Leader) Checkpoint(move ownership.Move, progress ownership.Progress) *Proposal {
-	return l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		if err := e.state.CheckRunning(move); err != nil {
-			return err
-		}
-		previous, err := readReceipt(transaction, move)
-		if err != nil || progress.Sequence < previous.Sequence {
-			return err
-		}
-		transaction.DeleteRange(
-			kv.Range{
-				Start: encodeJournalKey(move, previous.Sequence+1),
-				End:   encodeJournalKey(move, progress.Sequence+1),
-			},
-		)
-		return writeReceipt(transaction, move, ownership.Receipt{Progress: progress})
-	})
-}
+func (b *StagedBatch) Propose() *Proposal { return b.log.proposeBulk(b.evaluateEntry) }
 
 // checkChanges keeps a faulty source from writing outside the span of its move.
 func checkChanges(changes kv.Batch, move ownership.Move) error {

@@ -40,9 +40,9 @@ func (e *copier) copyTable(bounds kv.Range) error {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	e.leader.Go(&tasks, func() { e.runScan(ctx, scan, bounds) })
+	e.reader.startTask(&tasks, func() { e.runScan(ctx, scan, bounds) })
 
-	table := e.leader.cell.config.Store.NewTableEncoder(copyUrgency)
+	table := e.reader.store.NewTableEncoder(copyUrgency)
 	if err := errors.Join(e.encodeScan(scan, table), table.Close()); err != nil {
 		return err
 	}

@@ -3,12 +3,14 @@ package cell
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -43,17 +45,46 @@ type CopyLimits struct {
 	BatchSize, TableSize int
 }
 
+// MoveReader reads the spans of a cell's moves, and trims their journals.
+type MoveReader struct {
+	store        *storage.Store
+	proposeEntry proposeFunc
+	getReplica   func() *replica.Replica
+	startTask    func(*sync.WaitGroup, func())
+}
+
+// OpenView returns a view of the applied state. The caller must close it.
+func (r *MoveReader) OpenView(move ownership.Move) MoveView {
+	return MoveView{move, r, r.store.NewView()}
+}
+
+// Checkpoint proposes, on a source, that the digests of the destination's copy at
+// progress have matched. It deletes the journal through progress.Sequence.
+func (r *MoveReader) Checkpoint(move ownership.Move, progress ownership.Progress) *Proposal {
+	return r.proposeEntry(func(transaction kv.Transaction, e *entry) error {
+		if err := e.state.CheckRunning(move); err != nil {
+			return err
+		}
+		previous, err := readReceipt(transaction, move)
+		if err != nil || progress.Sequence < previous.Sequence {
+			return err
+		}
+		transaction.DeleteRange(
+			kv.Range{
+				Start: encodeJournalKey(move, previous.Sequence+1),
+				End:   encodeJournalKey(move, progress.Sequence+1),
+			},
+		)
+		return writeReceipt(transaction, move, ownership.Receipt{Progress: progress})
+	})
+}
+
 // MoveView is a consistent view of the span of a move, on either of its cells. It
 // is not safe for concurrent use.
 type MoveView struct {
 	move   ownership.Move
-	leader *Leader
+	reader *MoveReader
 	view   *storage.View
-}
-
-// OpenView returns a view of the applied state. The caller must close it.
-func (l *Leader) OpenView(move ownership.Move) MoveView {
-	return MoveView{move, l, l.cell.config.Store.NewView()}
 }
 
 // Close releases the view.
@@ -88,7 +119,7 @@ func (v MoveView) CopyRound(from ownership.Progress, limits CopyLimits, digest *
 		From:              from,
 		To:                from,
 		SourceTime:        latest.time,
-		SourceIncarnation: ownership.Incarnation(v.leader.getReplica().Descriptor().Incarnation),
+		SourceIncarnation: ownership.Incarnation(v.reader.getReplica().Descriptor().Incarnation),
 	}
 	return e.copyRound()
 }

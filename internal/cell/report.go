@@ -26,7 +26,7 @@ func (c *Cell) Report() *peerpb.CellReport {
 		return report
 	}
 	report.RefusesWrites = c.config.IsDiskFull()
-	report.IsLeader, report.Load, report.Contents = true, leader.load.latest.Load(), leader.contents.Load()
+	report.IsLeader, report.Load, report.Contents = true, leader.load.latest.Load(), leader.Contents.latest.Load()
 	leader.Retention.addToReport(report, c.config.WallClock())
 	leader.applied.Load().AddToReport(report)
 	return report

@@ -47,7 +47,7 @@ func (m *transfer) commit(proposal *cell.Proposal) {
 
 // sendRound copies one key, and sends each journaled entry in a batch of its own.
 func (m *transfer) sendRound() error {
-	view := m.source.leader.Load().OpenView(testMove)
+	view := m.source.leader.Load().Moves.OpenView(testMove)
 	defer view.Close()
 	return view.CopyRound(m.progress, cell.CopyLimits{BatchSize: 1, TableSize: 1}, cell.NewDigest(), m.receiveBatch)
 }
@@ -218,7 +218,7 @@ func TestCopyRefusesDestinationBehindTheCheckpoint(t *testing.T) {
 		earlier := m.progress
 		m.source.requireSuccess(m.source.newPut(bucketKey, "a"))
 		m.copyAll()
-		m.commit(m.source.leader.Load().Checkpoint(testMove, m.progress))
+		m.commit(m.source.leader.Load().Moves.Checkpoint(testMove, m.progress))
 		m.progress = earlier
 		require.ErrorIs(t, m.sendRound(), cell.ErrCopyRegressed)
 	})
@@ -230,7 +230,7 @@ func TestDestinationRefusesKeysOutsideTheSpan(t *testing.T) {
 		foreignKey.Set(index.SpanRanges(testMove.Span)[0].End, nil)
 		wideDeletion.DeleteRange(kv.Range{Start: index.SpanRanges(testMove.Span)[0].Start, End: kv.AllKeys().End})
 		for _, changes := range []kv.Batch{foreignKey, wideDeletion} {
-			_, err := m.destination.leader.Load().StageBatch(t.Context(), testMove, cell.Batch{Changes: changes})
+			_, err := m.destination.leader.Load().Stager.StageBatch(t.Context(), testMove, cell.Batch{Changes: changes})
 			require.ErrorContains(t, err, "outside its span")
 		}
 	})
@@ -245,7 +245,7 @@ func (m *transfer) copyObjects() (batches []cell.Batch) {
 		require.NoError(m.t, m.sendRound())
 	}
 	m.source.requireSuccess(m.source.newPut(bucketKey, "journaled"))
-	view := m.source.leader.Load().OpenView(testMove)
+	view := m.source.leader.Load().Moves.OpenView(testMove)
 	defer view.Close()
 	require.NoError(m.t, view.CopyRound(
 		m.progress,
@@ -268,7 +268,7 @@ func (m *transfer) receiveBatch(batch cell.Batch) error {
 	if len(batch.TableChunk) > 0 {
 		batch.TableChunk, m.table = m.table, nil
 	}
-	staged, err := m.destination.leader.Load().StageBatch(m.t.Context(), testMove, batch)
+	staged, err := m.destination.leader.Load().Stager.StageBatch(m.t.Context(), testMove, batch)
 	if err == nil {
 		err = staged.Propose().Wait(m.t.Context())
 	}

@@ -52,10 +52,10 @@ func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb
 		if err := t.leader.Transitions.Accept(move).Wait(ctx); err != nil {
 			return nil, err
 		}
-		if err := t.leader.CheckCanReceiveSpans(); err != nil {
+		if err := t.leader.Stager.CheckCanReceiveSpans(); err != nil {
 			return nil, err
 		}
-		view := t.leader.OpenView(move)
+		view := t.leader.Moves.OpenView(move)
 		defer view.Close()
 		progress, err := view.ReadProgress()
 		return progress.Proto(), err

@@ -107,7 +107,7 @@ func (r *receiver) startRequest(request *stagedRequest) error {
 // acknowledgeBatch ends the stream of a degraded cell. A handoff needs the acknowledgement
 // of its fence, so none goes to such a cell.
 func (r *receiver) acknowledgeBatch(result error) error {
-	if err := cmp.Or(result, r.leader.CheckCanReceiveSpans()); err != nil {
+	if err := cmp.Or(result, r.leader.Stager.CheckCanReceiveSpans()); err != nil {
 		return err
 	}
 	applied := r.proposed[0]
@@ -129,7 +129,7 @@ type digestResult struct {
 
 // startDigest opens a view, and hashes it in the background.
 func (r *receiver) startDigest(request *peerpb.TransferDigestRequest) error {
-	view, expected := r.leader.OpenView(r.move), ownership.ParseProgress(request.GetProgress())
+	view, expected := r.leader.Moves.OpenView(r.move), ownership.ParseProgress(request.GetProgress())
 	actual, err := view.ReadProgress()
 	if err == nil && actual != expected {
 		err = fmt.Errorf("the copy is at %v, but the digest is requested at %v", actual, expected)

@@ -22,7 +22,7 @@ func (s *Service) MeasureSpan(ctx context.Context, request *peerpb.Move) (*peerp
 		if err := state.CheckOwned(move.Span); err != nil {
 			return nil, err
 		}
-		return t.leader.MeasureSpan(move.Span)
+		return t.leader.Contents.MeasureSpan(move.Span)
 	}
 	return handleRequest(ctx, s, request.Source, request, handler)
 }

@@ -52,7 +52,7 @@ func (s *source) transferSpan(ctx context.Context) error {
 	if err := s.checkDestinationFormats(ctx); err != nil {
 		return err
 	}
-	view := s.leader.OpenView(s.move)
+	view := s.leader.Moves.OpenView(s.move)
 	checkpoint, err := view.ReadProgress()
 	view.Close()
 	if err != nil {
@@ -186,7 +186,7 @@ func (s *sender) sendRound() error {
 }
 
 func (s *sender) copyView() error {
-	view := s.leader.OpenView(s.move)
+	view := s.leader.Moves.OpenView(s.move)
 	defer view.Close()
 	digest, err := s.verifier.beginDigest(view)
 	if err != nil {
@@ -215,5 +215,5 @@ func (s *sender) checkpointIfDue() {
 		return
 	}
 	s.checkpointTime = time.Now()
-	s.leader.Checkpoint(s.move, s.verifier.verified)
+	s.leader.Moves.Checkpoint(s.move, s.verifier.verified)
 }

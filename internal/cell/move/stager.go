@@ -118,7 +118,7 @@ func (s *stager) stageBatch(ctx context.Context, batch *peerpb.TransferBatch) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, stagingTimeout)
 	defer cancel()
-	return s.leader.StageBatch(ctx, s.move, cell.Batch{
+	return s.leader.Stager.StageBatch(ctx, s.move, cell.Batch{
 		From:              ownership.ParseProgress(batch.From),
 		To:                ownership.ParseProgress(batch.To),
 		SourceTime:        time.Duration(batch.SourceTime),
