@@ -81,6 +81,7 @@ func TestFetchReceivesOnlyWhatAnInterruptedFetchLacks(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*idleTimeout)
 	defer cancel()
 	// A limiter refuses a wait that would pass the deadline, so each attempt gets three chunks.
+	f.incomingBandwidth.maxBytesPerSecond = 1
 	f.incomingBandwidth.limiter = rate.NewLimiter(1, 3*chunkSize)
 	require.Error(t, f.fetchFile(ctx))
 	require.NoFileExists(t, f.outputPath)
