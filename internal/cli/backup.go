@@ -185,6 +185,9 @@ func describeRetention(settings *cellindexv1.RetentionSettings) table {
 	if settings.BackupUrl != "" {
 		window := settings.RestoreWindow.AsDuration()
 		backupLine = fmt.Sprintf("Backup to %s is enabled, with a restore window of %v.", settings.BackupUrl, window)
+		if settings.UploadInterval != nil {
+			backupLine += fmt.Sprintf(" Cells upload every %v.", settings.UploadInterval.AsDuration())
+		}
 		delay += window
 	}
 	if settings.GarbagePaused {

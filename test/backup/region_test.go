@@ -73,9 +73,10 @@ func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 	require.Equal(t, []string{"after", "before"}, restored.listKeys(bucket))
 
 	require.ErrorContains(t, tryRegionRestore(t, earlier.url), "no cell has a complete copy of span")
+	f.requireFailure(1, "no cell has a complete copy of span", "backup", "verify", earlier.url)
 }
 
-func listBlobs(t *testing.T, store backupStore, kind string) []string {
+func listBlobs(t testing.TB, store backupStore, kind string) []string {
 	paths, err := filepath.Glob(filepath.Join(store.directory, "*", "cell-001", kind, "*"))
 	require.NoError(t, err)
 	return slices.DeleteFunc(paths, func(path string) bool { return strings.Contains(filepath.Base(path), "partial") })

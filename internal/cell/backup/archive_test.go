@@ -115,17 +115,6 @@ func (a testArchive) listNames(d directory) (names []string) {
 	return names
 }
 
-func truncateFile(path string) error { return os.Truncate(path, 1) }
-
-func flipBit(path string) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	content[len(content)/2] ^= 1
-	return os.WriteFile(path, content, 0o600)
-}
-
 func TestExpiryKeepsTheWindowAndTheUploadsOfALaterLeader(t *testing.T) {
 	a, layout1, first, second := newArchive(t), newVolume(1, 0, 0), newVolume(2, 4, 1), newVolume(3, 5, 1)
 	shared, unpublished := a.addFile(4, "-shared"), a.addFile(6, "-unpublished")

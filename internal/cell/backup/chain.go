@@ -125,6 +125,9 @@ func (c chain) verifyBlobs(ctx context.Context) error {
 func (c chain) scanEntries(ctx context.Context, visit func(position, kv.Batch) error) error {
 	current := c.snapshot.position
 	for names := range slices.Chunk(c.segments, maxConcurrentRequests) {
+		if current.index == c.lastIndex {
+			break
+		}
 		segments := make([]peerpb.BackupSegment, len(names))
 		readSegment := func(ctx context.Context, i int, name segmentName) error {
 			return c.readSegment(ctx, name, &segments[i])
@@ -139,7 +142,7 @@ func (c chain) scanEntries(ctx context.Context, visit func(position, kv.Batch) e
 		if errors.Is(err, kv.ErrStopScan) {
 			return nil
 		}
-		if err != nil || current.index == c.lastIndex {
+		if err != nil {
 			return err
 		}
 	}

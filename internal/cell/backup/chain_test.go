@@ -7,11 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
-)
 
-var damageByName = map[string]func(path string) error{
-	"deleted": os.Remove, "truncated": truncateFile, "flipped bit": flipBit,
-}
+	"github.com/vokara/cellindex/internal/testing/filedamage"
+)
 
 func TestLayout1ChainMergesOverlappingSegmentsAndEndsAtAGap(t *testing.T) {
 	a, volume := newArchive(t), newVolume(1, 0, 0)
@@ -56,7 +54,7 @@ func TestSegmentWithTheContentOfAnotherIsDamaged(t *testing.T) {
 
 func TestDamagedSegmentIsANamedLoss(t *testing.T) {
 	for layout, volume := range map[string]volumeName{"1": newVolume(1, 0, 0), "2": newVolume(1, 1, 1)} {
-		for name, damage := range damageByName {
+		for name, damage := range filedamage.ByName {
 			t.Run("layout "+layout+", "+name, func(t *testing.T) {
 				a := newArchive(t)
 				a.addSnapshot(volume, 1)
@@ -94,7 +92,7 @@ func TestDeletedVolumeIsAGap(t *testing.T) {
 }
 
 func TestRestoreReplaysTheLogAcrossADamagedSnapshot(t *testing.T) {
-	for name, damage := range damageByName {
+	for name, damage := range filedamage.ByName {
 		t.Run(name, func(t *testing.T) {
 			a, volume := newArchive(t), newVolume(1, 1, 1)
 			file := a.addFile(1, "-new")
@@ -114,7 +112,7 @@ func TestScrubFindsAFlippedBitInAnEarlierInterval(t *testing.T) {
 	earlier := interval{a.addSnapshot(volume, 1), a.addSnapshot(volume, 5)}
 	path := a.getSegmentPath(a.addSegments(volume, link{}, "ab", "cd", "ef")[1])
 	for _, expected := range []error{ErrDamaged, nil} {
-		require.NoError(t, flipBit(path))
+		require.NoError(t, filedamage.FlipBit(path))
 		require.NoError(t, a.scrubBlobs(t.Context(), rate.NewLimiter(rate.Inf, 0), nil))
 		_, err := a.checkInterval(t.Context(), earlier, nil)
 		require.ErrorIs(t, err, expected)

@@ -60,7 +60,8 @@ func (s *Service) stageStore(ctx context.Context, point *peerpb.RestorePoint, pa
 	if err != nil {
 		return fmt.Errorf("snapshot name %q: %w", point.Snapshot, err)
 	}
-	source, err := region.openCell(routing.CellID(point.CellId)).followLog(ctx, snapshot)
+	isLast := func(segment segmentName) bool { return segment.index >= point.LastIndex }
+	source, err := region.openCell(routing.CellID(point.CellId)).followLogUntil(ctx, snapshot, isLast)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,108 @@
+package backup_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+)
+
+// A clone that has the addresses of its original is isolated from it if only one of them runs at a time.
+
+func (f fixture) restartAfter(change func(dataDirectory string) error) {
+	devcluster.KillAll(f.Nodes...)
+	for _, node := range f.Nodes {
+		require.NoError(f.t, change(node.DataDirectory))
+	}
+	require.NoError(f.t, devcluster.StartAll(f.Nodes...))
+	f.WaitUntil(devcluster.IsFullyReplicated)
+}
+
+func createClone(directory string) error { return os.CopyFS(directory+"-other", os.DirFS(directory)) }
+
+func switchToOtherCopy(directory string) error {
+	other, temporary := directory+"-other", directory+"-temporary"
+	return errors.Join(os.Rename(directory, temporary), os.Rename(other, directory), os.Rename(temporary, other))
+}
+
+// runClone returns once the original runs again, and requires that the clone has added no blob.
+func (f fixture) runClone(store backupStore, useClone func()) {
+	listAll := func() []string {
+		maps, _ := filepath.Glob(filepath.Join(store.directory, "*", "r*", "*"))
+		return slices.Concat(maps, listBlobs(f.t, store, "*"), listBlobs(f.t, store, "segments/*"))
+	}
+	var expected []string
+	f.restartAfter(func(directory string) error {
+		expected = listAll()
+		return switchToOtherCopy(directory)
+	})
+	useClone()
+	require.Equal(f.t, expected, listAll())
+	f.restartAfter(switchToOtherCopy)
+}
+
+func TestCloneNeitherWritesNorRestoresTheBackupOfItsOriginal(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url)
+	f.restartAfter(createClone)
+	f.putObject(bucket, "original", "original")
+	restore := []string{"bucket", "restore", account + "/" + bucket, "--time", formatNow(), "--confirm"}
+	f.waitForBackup()
+
+	f.runClone(store, func() {
+		f.RequireCLI("automation", "repair-delay", "2h") // This changes the routing map.
+		f.fillBucket(bucket, 5000, 10)                   // The clone's log passes the end of the backup.
+		f.WaitUntil(hasProblem("backup_diverged"))
+		f.requireFailure(3, "another copy of the cell", restore...)
+		f.requireFailure(1, "another copy of the cell", "backup", "enable", store.url)
+		f.waitUntil(func() bool { return f.fetchBackupStatus().Cells[0].ProblemDuration.GetSeconds() >= 8 })
+		f.requireFailure(3, "another copy of the region", "backup", "disable", "--confirm")
+		f.RequireCLI("backup", "disable", "--confirm", "--abandon-store")
+	})
+	f.putObject(bucket, "later", "later")
+	f.RequireCLI(restore...)
+	require.Equal(t, []string{"original"}, f.listKeys(bucket))
+	f.waitForBackup()
+	f.RequireCLI("backup", "verify")
+}
+
+func TestCloneOfAnIdleCellWaitsForItsOriginalToUpload(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url, "--upload-interval", "1m")
+	f.restartAfter(createClone)
+	f.runClone(store, func() {
+		f.putObject(bucket, "clone", "clone")
+		time.Sleep(3 * time.Second)
+		require.False(t, f.fetchBackupStatus().Cells[0].Diverged, "the original has waited too")
+	})
+}
+
+func TestOriginalDoesNotRestoreWhatACloneWroteWhileItWasStopped(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.putObject(bucket, "original", "original")
+	f.RequireCLI("backup", "enable", store.url)
+	f.restartAfter(createClone)
+	f.RequireCLI("object", "delete", account+"/"+bucket+"/original")
+	instant := formatNow()
+	f.waitForBackup()
+
+	f.restartAfter(switchToOtherCopy)
+	f.requireFailure(3, "another copy", "bucket", "restore", account+"/"+bucket, "--time", instant, "--confirm")
+	f.WaitUntil(hasProblem("backup_diverged"))
+	f.RequireCLI("backup", "enable", newDirectoryStore(t).url, "--confirm", "--abandon-store")
+	f.destroyDisks("node-1", "node-2", "node-3")
+	f.restoreCell(lostCell)
+	require.Equal(t, []string{"original"}, f.listKeys(bucket))
+}

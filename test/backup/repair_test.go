@@ -1,0 +1,129 @@
+package backup_test
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/filedamage"
+)
+
+// enableCheckedBackup chooses a window that outlasts a test, and for which checks are 3 s apart.
+func (f fixture) enableCheckedBackup(store backupStore) {
+	f.RequireCLI("backup", "enable", store.url, "--restore-window", "3m")
+}
+
+func hasProblem(code string) func(*cellindexv1.RegionStatus) bool {
+	return func(region *cellindexv1.RegionStatus) bool {
+		return slices.ContainsFunc(region.Problems, func(found *cellindexv1.Problem) bool { return found.Code == code })
+	}
+}
+
+func readFile(t *testing.T, path string) []byte {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return content
+}
+
+func TestLeaderRepairsEachKindOfBlob(t *testing.T) {
+	t.Parallel()
+	for name, damage := range filedamage.ByName {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+			bucket, moved := f.createBucketIn(lostCell, "photos"), f.createBucketIn(otherCell, "moved")
+			f.fillBucket(bucket, 1000, 200)
+			f.fillBucket(moved, 1000, 200)
+			f.enableCheckedBackup(store)
+			firstRestorable := f.fetchBackupStatus().Cells[0].RestorableFrom.AsTime()
+			file := slices.MaxFunc(listBlobs(t, store, "files"), func(a, b string) int {
+				return cmp.Compare(len(readFile(t, a)), len(readFile(t, b)))
+			})
+			expected := readFile(t, file)
+			require.NoError(t, damage(file))
+			f.waitUntil(func() bool {
+				actual, _ := os.ReadFile(file)
+				return bytes.Equal(expected, actual) && len(listBlobs(t, store, "snapshots")) == 2
+			})
+
+			segment := f.putInNewSegment(store, bucket, "key")
+			f.RequireCLI("bucket", "move", account+"/"+moved, "--to", lostCell.String())
+			require.NoError(t, errors.Join(damage(listBlobs(t, store, "tables")[0]), damage(segment)))
+			f.waitUntil(func() bool { return f.RunCLI("backup", "verify").ExitCode == 0 })
+			f.waitUntil(func() bool { return f.fetchBackupStatus().Cells[0].Damage == "" })
+			require.Equal(t, firstRestorable, f.fetchBackupStatus().Cells[0].RestorableFrom.AsTime())
+		})
+	}
+}
+
+func TestDamageBeyondRepairIsAProblemUntilTheFileIsBack(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.enableCheckedBackup(store)
+	firstRestorable := f.fetchBackupStatus().Cells[0].RestorableFrom.AsTime()
+	segment := f.putInNewSegment(store, bucket, "key")
+
+	// The loss of the snapshot causes a second one, which makes the segment a part of an earlier interval.
+	for _, path := range []string{listBlobs(t, store, "snapshots")[0], segment} {
+		intact := newDirectoryStore(t)
+		for _, kind := range []string{"snapshots", "files", "segments/*"} {
+			for _, blob := range listBlobs(t, store, kind) {
+				copyFile(t, blob, strings.Replace(blob, store.directory, intact.directory, 1))
+			}
+		}
+		require.NoError(t, os.Remove(path))
+		f.WaitUntil(hasProblem("backup_damaged"))
+		f.waitForBackup()
+		require.True(t, f.fetchBackupStatus().Cells[0].RestorableFrom.AsTime().After(firstRestorable))
+		require.Contains(t, f.RequireCLI("backup", "status"), "is damaged")
+		f.requireFailure(1, "failed verification", "backup", "verify")
+
+		for _, kind := range []string{"files", "snapshots", "segments/*"} {
+			for _, blob := range listBlobs(t, intact, kind) {
+				copyFile(t, blob, strings.Replace(blob, intact.directory, store.directory, 1))
+			}
+		}
+		f.waitUntil(func() bool { return f.fetchBackupStatus().Cells[0].Damage == "" })
+		require.Equal(t, firstRestorable, f.fetchBackupStatus().Cells[0].RestorableFrom.AsTime())
+	}
+}
+
+// copyFile does nothing if target exists.
+func copyFile(t *testing.T, source, target string) {
+	require.NoError(t, os.MkdirAll(filepath.Dir(target), 0o700))
+	if err := os.Link(source, target); !os.IsExist(err) {
+		require.NoError(t, err)
+	}
+}
+
+func TestEmptyMountPointIsAFailedStore(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.putObject(bucket, "key", "backed-up")
+	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1s")
+	store.stop()
+	require.NoError(t, os.Mkdir(store.directory, 0o700))
+	f.putObject(bucket, "key", "not-backed-up")
+
+	f.waitUntil(func() bool {
+		status := f.fetchBackupStatus().Cells[0]
+		return strings.Contains(status.Problem, "mount its file system") && status.ProblemDuration.GetSeconds() >= 5
+	})
+	f.requireFailure(1, "mount its file system", "backup", "enable", store.url)
+	require.Empty(t, f.fetchGarbage())
+	require.NoError(t, os.Remove(store.directory), "the mount point must be empty")
+	store.restart()
+	f.waitUntil(func() bool { return len(f.fetchGarbage()) > 0 })
+}

@@ -1,0 +1,61 @@
+package backup_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/s3test"
+)
+
+func TestRegionIsRestoredWithACellThatNoStoredMapLists(t *testing.T) {
+	t.Parallel()
+	var refusesMaps atomic.Bool
+	storeURL := s3test.StartWithProxy(t, func(response http.ResponseWriter, request *http.Request) bool {
+		isMapUpload := request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/routing-maps/")
+		isRefused := isMapUpload && refusesMaps.Load()
+		if isRefused {
+			s3test.RefuseRequest(response, request, http.StatusForbidden, "AccessDenied", "Access denied.")
+		}
+		return isRefused
+	})
+	f, _ := startOneCell(t)
+	f.RequireCLI("backup", "enable", storeURL)
+	refusesMaps.Store(true)
+	f.RequireCLI("cell", "add")
+	f = newFixture(t, f.Region)
+	bucket := f.createBucketIn(otherCell, "added")
+	f.putObject(bucket, "key", "key")
+	f.waitForBackup()
+	f.WaitUntil(hasProblem("backup_failing"))
+	require.Contains(t, f.RequireCLI("backup", "status"), "Access denied.")
+	require.Contains(t, f.RequireCLI("backup", "verify"), "cell-002")
+
+	restored := newFixture(t, devtest.Start(t, devcluster.Config{BackupURL: storeURL}))
+	restored.requireOneOwnerOfEachSpan()
+	require.Equal(t, []string{"key"}, restored.listKeys(bucket))
+}
+
+func TestVerificationCoversARemovedCell(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	f.RequireCLI("backup", "enable", store.url)
+	regionDirectory := filepath.Join(store.directory, f.fetchBackupStatus().RegionId)
+	f.RequireCLI("cell", "remove", "cell-002")
+	f.waitForBackup()
+	f.waitForBackup() // The control cell has then written its map.
+	require.Contains(t, f.RequireCLI("backup", "verify"), "cell-002")
+	f.wipeRegion()
+	require.Contains(t, f.RequireCLI("init", "--from-backup", store.url), "with 1 cell")
+
+	require.NoError(t, os.RemoveAll(filepath.Join(regionDirectory, "cell-002")))
+	failure := f.requireFailure(1, "failed verification", "backup", "verify", store.url)
+	require.Contains(t, failure.Stdout, "cell-002 is not restorable")
+}
