@@ -17,7 +17,11 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 )
 
-const backupPollInterval = 500 * time.Millisecond
+const (
+	backupPollInterval = 500 * time.Millisecond
+	// backupRetryDelay is how long a cell may still report its refusal of the previous settings.
+	backupRetryDelay = 5 * time.Second
+)
 
 func newBackupCommand(env *environment) *cobra.Command {
 	return newGroupCommand("backup", "Enable, inspect and verify continuous backup",
@@ -81,7 +85,7 @@ its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/cred
 
 func waitUntilRestorable(ctx context.Context, env *environment, timeout time.Duration) error {
 	var printed string
-	for deadline := time.Now().Add(timeout); ; concurrent.Sleep(ctx, backupPollInterval) {
+	for startTime := time.Now(); ; concurrent.Sleep(ctx, backupPollInterval) {
 		status, err := fetchBackupStatus(ctx, env)
 		if err != nil {
 			return err
@@ -92,14 +96,15 @@ func waitUntilRestorable(ctx context.Context, env *environment, timeout time.Dur
 		if len(waiting) == 0 {
 			return printBackupStatus(env, status)
 		}
-		if i := slices.IndexFunc(waiting, (*cellindexv1.CellBackupStatus).GetDiverged); i >= 0 {
-			return fmt.Errorf("%s: %s. Stop that copy, or choose another URL", waiting[i].Cell, waiting[i].Problem)
+		i := slices.IndexFunc(waiting, (*cellindexv1.CellBackupStatus).GetDiverged)
+		if i >= 0 && time.Since(startTime) > backupRetryDelay {
+			return fmt.Errorf("%s: %s", waiting[i].Cell, waiting[i].Problem)
 		}
 		progress := fmt.Sprintf("%d of %d cells are restorable", len(status.Cells)-len(waiting), len(status.Cells))
 		if first := waiting[0]; first.Problem != "" {
 			progress += fmt.Sprintf("; %s: %s", first.Cell, escapeText(first.Problem))
 		}
-		if time.Now().After(deadline) {
+		if time.Since(startTime) > timeout {
 			return withExitCode(exitWaitTimeout,
 				fmt.Errorf("backup is enabled, but after %v only %s", timeout, progress))
 		}

@@ -74,26 +74,50 @@ func TestCloneNeitherWritesNorRestoresTheBackupOfItsOriginal(t *testing.T) {
 	f.RequireCLI("backup", "verify")
 }
 
-func TestCloneOfAnIdleCellWaitsForItsOriginalToUpload(t *testing.T) {
+func TestCloneDoesNotWriteTheBackupOfAStoppedOriginal(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url)
+	devcluster.KillAll(f.Nodes...)
+	for _, node := range f.Nodes {
+		require.NoError(t, createClone(node.DataDirectory))
+	}
+	f.runClone(store, func() {
+		f.putObject(bucket, "clone", "clone")
+		f.WaitUntil(hasProblem("backup_diverged"))
+		require.Contains(t, f.RequireCLI("backup", "status"), "runs on copies of the data directories")
+	})
+	f.waitForBackup()
+}
+
+// A restarted cell cannot know that it does not run on copies of whole disks, whose originals are idle.
+func TestRestartedCellWaitsForTheUploadOfAnOriginal(t *testing.T) {
 	t.Parallel()
 	store := newDirectoryStore(t)
 	f, bucket := startOneCell(t)
 	f.RequireCLI("backup", "enable", store.url, "--upload-interval", "1m")
-	f.restartAfter(createClone)
-	f.runClone(store, func() {
-		f.putObject(bucket, "clone", "clone")
-		time.Sleep(3 * time.Second)
-		require.False(t, f.fetchBackupStatus().Cells[0].Diverged, "the original has waited too")
+	var expected []string
+	f.restartAfter(func(string) error {
+		expected = listBlobs(t, store, "segments/*")
+		return nil
 	})
+	f.putObject(bucket, "key", "key")
+	time.Sleep(3 * time.Second)
+	require.Equal(t, expected, listBlobs(t, store, "segments/*"))
 }
 
-func TestOriginalDoesNotRestoreWhatACloneWroteWhileItWasStopped(t *testing.T) {
+func TestOriginalDoesNotRestoreABackupThatWasGivenToAClone(t *testing.T) {
 	t.Parallel()
 	store := newDirectoryStore(t)
 	f, bucket := startOneCell(t)
 	f.putObject(bucket, "original", "original")
 	f.RequireCLI("backup", "enable", store.url)
-	f.restartAfter(createClone)
+	f.restartAfter(func(directory string) error {
+		return errors.Join(createClone(directory), switchToOtherCopy(directory))
+	})
+	f.WaitUntil(hasProblem("backup_diverged"))
+	f.RequireCLI("backup", "enable", store.url, "--confirm")
 	f.RequireCLI("object", "delete", account+"/"+bucket+"/original")
 	instant := formatNow()
 	f.waitForBackup()

@@ -60,7 +60,7 @@ func TestDrainKeepsTheLastMemberWithEntriesThatTheBackupLacks(t *testing.T) {
 		f.WaitUntil(func(region *cellindexv1.RegionStatus) bool { return len(region.Nodes) == len(f.Nodes) })
 		f.RequireCLI("node", "drain", "node-1")
 		f.RequireCLI("node", "drain", "node-2")
-		f.requireFailure(4, "4s", "node", "drain", "node-3", "--wait-timeout", "4s")
+		f.requireFailure(4, "4s", "node", "drain", "node-3", "--confirm-count", "3", "--wait-timeout", "4s")
 	})
 	f.WaitUntil(hasOldVoters(0))
 }

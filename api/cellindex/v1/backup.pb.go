@@ -43,8 +43,10 @@ type RetentionSettings struct {
 	BackupEnableTime *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=backup_enable_time,json=backupEnableTime,proto3" json:"backup_enable_time,omitempty"`
 	// How often a cell uploads its log. Absent for the default of 1 s.
 	UploadInterval *durationpb.Duration `protobuf:"bytes,40,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last revision that confirmed backup_url, and so let copied data directories continue that backup.
+	ConfirmedRevision uint64 `protobuf:"varint,41,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RetentionSettings) Reset() {
@@ -145,6 +147,13 @@ func (x *RetentionSettings) GetUploadInterval() *durationpb.Duration {
 		return x.UploadInterval
 	}
 	return nil
+}
+
+func (x *RetentionSettings) GetConfirmedRevision() uint64 {
+	if x != nil {
+		return x.ConfirmedRevision
+	}
+	return 0
 }
 
 // UpdateRetentionRequest leaves a setting unchanged if its field is absent.
@@ -484,7 +493,7 @@ type CellBackupStatus struct {
 	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	// A missing or damaged file that makes a part of the restore window unrestorable.
 	Damage string `protobuf:"bytes,20,opt,name=damage,proto3" json:"damage,omitempty"`
-	// The backup holds entries of another copy of the cell. The cell neither writes it nor restores from it.
+	// The backup belongs to another copy of the cell. The cell neither writes it nor restores from it.
 	Diverged bool `protobuf:"varint,21,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// How long uploads, snapshots, expiry or checks have failed without a break.
 	ProblemDuration *durationpb.Duration `protobuf:"bytes,22,opt,name=problem_duration,json=problemDuration,proto3" json:"problem_duration,omitempty"`
@@ -897,7 +906,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x04\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe7\x04\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -909,7 +918,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x10source_region_id\x18\a \x01(\tR\x0esourceRegionId\x12*\n" +
 	"\x11source_backup_url\x18\x14 \x01(\tR\x0fsourceBackupUrl\x12H\n" +
 	"\x12backup_enable_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x10backupEnableTime\x12B\n" +
-	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\"\xd4\x03\n" +
+	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12-\n" +
+	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\"\xd4\x03\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +

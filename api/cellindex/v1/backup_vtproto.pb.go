@@ -38,6 +38,7 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.SourceBackupUrl = m.SourceBackupUrl
 	r.BackupEnableTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.BackupEnableTime).CloneVT())
 	r.UploadInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.UploadInterval).CloneVT())
+	r.ConfirmedRevision = m.ConfirmedRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -324,6 +325,9 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 		return false
 	}
 	if !(*durationpb1.Duration)(this.UploadInterval).EqualVT((*durationpb1.Duration)(that.UploadInterval)) {
+		return false
+	}
+	if this.ConfirmedRevision != that.ConfirmedRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -696,6 +700,13 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedRevision))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.UploadInterval != nil {
 		size, err := (*durationpb1.Duration)(m.UploadInterval).MarshalToSizedBufferVT(dAtA[:i])
@@ -1573,6 +1584,9 @@ func (m *RetentionSettings) SizeVT() (n int) {
 		l = (*durationpb1.Duration)(m.UploadInterval).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConfirmedRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2189,6 +2203,25 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedRevision", wireType)
+			}
+			m.ConfirmedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

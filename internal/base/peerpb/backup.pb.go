@@ -189,27 +189,32 @@ func (x *CellLog) GetIncarnation() uint64 {
 	return 0
 }
 
-type LogStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+type MemberDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first entry in the member's log.
+	FirstIndex uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	ReplicaId  uint64 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The inode number of the replica's directory, or 0 if it is unknown.
+	Inode             uint64 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	UptimeNanoseconds int64  `protobuf:"varint,4,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
-func (x *LogStart) Reset() {
-	*x = LogStart{}
+func (x *MemberDescription) Reset() {
+	*x = MemberDescription{}
 	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LogStart) String() string {
+func (x *MemberDescription) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LogStart) ProtoMessage() {}
+func (*MemberDescription) ProtoMessage() {}
 
-func (x *LogStart) ProtoReflect() protoreflect.Message {
+func (x *MemberDescription) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -221,14 +226,35 @@ func (x *LogStart) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
-func (*LogStart) Descriptor() ([]byte, []int) {
+// Deprecated: Use MemberDescription.ProtoReflect.Descriptor instead.
+func (*MemberDescription) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *LogStart) GetFirstIndex() uint64 {
+func (x *MemberDescription) GetFirstIndex() uint64 {
 	if x != nil {
 		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *MemberDescription) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *MemberDescription) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *MemberDescription) GetUptimeNanoseconds() int64 {
+	if x != nil {
+		return x.UptimeNanoseconds
 	}
 	return 0
 }
@@ -729,9 +755,14 @@ type BackupWriters_Writer struct {
 	Term  uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// No later entry is from the writer's term. 0 until a later leader sets it.
-	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The revision of the cell's RetentionSettings when last_index was set.
+	LastRevision uint64 `protobuf:"varint,4,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
+	Incarnation  uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// MemberDescription.inode by replica ID.
+	InodeByReplica map[uint64]uint64 `protobuf:"bytes,6,rep,name=inode_by_replica,json=inodeByReplica,proto3" json:"inode_by_replica,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupWriters_Writer) Reset() {
@@ -785,6 +816,27 @@ func (x *BackupWriters_Writer) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *BackupWriters_Writer) GetLastRevision() uint64 {
+	if x != nil {
+		return x.LastRevision
+	}
+	return 0
+}
+
+func (x *BackupWriters_Writer) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *BackupWriters_Writer) GetInodeByReplica() map[uint64]uint64 {
+	if x != nil {
+		return x.InodeByReplica
+	}
+	return nil
+}
+
 type BackupSnapshot_File struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -798,7 +850,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +862,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,10 +920,14 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\aCellLog\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"+\n" +
-	"\bLogStart\x12\x1f\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x98\x01\n" +
+	"\x11MemberDescription\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
-	"firstIndex\"\xde\x01\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12-\n" +
+	"\x12uptime_nanoseconds\x18\x04 \x01(\x03R\x11uptimeNanoseconds\"\xde\x01\n" +
 	"\x12ShipSegmentRequest\x12,\n" +
 	"\x03log\x18\x01 \x01(\v2\x1a.cellindex.peer.v1.CellLogR\x03log\x12\x1d\n" +
 	"\n" +
@@ -883,14 +939,20 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rprevious_hash\x18\x06 \x01(\x06R\fpreviousHash\"/\n" +
 	"\x13ShipSegmentResponse\x12\x18\n" +
-	"\asegment\x18\x01 \x01(\tR\asegment\"\xa5\x01\n" +
+	"\asegment\x18\x01 \x01(\tR\asegment\"\x97\x03\n" +
 	"\rBackupWriters\x12A\n" +
-	"\awriters\x18\x01 \x03(\v2'.cellindex.peer.v1.BackupWriters.WriterR\awriters\x1aQ\n" +
+	"\awriters\x18\x01 \x03(\v2'.cellindex.peer.v1.BackupWriters.WriterR\awriters\x1a\xc2\x02\n" +
 	"\x06Writer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xc0\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rlast_revision\x18\x04 \x01(\x04R\flastRevision\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12e\n" +
+	"\x10inode_by_replica\x18\x06 \x03(\v2;.cellindex.peer.v1.BackupWriters.Writer.InodeByReplicaEntryR\x0einodeByReplica\x1aA\n" +
+	"\x13InodeByReplicaEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x01\n" +
 	"\fRestorePoint\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tR\tbackupUrl\x12\x1b\n" +
@@ -921,10 +983,10 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\rBackupSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries2\xc2\x04\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries2\xce\x04\n" +
 	"\x11CellBackupService\x12_\n" +
-	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12F\n" +
-	"\vGetLogStart\x12\x1a.cellindex.peer.v1.CellLog\x1a\x1b.cellindex.peer.v1.LogStart\x12\\\n" +
+	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12R\n" +
+	"\x0eDescribeMember\x12\x1a.cellindex.peer.v1.CellLog\x1a$.cellindex.peer.v1.MemberDescription\x12\\\n" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
 	"\rRestoreBucket\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a\x1f.cellindex.v1.BucketRestorePlan\x12k\n" +
@@ -942,12 +1004,12 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
 	(*CellLog)(nil),                      // 2: cellindex.peer.v1.CellLog
-	(*LogStart)(nil),                     // 3: cellindex.peer.v1.LogStart
+	(*MemberDescription)(nil),            // 3: cellindex.peer.v1.MemberDescription
 	(*ShipSegmentRequest)(nil),           // 4: cellindex.peer.v1.ShipSegmentRequest
 	(*ShipSegmentResponse)(nil),          // 5: cellindex.peer.v1.ShipSegmentResponse
 	(*BackupWriters)(nil),                // 6: cellindex.peer.v1.BackupWriters
@@ -957,35 +1019,37 @@ var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*BackupSnapshot)(nil),               // 10: cellindex.peer.v1.BackupSnapshot
 	(*BackupSegment)(nil),                // 11: cellindex.peer.v1.BackupSegment
 	(*BackupWriters_Writer)(nil),         // 12: cellindex.peer.v1.BackupWriters.Writer
-	(*BackupSnapshot_File)(nil),          // 13: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),         // 14: cellindex.v1.RetentionSettings
-	(*timestamppb.Timestamp)(nil),        // 15: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 16: cellindex.v1.BucketRestorePlan
-	(*v1.AllocateRestoreIDResponse)(nil), // 17: cellindex.v1.AllocateRestoreIDResponse
+	nil,                                  // 13: cellindex.peer.v1.BackupWriters.Writer.InodeByReplicaEntry
+	(*BackupSnapshot_File)(nil),          // 14: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),         // 15: cellindex.v1.RetentionSettings
+	(*timestamppb.Timestamp)(nil),        // 16: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 17: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 18: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	14, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	15, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
 	2,  // 1: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
 	12, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	15, // 3: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	13, // 4: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	0,  // 5: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	2,  // 6: cellindex.peer.v1.CellBackupService.GetLogStart:input_type -> cellindex.peer.v1.CellLog
-	4,  // 7: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	7,  // 8: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	9,  // 9: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	9,  // 10: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 11: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	3,  // 12: cellindex.peer.v1.CellBackupService.GetLogStart:output_type -> cellindex.peer.v1.LogStart
-	5,  // 13: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	8,  // 14: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	16, // 15: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	17, // 16: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	16, // 3: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	14, // 4: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	13, // 5: cellindex.peer.v1.BackupWriters.Writer.inode_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.InodeByReplicaEntry
+	0,  // 6: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	2,  // 7: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	4,  // 8: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	7,  // 9: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	9,  // 10: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	9,  // 11: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 12: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	3,  // 13: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	5,  // 14: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	8,  // 15: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	17, // 16: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	18, // 17: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }
@@ -999,7 +1063,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

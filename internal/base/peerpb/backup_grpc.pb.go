@@ -21,7 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	CellBackupService_SetRetention_FullMethodName      = "/cellindex.peer.v1.CellBackupService/SetRetention"
-	CellBackupService_GetLogStart_FullMethodName       = "/cellindex.peer.v1.CellBackupService/GetLogStart"
+	CellBackupService_DescribeMember_FullMethodName    = "/cellindex.peer.v1.CellBackupService/DescribeMember"
 	CellBackupService_ShipSegment_FullMethodName       = "/cellindex.peer.v1.CellBackupService/ShipSegment"
 	CellBackupService_StageRestore_FullMethodName      = "/cellindex.peer.v1.CellBackupService/StageRestore"
 	CellBackupService_RestoreBucket_FullMethodName     = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
@@ -36,7 +36,7 @@ const (
 type CellBackupServiceClient interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*SetRetentionResponse, error)
-	GetLogStart(ctx context.Context, in *CellLog, opts ...grpc.CallOption) (*LogStart, error)
+	DescribeMember(ctx context.Context, in *CellLog, opts ...grpc.CallOption) (*MemberDescription, error)
 	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
 	ShipSegment(ctx context.Context, in *ShipSegmentRequest, opts ...grpc.CallOption) (*ShipSegmentResponse, error)
 	// StageRestore builds a store from a backup, for a BootstrapReplica within the next hour.
@@ -66,10 +66,10 @@ func (c *cellBackupServiceClient) SetRetention(ctx context.Context, in *SetReten
 	return out, nil
 }
 
-func (c *cellBackupServiceClient) GetLogStart(ctx context.Context, in *CellLog, opts ...grpc.CallOption) (*LogStart, error) {
+func (c *cellBackupServiceClient) DescribeMember(ctx context.Context, in *CellLog, opts ...grpc.CallOption) (*MemberDescription, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(LogStart)
-	err := c.cc.Invoke(ctx, CellBackupService_GetLogStart_FullMethodName, in, out, cOpts...)
+	out := new(MemberDescription)
+	err := c.cc.Invoke(ctx, CellBackupService_DescribeMember_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (c *cellBackupServiceClient) AllocateRestoreID(ctx context.Context, in *Res
 type CellBackupServiceServer interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
-	GetLogStart(context.Context, *CellLog) (*LogStart, error)
+	DescribeMember(context.Context, *CellLog) (*MemberDescription, error)
 	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
 	ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error)
 	// StageRestore builds a store from a backup, for a BootstrapReplica within the next hour.
@@ -147,8 +147,8 @@ type UnimplementedCellBackupServiceServer struct{}
 func (UnimplementedCellBackupServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
 }
-func (UnimplementedCellBackupServiceServer) GetLogStart(context.Context, *CellLog) (*LogStart, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetLogStart not implemented")
+func (UnimplementedCellBackupServiceServer) DescribeMember(context.Context, *CellLog) (*MemberDescription, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeMember not implemented")
 }
 func (UnimplementedCellBackupServiceServer) ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ShipSegment not implemented")
@@ -201,20 +201,20 @@ func _CellBackupService_SetRetention_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
-func _CellBackupService_GetLogStart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _CellBackupService_DescribeMember_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CellLog)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CellBackupServiceServer).GetLogStart(ctx, in)
+		return srv.(CellBackupServiceServer).DescribeMember(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: CellBackupService_GetLogStart_FullMethodName,
+		FullMethod: CellBackupService_DescribeMember_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CellBackupServiceServer).GetLogStart(ctx, req.(*CellLog))
+		return srv.(CellBackupServiceServer).DescribeMember(ctx, req.(*CellLog))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -303,8 +303,8 @@ var CellBackupService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _CellBackupService_SetRetention_Handler,
 		},
 		{
-			MethodName: "GetLogStart",
-			Handler:    _CellBackupService_GetLogStart_Handler,
+			MethodName: "DescribeMember",
+			Handler:    _CellBackupService_DescribeMember_Handler,
 		},
 		{
 			MethodName: "ShipSegment",

@@ -84,12 +84,15 @@ func (m *CellLog) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *LogStart) CloneVT() *LogStart {
+func (m *MemberDescription) CloneVT() *MemberDescription {
 	if m == nil {
-		return (*LogStart)(nil)
+		return (*MemberDescription)(nil)
 	}
-	r := new(LogStart)
+	r := new(MemberDescription)
 	r.FirstIndex = m.FirstIndex
+	r.ReplicaId = m.ReplicaId
+	r.Inode = m.Inode
+	r.UptimeNanoseconds = m.UptimeNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -97,7 +100,7 @@ func (m *LogStart) CloneVT() *LogStart {
 	return r
 }
 
-func (m *LogStart) CloneMessageVT() proto.Message {
+func (m *MemberDescription) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -148,6 +151,15 @@ func (m *BackupWriters_Writer) CloneVT() *BackupWriters_Writer {
 	r.Term = m.Term
 	r.Nonce = m.Nonce
 	r.LastIndex = m.LastIndex
+	r.LastRevision = m.LastRevision
+	r.Incarnation = m.Incarnation
+	if rhs := m.InodeByReplica; rhs != nil {
+		tmpContainer := make(map[uint64]uint64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.InodeByReplica = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -395,7 +407,7 @@ func (this *CellLog) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *LogStart) EqualVT(that *LogStart) bool {
+func (this *MemberDescription) EqualVT(that *MemberDescription) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -404,11 +416,20 @@ func (this *LogStart) EqualVT(that *LogStart) bool {
 	if this.FirstIndex != that.FirstIndex {
 		return false
 	}
+	if this.ReplicaId != that.ReplicaId {
+		return false
+	}
+	if this.Inode != that.Inode {
+		return false
+	}
+	if this.UptimeNanoseconds != that.UptimeNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *LogStart) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*LogStart)
+func (this *MemberDescription) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MemberDescription)
 	if !ok {
 		return false
 	}
@@ -481,6 +502,24 @@ func (this *BackupWriters_Writer) EqualVT(that *BackupWriters_Writer) bool {
 	}
 	if this.LastIndex != that.LastIndex {
 		return false
+	}
+	if this.LastRevision != that.LastRevision {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if len(this.InodeByReplica) != len(that.InodeByReplica) {
+		return false
+	}
+	for i, vx := range this.InodeByReplica {
+		vy, ok := that.InodeByReplica[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -856,7 +895,7 @@ func (m *CellLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *LogStart) MarshalVT() (dAtA []byte, err error) {
+func (m *MemberDescription) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -869,12 +908,12 @@ func (m *LogStart) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LogStart) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MemberDescription) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *LogStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MemberDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -885,6 +924,21 @@ func (m *LogStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UptimeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeNanoseconds))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Inode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.FirstIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIndex))
@@ -1036,6 +1090,31 @@ func (m *BackupWriters_Writer) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InodeByReplica) > 0 {
+		for k := range m.InodeByReplica {
+			v := m.InodeByReplica[k]
+			baseI := i
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
+			i--
+			dAtA[i] = 0x10
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
+			i--
+			dAtA[i] = 0x8
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LastRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRevision))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
@@ -1497,7 +1576,7 @@ func (m *CellLog) SizeVT() (n int) {
 	return n
 }
 
-func (m *LogStart) SizeVT() (n int) {
+func (m *MemberDescription) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1505,6 +1584,15 @@ func (m *LogStart) SizeVT() (n int) {
 	_ = l
 	if m.FirstIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstIndex))
+	}
+	if m.ReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
+	}
+	if m.Inode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Inode))
+	}
+	if m.UptimeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1569,6 +1657,20 @@ func (m *BackupWriters_Writer) SizeVT() (n int) {
 	}
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.LastRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRevision))
+	}
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if len(m.InodeByReplica) > 0 {
+		for k, v := range m.InodeByReplica {
+			_ = k
+			_ = v
+			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
+			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2062,7 +2164,7 @@ func (m *CellLog) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LogStart) UnmarshalVT(dAtA []byte) error {
+func (m *MemberDescription) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2085,10 +2187,10 @@ func (m *LogStart) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LogStart: wiretype end group for non-group")
+			return fmt.Errorf("proto: MemberDescription: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LogStart: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MemberDescription: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2106,6 +2208,63 @@ func (m *LogStart) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaId", wireType)
+			}
+			m.ReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+			}
+			m.Inode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeNanoseconds", wireType)
+			}
+			m.UptimeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2491,6 +2650,143 @@ func (m *BackupWriters_Writer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRevision", wireType)
+			}
+			m.LastRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeByReplica", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.InodeByReplica == nil {
+				m.InodeByReplica = make(map[uint64]uint64)
+			}
+			var mapkey uint64
+			var mapvalue uint64
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapvalue |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.InodeByReplica[mapkey] = mapvalue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/testing/filedamage"
 )
 
@@ -120,8 +121,8 @@ func TestScrubFindsAFlippedBitInAnEarlierInterval(t *testing.T) {
 }
 
 func TestWriterHistoryRecognizesOtherCopiesOfTheCell(t *testing.T) {
-	history := writerHistory{}.addWriter(layout1Writer).endLastWriter(5).
-		addWriter(writerID{2, 1}).endLastWriter(10).addWriter(writerID{3, 1})
+	history := writerHistory{}.addWriter(layout1Writer).endLastWriter(5, 0).
+		addWriter(writerID{2, 1}).endLastWriter(10, 0).addWriter(writerID{3, 1})
 	for name, test := range map[string]struct {
 		writer   writerID
 		last     position
@@ -140,9 +141,16 @@ func TestWriterHistoryRecognizesOtherCopiesOfTheCell(t *testing.T) {
 		require.ErrorIs(t, history.checkWriters(found, 2), test.expected, name)
 	}
 	for term := range uint64(maxWriterCount) {
-		history = history.endLastWriter(20).addWriter(writerID{4 + term, 1})
+		history = history.endLastWriter(20, 0).addWriter(writerID{4 + term, 1})
 	}
 	require.Len(t, history, maxWriterCount)
 	require.True(t, history.includesEntry(writerID{2, 1}, 10), "a forgotten writer")
 	require.False(t, history.includesEntry(writerID{9, 7}, 10))
+}
+
+func TestCellIsACopyOnlyIfNoKnownMemberHasKeptItsDirectory(t *testing.T) {
+	last := &peerpb.BackupWriters_Writer{InodeByReplica: map[uint64]uint64{1: 10, 2: 20}}
+	require.True(t, isCopyOf(last, map[uint64]uint64{1: 11, 3: 30}))
+	require.False(t, isCopyOf(last, map[uint64]uint64{1: 11, 2: 20}))
+	require.False(t, isCopyOf(last, map[uint64]uint64{3: 30, 4: 40}))
 }

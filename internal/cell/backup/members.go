@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +21,8 @@ import (
 // the end of the backup. If it then leads, an older member uploads the entries between them.
 
 const (
-	// logStartTimeout is well below the timeout of the order that CheckReplacement delays.
-	logStartTimeout = 300 * time.Millisecond
+	// describeTimeout is well below the timeout of the order that CheckReplacement delays.
+	describeTimeout = 300 * time.Millisecond
 	// memberUploadTimeout applies to one segment with its tables.
 	memberUploadTimeout = 30 * time.Second
 )
@@ -70,8 +68,8 @@ func (s *Service) acquireMember(log *peerpb.CellLog) (*member, error) {
 	return found, nil
 }
 
-// GetLogStart implements peerpb.CellBackupServiceServer.
-func (s *Service) GetLogStart(_ context.Context, request *peerpb.CellLog) (*peerpb.LogStart, error) {
+// DescribeMember implements peerpb.CellBackupServiceServer.
+func (s *Service) DescribeMember(_ context.Context, request *peerpb.CellLog) (*peerpb.MemberDescription, error) {
 	source, err := s.acquireMember(request)
 	if err != nil {
 		return nil, err
@@ -81,7 +79,12 @@ func (s *Service) GetLogStart(_ context.Context, request *peerpb.CellLog) (*peer
 	if log.LastIndex() == 0 {
 		return nil, status.Error(codes.NotFound, "the replica has not received its snapshot")
 	}
-	return &peerpb.LogStart{FirstIndex: log.FirstIndex()}, nil
+	return &peerpb.MemberDescription{
+		FirstIndex:        log.FirstIndex(),
+		ReplicaId:         source.replica.TermState().ReplicaID,
+		Inode:             s.findInode(source.replica),
+		UptimeNanoseconds: int64(time.Since(s.startTime)),
+	}, nil
 }
 
 // ShipSegment implements peerpb.CellBackupServiceServer.
@@ -118,26 +121,25 @@ func (s *Service) identifyLog(t *term) *peerpb.CellLog {
 	return &peerpb.CellLog{RegionId: s.config.GetRegionID(), CellId: uint32(t.cell), Incarnation: incarnation}
 }
 
-// fetchLogStarts returns the first index in the log of each member that answers, by address.
-func (s *Service) fetchLogStarts(ctx context.Context, t *term) map[string]uint64 {
+// describeMembers returns the members that answer, by address.
+func (s *Service) describeMembers(ctx context.Context, t *term) map[string]*peerpb.MemberDescription {
 	var nodes []routing.Node
 	for _, listed := range t.leader.Replica().Descriptor().Members {
 		nodes = append(nodes, routing.Node{Name: listed.Address, Address: listed.Address})
 	}
-	return peer.CallAll(ctx, s.config.Pool, nodes, logStartTimeout,
-		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (uint64, error) {
-			start, err := peerpb.NewCellBackupServiceClient(connection).GetLogStart(ctx, s.identifyLog(t))
-			return start.GetFirstIndex(), err
+	return peer.CallAll(ctx, s.config.Pool, nodes, describeTimeout,
+		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.MemberDescription, error) {
+			return peerpb.NewCellBackupServiceClient(connection).DescribeMember(ctx, s.identifyLog(t))
 		})
 }
 
 // copyFromMember is like segment.copyEntries for any other member. It returns errGap
 // if every member has answered that it lacks the first entry.
 func (s *shipper) copyFromMember(ctx context.Context, next *segment, lastIndex uint64) error {
-	starts, failure := s.service.fetchLogStarts(ctx, s.term), errGap
+	members, failure := s.service.describeMembers(ctx, s.term), errGap
 	for _, listed := range s.replica.Descriptor().Members {
-		switch start, hasAnswered := starts[listed.Address]; {
-		case listed.ReplicaId == s.replica.TermState().ReplicaID || start > next.FirstIndex:
+		switch described, hasAnswered := members[listed.Address]; {
+		case listed.ReplicaId == s.replica.TermState().ReplicaID || described.GetFirstIndex() > next.FirstIndex:
 		case !hasAnswered:
 			failure = fmt.Errorf("%s may have entry %d, but %w", listed.Node, next.FirstIndex, errNoAnswer)
 		default:
@@ -187,12 +189,17 @@ func (s *Service) CheckReplacement(ctx context.Context, id routing.CellID, old *
 	if neededIndex == 0 || (!isLeader && log.FirstIndex() <= neededIndex) {
 		return nil
 	}
-	starts := s.fetchLogStarts(ctx, t)
-	oldStart, isRunning := starts[old.GetAddress()]
-	delete(starts, old.GetAddress())
-	neededIndex = max(neededIndex, oldStart)
-	if !isRunning || len(starts) == 0 || slices.Min(slices.Collect(maps.Values(starts))) <= neededIndex {
+	others := s.describeMembers(ctx, t)
+	leaving := others[old.GetAddress()]
+	delete(others, old.GetAddress())
+	if leaving == nil || len(others) == 0 {
 		return nil
+	}
+	neededIndex = max(neededIndex, leaving.FirstIndex)
+	for _, other := range others {
+		if other.FirstIndex <= neededIndex {
+			return nil
+		}
 	}
 	t.uploadRequests.addRequest()
 	return fmt.Errorf("%w: only %s has entry %d, which the backup of %v lacks",

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"errors"
 	"sync"
 	"time"
 
@@ -65,7 +64,7 @@ func (p *progress) updateState(change func(*progressState)) {
 	}
 	first, last := max(p.firstRestorable, p.state.intactSince), newWallTime(p.lastRestorable.Wall)
 	status := describeInterval(p.retention.Settings(), first, last)
-	if errors.Is(p.state.logFailure, errDiverged) {
+	if isForeign(p.state.logFailure) {
 		status = &cellindexv1.CellBackupStatus{Diverged: true}
 	}
 	p.addProblemsLocked(status)

@@ -48,6 +48,9 @@ func UpdateSettings(
 	// The clock lets an update prevail over one that only unreachable cells have.
 	next.Revision = max(previous.Revision+1, uint64(now.UnixMicro()))
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
+	if request.Confirmed && request.GetBackupUrl() != "" {
+		next.ConfirmedRevision = next.Revision
+	}
 	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
 	next.BackupEnableTime = GetEnableTime(previous)

@@ -32,12 +32,12 @@ var errDiverged = errors.New("another copy of the cell has written this backup")
 type writerHistory []*peerpb.BackupWriters_Writer
 
 // endLastWriter sets the LastIndex of the last writer, unless it has one.
-func (h writerHistory) endLastWriter(lastIndex uint64) writerHistory {
+func (h writerHistory) endLastWriter(lastIndex, lastRevision uint64) writerHistory {
 	if len(h) == 0 || h[len(h)-1].LastIndex != 0 {
 		return h
 	}
 	ended := h[len(h)-1].CloneVT()
-	ended.LastIndex = lastIndex
+	ended.LastIndex, ended.LastRevision = lastIndex, lastRevision
 	return append(slices.Clone(h[:len(h)-1]), ended)
 }
 
@@ -91,9 +91,10 @@ func (s *shipper) loadWriters(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	writers := writerHistory(stored.Writers).endLastWriter(s.start.PreviousIndex)
+	revision := s.leader.Retention.Settings().Revision
+	writers := writerHistory(stored.Writers).endLastWriter(s.start.PreviousIndex, revision)
 	if len(writers) == 0 || s.getWriter() == layout1Writer {
-		writers = writers.addWriter(layout1Writer).endLastWriter(s.start.PreviousIndex)
+		writers = writers.addWriter(layout1Writer).endLastWriter(s.start.PreviousIndex, revision)
 	}
 	return s.saveWriters(ctx, writers)
 }
@@ -131,7 +132,18 @@ func (s *shipper) claimBackup(ctx context.Context, writer writerID) (chain, erro
 	if last.LastIndex == 0 && last.Nonce == writer.nonce {
 		return found, nil
 	}
-	if delay := s.getClaimDelay(found, last.Term); delay > 0 && last.LastIndex != 0 {
+	members := s.service.describeMembers(ctx, s.term)
+	inodeByReplica, settings := listInodes(members), s.leader.Retention.Settings()
+	continuesLast := found.lastListed != segmentName{} && last.Incarnation == s.leadership.incarnation
+	if continuesLast && isCopyOf(last, inodeByReplica) && settings.ConfirmedRevision <= last.LastRevision {
+		return chain{}, errCopied
+	}
+	if delay := s.getClaimDelay(found, last.Term, members); delay > 0 && last.LastIndex != 0 {
+		s.progress.updateState(func(state *progressState) {
+			if errors.Is(state.logFailure, errCopied) {
+				state.logFailure = nil
+			}
+		})
 		concurrent.Sleep(ctx, delay)
 		earlier := found
 		if found, err = s.findOwnChain(ctx, s.archive); err != nil {
@@ -142,7 +154,10 @@ func (s *shipper) claimBackup(ctx context.Context, writer writerID) (chain, erro
 		}
 	}
 	appliedIndex, _ := s.store.Applied()
-	return found, s.saveWriters(ctx, writers.endLastWriter(appliedIndex).addWriter(writer))
+	writers = writers.endLastWriter(appliedIndex, settings.Revision).addWriter(writer)
+	own := writers[len(writers)-1]
+	own.Incarnation, own.InodeByReplica = s.leadership.incarnation, inodeByReplica
+	return found, s.saveWriters(ctx, writers)
 }
 
 // findOwnChain returns a chain with the zero snapshot if the backup has none.
@@ -164,7 +179,9 @@ func (t *term) findOwnChain(ctx context.Context, a archive) (chain, error) {
 
 // getClaimDelay returns how long another running copy of the cell could still need to show
 // itself by an upload. A copy of an idle cell would otherwise take the backup from its original.
-func (s *shipper) getClaimDelay(found chain, lastWriterTerm uint64) time.Duration {
+func (s *shipper) getClaimDelay(
+	found chain, lastWriterTerm uint64, members map[string]*peerpb.MemberDescription,
+) time.Duration {
 	maxSilence := getUploadInterval(s.leader.Retention.Settings()) + maxIdleDelay
 	switch last := found.lastListed; {
 	case last == segmentName{}:
@@ -174,6 +191,11 @@ func (s *shipper) getClaimDelay(found chain, lastWriterTerm uint64) time.Duratio
 	case lastWriterTerm != 0 && lastWriterTerm == s.start.FollowedTerm:
 		return 0 // This process has heard from the last writer, so it belongs to the same copy.
 	default:
-		return maxSilence - time.Since(s.service.startTime)
+		// A copy was made before any of its processes started.
+		uptime := time.Since(s.service.startTime)
+		for _, described := range members {
+			uptime = max(uptime, time.Duration(described.UptimeNanoseconds))
+		}
+		return maxSilence - uptime
 	}
 }

@@ -27,7 +27,7 @@ func findBackupProblems(cells []*CellView, reports Reports) (problems []*cellind
 		switch lag := backup.GetLag().AsDuration(); {
 		case backup.GetDiverged():
 			addProblem("backup_diverged", name,
-				"another copy of the cell has written its backup; see 'A backup is broken' in the runbook")
+				"its backup belongs to another copy of the cell; run 'cellindex backup status'")
 		case lag > maxLag:
 			addProblem("backup_lagging", name,
 				fmt.Sprintf("its backup is %v behind; run 'cellindex backup status'", lag.Round(time.Second)))
