@@ -83,6 +83,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The backup of {{ $labels.subject }} is over a minute behind."
+      - alert: CellindexBackupBroken
+        expr: cellindex:problem{code=~"backup_(damaged|diverged|failing)"}
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} reports {{ $labels.code }}, so a restore may fail."
       - alert: CellindexRackDown
         expr: cellindex:problem{code="rack_unreachable"}
         for: 5m

@@ -15,3 +15,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, job: region, code: cell_unavailable, subject: cell-002}
             exp_annotations: {summary: "Calls to buckets of cell-002 fail."}
+  - interval: 1m
+    input_series:
+      - {series: 'cellindex_region_reachable_nodes{job="region", instance="a"}', values: 8x5}
+      - {series: 'cellindex_region_problem{job="region", instance="a", code="backup_damaged", subject="cell-002"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CellindexBackupBroken
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: region, code: backup_damaged, subject: cell-002}
+            exp_annotations: {summary: "cell-002 reports backup_damaged, so a restore may fail."}

@@ -107,6 +107,43 @@ func copyFile(t *testing.T, source, target string) {
 	}
 }
 
+func TestEmptiedStoreGetsANewBackup(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.enableCheckedBackup(store)
+	f.putObject(bucket, "key", "key")
+	regionDirectory := filepath.Join(store.directory, f.fetchBackupStatus().RegionId)
+	store.stop()
+	require.NoError(t, os.MkdirAll(regionDirectory, 0o700))
+	f.RequireCLI("automation", "repair-delay", "2h") // The routing map then needs no check to be written.
+
+	f.WaitUntil(hasProblem("backup_damaged"))
+	f.waitForBackup()
+	f.waitUntil(func() bool { return strings.Contains(f.RunCLI("backup", "verify").Stdout, "its first snapshot is from") })
+	restored := newFixture(t, devtest.Start(t, devcluster.Config{BackupURL: store.url}))
+	require.Equal(t, []string{"key"}, restored.listKeys(bucket))
+}
+
+func TestDamagedSnapshotThatTheLogSpansIsReplacedWithoutALoss(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, _ := startOneCell(t)
+	f.enableCheckedBackup(store)
+	first := listBlobs(t, store, "snapshots")[0]
+	intact := readFile(t, first)
+	require.NoError(t, filedamage.Truncate(first))
+	f.waitUntil(func() bool { return len(listBlobs(t, store, "snapshots")) == 2 })
+	require.NoError(t, os.WriteFile(first, intact, 0o600))
+
+	second := listBlobs(t, store, "snapshots")[1]
+	require.NoError(t, filedamage.Truncate(second))
+	f.waitUntil(func() bool {
+		return !slices.Contains(listBlobs(t, store, "snapshots"), second) && f.fetchBackupStatus().Cells[0].Damage == ""
+	})
+	f.RequireCLI("backup", "verify")
+}
+
 func TestEmptyMountPointIsAFailedStore(t *testing.T) {
 	t.Parallel()
 	store := newDirectoryStore(t)

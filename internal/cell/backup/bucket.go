@@ -232,7 +232,7 @@ func findNextOwner(state *ownership.State, key routing.Key) (_ routing.CellID, i
 }
 
 // waitForChain returns a chain that includes an entry after instant, and so every entry before it.
-func (a restoreAttempt) waitForChain(ctx context.Context, source archive, instant time.Time) (chain, error) {
+func (a restoreAttempt) waitForChain(ctx context.Context, source cellBackup, instant time.Time) (chain, error) {
 	maxDelay := getUploadInterval(a.leader.Retention.Settings()) + maxShippingDelay
 	for startTime := time.Now(); ; a.uploadRequests.addRequest() {
 		found, err := source.findChain(ctx, newWallTime(instant))

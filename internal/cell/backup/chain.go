@@ -17,7 +17,7 @@ var ErrNotRestorable = errors.New("not restorable")
 
 // chain is a snapshot and the segments that link to it, of which none is known to be damaged.
 type chain struct {
-	archive
+	cellBackup
 	snapshot snapshotName
 	// The first segment overlaps the snapshot. Those of layout 1 can overlap each other.
 	segments            []segmentName
@@ -50,13 +50,13 @@ func (c chain) describeBreak() error {
 
 // findChain starts from the last intact snapshot that is not after instant, and ends
 // with the first segment that is.
-func (a archive) findChain(ctx context.Context, instant wallTime) (chain, error) {
-	stored, err := a.takeInventory(ctx)
+func (b cellBackup) findChain(ctx context.Context, instant wallTime) (chain, error) {
+	stored, err := b.takeInventory(ctx)
 	if err != nil {
 		return chain{}, err
 	}
 	if len(stored.snapshots) == 0 {
-		return chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", a.cell, ErrNotRestorable)
+		return chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", b.cell, ErrNotRestorable)
 	}
 	var skipped snapshotName
 	var skippedDamage error
@@ -64,35 +64,35 @@ func (a archive) findChain(ctx context.Context, instant wallTime) (chain, error)
 		if snapshot.time > instant || snapshot.incarnation < skipped.incarnation {
 			continue
 		}
-		if err := a.checkSnapshot(ctx, snapshot, stored.files); errors.Is(err, ErrDamaged) {
+		if err := b.checkSnapshot(ctx, snapshot, stored.files); errors.Is(err, ErrDamaged) {
 			skipped, skippedDamage = cmp.Or(skipped, snapshot), cmp.Or(skippedDamage, err)
 			continue
 		} else if err != nil {
 			return chain{}, err
 		}
-		found, err := a.followLogUntil(ctx, snapshot, func(segment segmentName) bool { return segment.time > instant })
+		found, err := b.followLogUntil(ctx, snapshot, func(segment segmentName) bool { return segment.time > instant })
 		if skipped.isAfter(found.lastListed.position) {
 			found.lastListed = segmentName{position: skipped.position, time: skipped.time}
 		}
 		return found, err
 	}
 	return chain{}, cmp.Or(skippedDamage, fmt.Errorf("%s is %w: the backup of %v starts at %s",
-		formatTime(instant.toTime()), ErrNotRestorable, a.cell, formatTime(stored.snapshots[0].time.toTime())))
+		formatTime(instant.toTime()), ErrNotRestorable, b.cell, formatTime(stored.snapshots[0].time.toTime())))
 }
 
 // findLastChain searches twice before it returns a broken chain, because a listing can miss a
 // segment that a leader is adding and show the next.
-func (a archive) findLastChain(ctx context.Context) (chain, error) {
-	if found, err := a.findChain(ctx, endOfTime); err != nil || !found.isBroken() {
+func (b cellBackup) findLastChain(ctx context.Context) (chain, error) {
+	if found, err := b.findChain(ctx, endOfTime); err != nil || !found.isBroken() {
 		return found, err
 	}
-	return a.findChain(ctx, endOfTime)
+	return b.findChain(ctx, endOfTime)
 }
 
 // findVerifiedChain is like findLastChain, but reads the chain and so avoids all damage.
-func (a archive) findVerifiedChain(ctx context.Context) (chain, error) {
+func (b cellBackup) findVerifiedChain(ctx context.Context) (chain, error) {
 	for {
-		found, err := a.findLastChain(ctx)
+		found, err := b.findLastChain(ctx)
 		if err != nil {
 			return found, err
 		}

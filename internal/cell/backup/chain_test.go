@@ -13,63 +13,63 @@ import (
 )
 
 func TestLayout1ChainMergesOverlappingSegmentsAndEndsAtAGap(t *testing.T) {
-	a, volume := newArchive(t), newVolume(1, 0, 0)
-	a.addSnapshot(volume, 2)
-	a.addSegments(volume, link{}, "abcd", "ef", "g")
-	a.addSegment(volume, link{index: 4}, "efgh")
-	a.addSegment(volume, link{index: 9}, "jkl")
-	a.addSegment(volumeName{position: position{2, 9}}, link{index: 8}, "I")
-	found, err := a.findLastChain(t.Context())
-	require.Equal(t, "cdefgh", a.readContent(found, err))
+	b, volume := newTestBackup(t), newVolume(1, 0, 0)
+	b.addSnapshot(volume, 2)
+	b.addSegments(volume, link{}, "abcd", "ef", "g")
+	b.addSegment(volume, link{index: 4}, "efgh")
+	b.addSegment(volume, link{index: 9}, "jkl")
+	b.addSegment(volumeName{position: position{2, 9}}, link{index: 8}, "I")
+	found, err := b.findLastChain(t.Context())
+	require.Equal(t, "cdefgh", b.readContent(found, err))
 	require.True(t, found.findLoss().IsGap)
-	_, err = a.findChain(t.Context(), 1)
+	_, err = b.findChain(t.Context(), 1)
 	require.ErrorIs(t, err, ErrNotRestorable)
 }
 
 func TestChainIgnoresTheLateUploadsOfADeposedLeader(t *testing.T) {
-	a, deposed := newArchive(t), newVolume(1, 1, 1)
-	a.addSnapshot(deposed, 1)
-	shared := a.addSegments(deposed, link{}, "ab", "c", "de")[0]
-	a.addSegments(newVolume(3, 2, 1), shared.getEnd(), "cd", "ef")
-	found, err := a.findLastChain(t.Context())
-	require.Equal(t, "bcdef", a.readContent(found, err))
+	b, deposed := newTestBackup(t), newVolume(1, 1, 1)
+	b.addSnapshot(deposed, 1)
+	shared := b.addSegments(deposed, link{}, "ab", "c", "de")[0]
+	b.addSegments(newVolume(3, 2, 1), shared.getEnd(), "cd", "ef")
+	found, err := b.findLastChain(t.Context())
+	require.Equal(t, "bcdef", b.readContent(found, err))
 	require.Nil(t, found.findLoss())
 }
 
 func TestChainDoesNotMixTheEntriesOfTwoCopiesOfACell(t *testing.T) {
-	a, original := newArchive(t), newVolume(1, 1, 1)
-	a.addSnapshot(original, 1)
-	shared := a.addSegments(original, link{}, "ab", "cd")[0]
-	cloned := a.addSegments(newVolume(3, 2, 7), shared.getEnd(), "CD", "EF")
-	require.Equal(t, "bCDEF", a.readContent(a.findLastChain(t.Context())))
-	require.NoError(t, os.Remove(a.getSegmentPath(cloned[0])))
-	require.Equal(t, "bcd", a.readContent(a.findLastChain(t.Context())))
+	b, original := newTestBackup(t), newVolume(1, 1, 1)
+	b.addSnapshot(original, 1)
+	shared := b.addSegments(original, link{}, "ab", "cd")[0]
+	cloned := b.addSegments(newVolume(3, 2, 7), shared.getEnd(), "CD", "EF")
+	require.Equal(t, "bCDEF", b.readContent(b.findLastChain(t.Context())))
+	require.NoError(t, os.Remove(b.getSegmentPath(cloned[0])))
+	require.Equal(t, "bcd", b.readContent(b.findLastChain(t.Context())))
 }
 
 func TestSegmentWithTheContentOfAnotherIsDamaged(t *testing.T) {
-	a := newArchive(t)
-	own, other := a.addSegment(newVolume(1, 1, 1), link{}, "ab"), a.addSegment(newVolume(1, 1, 7), link{}, "AB")
-	require.NoError(t, os.Rename(a.getSegmentPath(other), a.getSegmentPath(own)))
-	require.ErrorIs(t, a.verifySegment(t.Context(), own, snapshotName{}), ErrDamaged)
+	b := newTestBackup(t)
+	own, other := b.addSegment(newVolume(1, 1, 1), link{}, "ab"), b.addSegment(newVolume(1, 1, 7), link{}, "AB")
+	require.NoError(t, os.Rename(b.getSegmentPath(other), b.getSegmentPath(own)))
+	require.ErrorIs(t, b.verifySegment(t.Context(), own, snapshotName{}), ErrDamaged)
 }
 
 func TestDamagedSegmentIsANamedLoss(t *testing.T) {
 	for layout, volume := range map[string]volumeName{"1": newVolume(1, 0, 0), "2": newVolume(1, 1, 1)} {
 		for name, damage := range filedamage.ByName {
 			t.Run("layout "+layout+", "+name, func(t *testing.T) {
-				a := newArchive(t)
-				a.addSnapshot(volume, 1)
-				segments := a.addSegments(volume, link{}, "ab", "cd", "ef", "gh")
-				require.NoError(t, damage(a.getSegmentPath(segments[3])))
-				found, err := a.findVerifiedChain(t.Context())
-				require.Equal(t, "bcdef", a.readContent(found, err))
+				b := newTestBackup(t)
+				b.addSnapshot(volume, 1)
+				segments := b.addSegments(volume, link{}, "ab", "cd", "ef", "gh")
+				require.NoError(t, damage(b.getSegmentPath(segments[3])))
+				found, err := b.findVerifiedChain(t.Context())
+				require.Equal(t, "bcdef", b.readContent(found, err))
 				unaccepted, err := CheckLosses(nil, found.findLoss())
 				require.NoError(t, err)
 				require.Equal(t, name != "deleted", len(unaccepted) == 1)
 
-				require.NoError(t, damage(a.getSegmentPath(segments[1])))
-				found, err = a.findVerifiedChain(t.Context())
-				require.Equal(t, "b", a.readContent(found, err))
+				require.NoError(t, damage(b.getSegmentPath(segments[1])))
+				found, err = b.findVerifiedChain(t.Context())
+				require.Equal(t, "b", b.readContent(found, err))
 				_, err = CheckLosses([]string{"cell-001:6"}, found.findLoss())
 				require.ErrorContains(t, err, "--accept-loss cell-001:2")
 				unaccepted, err = CheckLosses([]string{"cell-001:2"}, found.findLoss())
@@ -81,41 +81,41 @@ func TestDamagedSegmentIsANamedLoss(t *testing.T) {
 }
 
 func TestDeletedVolumeIsAGap(t *testing.T) {
-	a, end := newArchive(t), link{}
-	a.addSnapshot(newVolume(1, 1, 1), 1)
+	b, end := newTestBackup(t), link{}
+	b.addSnapshot(newVolume(1, 1, 1), 1)
 	for _, content := range []string{"ab", "cd", "ef"} {
-		end = a.addSegment(newVolume(end.index+1, 1, 1), end, content).getEnd()
+		end = b.addSegment(newVolume(end.index+1, 1, 1), end, content).getEnd()
 	}
-	require.NoError(t, a.deleteVolume(t.Context(), newVolume(3, 1, 1)))
-	found, err := a.findLastChain(t.Context())
-	require.Equal(t, "b", a.readContent(found, err))
+	require.NoError(t, b.deleteVolume(t.Context(), newVolume(3, 1, 1)))
+	found, err := b.findLastChain(t.Context())
+	require.Equal(t, "b", b.readContent(found, err))
 	require.True(t, found.findLoss().IsGap)
 }
 
 func TestRestoreReplaysTheLogAcrossADamagedSnapshot(t *testing.T) {
 	for name, damage := range filedamage.ByName {
 		t.Run(name, func(t *testing.T) {
-			a, volume := newArchive(t), newVolume(1, 1, 1)
-			file := a.addFile(1, "-new")
-			a.addSnapshot(volume, 1, a.addFile(1, "-old"))
-			a.addSnapshot(volume, 3, file)
-			a.addSegments(volume, link{}, "ab", "cd")
-			require.NoError(t, damage(filepath.Join(a.store.root, a.files.getPath(file))))
-			found, err := a.findVerifiedChain(t.Context())
-			require.Equal(t, "bcd", a.readContent(found, err))
+			b, volume := newTestBackup(t), newVolume(1, 1, 1)
+			file := b.addFile(1, "-new")
+			b.addSnapshot(volume, 1, b.addFile(1, "-old"))
+			b.addSnapshot(volume, 3, file)
+			b.addSegments(volume, link{}, "ab", "cd")
+			require.NoError(t, damage(filepath.Join(b.store.root, b.files.getPath(file))))
+			found, err := b.findVerifiedChain(t.Context())
+			require.Equal(t, "bcd", b.readContent(found, err))
 			require.Nil(t, found.findLoss())
 		})
 	}
 }
 
 func TestScrubFindsAFlippedBitInAnEarlierInterval(t *testing.T) {
-	a, volume := newArchive(t), newVolume(1, 1, 1)
-	earlier := interval{a.addSnapshot(volume, 1), a.addSnapshot(volume, 5)}
-	path := a.getSegmentPath(a.addSegments(volume, link{}, "ab", "cd", "ef")[1])
+	b, volume := newTestBackup(t), newVolume(1, 1, 1)
+	earlier := interval{b.addSnapshot(volume, 1), b.addSnapshot(volume, 5)}
+	path := b.getSegmentPath(b.addSegments(volume, link{}, "ab", "cd", "ef")[1])
 	for _, expected := range []error{ErrDamaged, nil} {
 		require.NoError(t, filedamage.FlipBit(path))
-		require.NoError(t, a.scrubBlobs(t.Context(), rate.NewLimiter(rate.Inf, 0), nil))
-		_, err := a.checkInterval(t.Context(), earlier, nil)
+		require.NoError(t, b.scrubBlobs(t.Context(), rate.NewLimiter(rate.Inf, 0), nil))
+		_, err := b.checkInterval(t.Context(), earlier, nil)
 		require.ErrorIs(t, err, expected)
 	}
 }

@@ -62,18 +62,18 @@ func (c *checker) checkBackup(ctx context.Context) error {
 	if expected.snapshot == nil {
 		return nil
 	}
-	newest, err := s.archive.followLog(ctx, *expected.snapshot)
+	newest, err := s.target.followLog(ctx, *expected.snapshot)
 	if err != nil {
 		return err
 	}
 	if err := s.checkWriters(ctx, newest); err != nil {
 		return err
 	}
-	stored, err := s.archive.takeInventory(ctx)
+	stored, err := s.target.takeInventory(ctx)
 	if err != nil {
 		return err
 	}
-	switch err := s.archive.checkSnapshot(ctx, newest.snapshot, stored.files); {
+	switch err := s.target.checkSnapshot(ctx, newest.snapshot, stored.files); {
 	case s.progress.getState().snapshot != expected.snapshot:
 		return nil // Its successor may have expired it.
 	case newest.lastIndex < expected.lastIndex:
@@ -104,7 +104,7 @@ func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStar
 			index = len(intervals) - 1
 		}
 		checked := intervals[index]
-		found, err := c.shipper.archive.checkInterval(ctx, checked, stored.files)
+		found, err := c.shipper.target.checkInterval(ctx, checked, stored.files)
 		if errors.Is(err, ErrDamaged) && index > 0 && c.removeIfRedundant(ctx, intervals[index-1], checked, stored) {
 			return nil // The next check lists the intervals that remain.
 		}
@@ -117,7 +117,7 @@ func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStar
 	maps.DeleteFunc(c.damageBySnapshot, func(name snapshotName, damage error) bool {
 		return damage == nil || !slices.Contains(stored.snapshots, name)
 	})
-	damage, intactSince := c.shipper.archive.checkFirstSnapshot(stored.snapshots[0], windowStart), stored.snapshots[0].time
+	damage, intactSince := c.shipper.target.checkFirstSnapshot(stored.snapshots[0], windowStart), stored.snapshots[0].time
 	for _, next := range intervals {
 		if err := c.damageBySnapshot[next.start]; err != nil {
 			damage, intactSince = err, next.end.time
@@ -134,10 +134,10 @@ func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStar
 
 // removeIfRedundant deletes the snapshot between two intervals if a restore can replay the log across it.
 func (c *checker) removeIfRedundant(ctx context.Context, previous, damaged interval, stored inventory) bool {
-	a, merged := c.shipper.archive, interval{previous.start, damaged.end}
+	b, merged := c.shipper.target, interval{previous.start, damaged.end}
 	if !merged.isContinuous() {
 		return false
 	}
-	_, err := a.checkInterval(ctx, merged, stored.files)
-	return err == nil && a.snapshots.deleteBlob(ctx, damaged.start.String()) == nil
+	_, err := b.checkInterval(ctx, merged, stored.files)
+	return err == nil && b.snapshots.deleteBlob(ctx, damaged.start.String()) == nil
 }

@@ -21,16 +21,16 @@ func listIntervals(snapshots []snapshotName) (intervals []interval) {
 func (i interval) isContinuous() bool { return i.start.continuousSince == i.end.continuousSince }
 
 // followInterval returns the chain that restores use until the time of the interval's end.
-func (a archive) followInterval(ctx context.Context, i interval) (chain, error) {
-	return a.followLogUntil(ctx, i.start, func(segment segmentName) bool { return segment.isAfter(i.end.position) })
+func (b cellBackup) followInterval(ctx context.Context, i interval) (chain, error) {
+	return b.followLogUntil(ctx, i.start, func(segment segmentName) bool { return segment.isAfter(i.end.position) })
 }
 
 // checkInterval is like checkSnapshot for the start of an interval, and checks its log too.
-func (a archive) checkInterval(ctx context.Context, i interval, files listing) (chain, error) {
-	if err := a.checkSnapshot(ctx, i.start, files); err != nil {
+func (b cellBackup) checkInterval(ctx context.Context, i interval, files listing) (chain, error) {
+	if err := b.checkSnapshot(ctx, i.start, files); err != nil {
 		return chain{}, err
 	}
-	found, err := a.followInterval(ctx, i)
+	found, err := b.followInterval(ctx, i)
 	if err == nil && i.isContinuous() && found.lastIndex < i.end.index {
 		err = found.describeBreak()
 	}
@@ -38,10 +38,10 @@ func (a archive) checkInterval(ctx context.Context, i interval, files listing) (
 }
 
 // checkFirstSnapshot fails if the oldest snapshot had a predecessor that a restore from windowStart on needs.
-func (a archive) checkFirstSnapshot(oldest snapshotName, windowStart wallTime) error {
+func (b cellBackup) checkFirstSnapshot(oldest snapshotName, windowStart wallTime) error {
 	if expected := max(oldest.continuousSince, windowStart); oldest.time > expected {
 		return fmt.Errorf("the backup of %v is %w: its first snapshot is from %s, expected %s or earlier",
-			a.cell, ErrDamaged, formatTime(oldest.time.toTime()), formatTime(expected.toTime()))
+			b.cell, ErrDamaged, formatTime(oldest.time.toTime()), formatTime(expected.toTime()))
 	}
 	return nil
 }

@@ -37,19 +37,19 @@ type linkFollower struct {
 }
 
 // followLog returns the longest chain from snapshot.
-func (a archive) followLog(ctx context.Context, snapshot snapshotName) (chain, error) {
-	return a.followLogUntil(ctx, snapshot, func(segmentName) bool { return false })
+func (b cellBackup) followLog(ctx context.Context, snapshot snapshotName) (chain, error) {
+	return b.followLogUntil(ctx, snapshot, func(segmentName) bool { return false })
 }
 
 // followLogUntil ends the chain with the first segment for which isLast is true. Its
 // requests do not depend on the length of the log after the chain.
-func (a archive) followLogUntil(
+func (b cellBackup) followLogUntil(
 	ctx context.Context, snapshot snapshotName, isLast func(segmentName) bool,
 ) (chain, error) {
 	root := link{snapshot.index, snapshot.volume.writer.nonce}
 	f := &linkFollower{
 		chain: chain{
-			archive:      a,
+			cellBackup:   b,
 			snapshot:     snapshot,
 			lastIndex:    root.index,
 			lastHash:     root.hash,
@@ -58,7 +58,7 @@ func (a archive) followLogUntil(
 		},
 		isLast: isLast,
 		listTables: sync.OnceValues(func() (listing, error) {
-			return a.tables.listEntries(ctx, snapshot.volume.position.String())
+			return b.tables.listEntries(ctx, snapshot.volume.position.String())
 		}),
 		segmentByEnd: map[link]*linkedSegment{root: nil},
 	}

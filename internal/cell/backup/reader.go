@@ -87,7 +87,7 @@ func (r Reader) readState(ctx context.Context, c chain, instant wallTime, ranges
 	path := r.newTemporaryPath()
 	store, err := r.Engine.OpenPartialStore(storage.PartialStoreConfig{
 		Directory: path, Ranges: ranges, FileNames: fileNames, CheckFreeSpace: r.checkFreeSpace,
-		FetchFile: func(fileIndex int) error { return r.downloadFile(ctx, c.archive, snapshot.Files[fileIndex], path) },
+		FetchFile: func(fileIndex int) error { return r.downloadFile(ctx, c.cellBackup, snapshot.Files[fileIndex], path) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot %v of %v: %w", c.snapshot, c.cell, err)
@@ -134,12 +134,12 @@ func (r Reader) newTemporaryPath() string {
 	return r.FS.PathJoin(r.Directory, rand.Text())
 }
 
-func (r Reader) downloadFile(ctx context.Context, a archive, file *peerpb.BackupSnapshot_File, path string) error {
+func (r Reader) downloadFile(ctx context.Context, b cellBackup, file *peerpb.BackupSnapshot_File, path string) error {
 	if err := r.checkFreeSpace(file.Size); err != nil {
 		return err
 	}
 	expected := storage.CheckpointFile{Name: file.Name, Size: file.Size, Checksum: file.Checksum}
-	return a.files.readBlob(ctx, file.Blob, func(content io.Reader) error {
+	return b.files.readBlob(ctx, file.Blob, func(content io.Reader) error {
 		return r.Engine.WriteCheckpointFile(path, expected, content)
 	})
 }

@@ -20,28 +20,27 @@ const (
 	scrubBytesPerSecond = 1 << 20
 	scrubBurstSize      = 16 << 20
 	minScrubCost        = 128 << 10
-	// A scrub pauses for scrubPauseFactor times its duration, but no longer than maxScrubPause.
-	scrubPauseFactor = 10
-	maxScrubPause    = 24 * time.Hour
+	// The pause between passes doubles up to maxScrubPause, so a growing backup is read about twice.
+	maxScrubPause = 24 * time.Hour
 )
 
 // runScrubs reads the whole backup again and again. The checker acts on the damage that this records.
 func (s *shipper) runScrubs(ctx context.Context) {
-	for pause := time.Duration(0); concurrent.Sleep(ctx, max(pause, 2*s.getCheckInterval())); {
+	for pause := s.getCheckInterval(); concurrent.Sleep(ctx, pause); {
 		if s.progress.getState().snapshot == nil {
 			continue
 		}
-		startTime := time.Now()
-		if err := s.archive.scrubBlobs(ctx, s.service.scrubLimiter, nil); err != nil && ctx.Err() == nil {
+		if err := s.target.scrubBlobs(ctx, s.service.scrubLimiter, nil); err != nil && ctx.Err() == nil {
 			s.service.config.Logger.Warn("backup scrub is incomplete", "cell", s.cell, "error", err)
 		}
-		pause = min(scrubPauseFactor*time.Since(startTime), maxScrubPause)
+		s.checkRequests.addRequest()
+		pause = min(2*pause, maxScrubPause, s.leader.Retention.Settings().RestoreWindow.AsDuration())
 	}
 }
 
-// scrub is one pass over the blobs of an archive.
+// scrub is one pass over the blobs of a cell's backup.
 type scrub struct {
-	archive
+	cellBackup
 	limiter *rate.Limiter
 	reads   errgroup.Group
 	// isVerified holds the blobs of files that need no further read.
@@ -50,12 +49,12 @@ type scrub struct {
 
 // scrubBlobs reads every blob that a restore can need, newest first, and records which are damaged.
 // It omits the chain of verified, unless that is nil. It continues after an error, and returns the first.
-func (a archive) scrubBlobs(ctx context.Context, limiter *rate.Limiter, verified *snapshotName) error {
-	snapshots, err := a.listSnapshots(ctx)
+func (b cellBackup) scrubBlobs(ctx context.Context, limiter *rate.Limiter, verified *snapshotName) error {
+	snapshots, err := b.listSnapshots(ctx)
 	if err != nil {
 		return err
 	}
-	s := &scrub{archive: a, limiter: limiter, isVerified: map[string]bool{}}
+	s := &scrub{cellBackup: b, limiter: limiter, isVerified: map[string]bool{}}
 	s.reads.SetLimit(maxConcurrentRequests)
 	end := snapshotName{position: position{incarnation: math.MaxUint64}}
 	for _, next := range slices.Backward(listIntervals(append(snapshots, end))) {

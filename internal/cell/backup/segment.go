@@ -56,7 +56,7 @@ func (s *segment) isFull() bool {
 }
 
 // copyEntries fills the segment with the synced entries of source up to lastIndex, and stores it unless it is empty.
-func (s *segment) copyEntries(ctx context.Context, source *replica.Replica, lastIndex uint64, target archive) error {
+func (s *segment) copyEntries(ctx context.Context, source *replica.Replica, lastIndex uint64, target cellBackup) error {
 	if err := s.readEntries(source, lastIndex); err != nil || s.isEmpty() {
 		return err
 	}
@@ -76,7 +76,7 @@ func (s *segment) copyEntries(ctx context.Context, source *replica.Replica, last
 	return s.writeEntries(ctx, target)
 }
 
-func (s *segment) writeEntries(ctx context.Context, target archive) error {
+func (s *segment) writeEntries(ctx context.Context, target cellBackup) error {
 	encoded, err := encodeMessage(&s.BackupSegment)
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func (s *Service) runShippers(t *term) {
 			service:    s,
 			replica:    running,
 			leadership: position{running.Descriptor().Incarnation, t.start.Term},
-			archive:    region.openCell(t.cell),
+			target:     region.openCell(t.cell),
 			progress:   tracker,
 		}
 		current.run(t.ctx)
@@ -61,7 +61,7 @@ type shipper struct {
 	replica *replica.Replica
 	// leadership has the Raft term in place of an index.
 	leadership position
-	archive    archive
+	target     cellBackup
 	progress   *progress
 
 	// Only the goroutine of run accesses the fields below.
@@ -106,7 +106,7 @@ func (s *shipper) run(ctx context.Context) {
 		}
 		state := s.progress.getState()
 		if state.logFailure == nil {
-			s.service.config.Logger.Warn("backup is interrupted", "cell", s.archive.cell, "error", err)
+			s.service.config.Logger.Warn("backup is interrupted", "cell", s.cell, "error", err)
 			state.lagStart = cmp.Or(s.estimateBackupEnd(), state.lagStart)
 		}
 		s.progress.updateState(func(next *progressState) { next.lagStart, next.logFailure = state.lagStart, err })
@@ -246,7 +246,7 @@ func (s *shipper) shipLog(ctx context.Context) error {
 
 // shipSegment uploads from the leader's log if it can, and else from that of another member.
 func (s *shipper) shipSegment(ctx context.Context, next *segment, lastIndex uint64) error {
-	if err := next.copyEntries(ctx, s.replica, lastIndex, s.archive); !errors.Is(err, errGap) {
+	if err := next.copyEntries(ctx, s.replica, lastIndex, s.target); !errors.Is(err, errGap) {
 		return err
 	}
 	err := s.copyFromMember(ctx, next, lastIndex)

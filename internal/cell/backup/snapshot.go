@@ -35,7 +35,7 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 		err := s.writeSnapshotIfDue(ctx)
 		if newest := s.progress.getState().snapshot; err == nil && newest != nil && newest != lastExpired {
 			expiryTime := getExpiryTime(s.leader.Retention.Settings(), newest.time.toTime())
-			if err = s.archive.deleteExpired(ctx, expiryTime, s.leadership); err == nil {
+			if err = s.target.deleteExpired(ctx, expiryTime, s.leadership); err == nil {
 				lastExpired = newest
 			}
 		}
@@ -44,7 +44,7 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 		}
 		s.progress.updateState(func(state *progressState) { state.snapshotFailure = err })
 		if err != nil {
-			s.service.config.Logger.Warn("backup snapshot failed", "cell", s.archive.cell, "error", err)
+			s.service.config.Logger.Warn("backup snapshot failed", "cell", s.cell, "error", err)
 			concurrent.Sleep(ctx, snapshotRetryDelay)
 		}
 	}
@@ -85,7 +85,7 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 	if before.volume.writer != layout1Writer {
 		name.volume = before.volume
 	}
-	if err := s.archive.snapshots.writeMessage(ctx, name.String(), snapshot); err != nil {
+	if err := s.target.snapshots.writeMessage(ctx, name.String(), snapshot); err != nil {
 		return err
 	}
 	s.progress.updateState(func(state *progressState) {
@@ -153,13 +153,13 @@ type reusableFiles struct {
 }
 
 func (s *shipper) listReusableFiles(ctx context.Context) (reusableFiles, error) {
-	stored, err := s.archive.takeInventory(ctx)
+	stored, err := s.target.takeInventory(ctx)
 	reusable := reusableFiles{map[string]string{}, stored.files}
 	if err != nil || len(stored.snapshots) == 0 {
 		return reusable, err
 	}
 	// A damaged snapshot must not prevent its replacement.
-	files, _ := s.archive.readFileList(ctx, stored.snapshots[len(stored.snapshots)-1])
+	files, _ := s.target.readFileList(ctx, stored.snapshots[len(stored.snapshots)-1])
 	for _, file := range files {
 		reusable.blobByContent[file.Blob[len(s.leadership.String()):]] = file.Blob
 	}
@@ -184,7 +184,7 @@ func (s *shipper) uploadFile(
 		Blob:     cmp.Or(reusable.blobByContent[content], s.leadership.String()+content),
 	}
 	// Writing a damaged blob again repairs the earlier snapshots that share it.
-	if s.archive.checkFile(stored, reusable.stored) == nil {
+	if s.target.checkFile(stored, reusable.stored) == nil {
 		return stored, nil
 	}
 	file, err := checkpoint.OpenFile(name)
@@ -193,5 +193,5 @@ func (s *shipper) uploadFile(
 	}
 	defer file.Close()
 	limited := blob.Content{Source: file, Size: stored.Size, Limiter: s.service.snapshotLimiter}
-	return stored, s.archive.files.writeBlob(ctx, stored.Blob, limited)
+	return stored, s.target.files.writeBlob(ctx, stored.Blob, limited)
 }

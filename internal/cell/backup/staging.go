@@ -104,7 +104,7 @@ func (r Reader) buildStore(ctx context.Context, source chain, path string) (*sto
 	}
 	checkpointPath := path + ".checkpoint"
 	download := func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
-		return r.downloadFile(ctx, source.archive, file, checkpointPath)
+		return r.downloadFile(ctx, source.cellBackup, file, checkpointPath)
 	}
 	if err := concurrent.ForEach(ctx, maxConcurrentRequests, snapshot.Files, download); err != nil {
 		return nil, err

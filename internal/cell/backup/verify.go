@@ -99,26 +99,26 @@ func (v *Verifier) VerifyCell(ctx context.Context, id routing.CellID) (Verificat
 
 // verifyHistory reads the blobs outside verified, and checks every snapshot and interval.
 func (v *Verifier) verifyHistory(ctx context.Context, verified chain) error {
-	a := verified.archive
-	if err := a.scrubBlobs(ctx, rate.NewLimiter(rate.Inf, 0), &verified.snapshot); err != nil {
+	b := verified.cellBackup
+	if err := b.scrubBlobs(ctx, rate.NewLimiter(rate.Inf, 0), &verified.snapshot); err != nil {
 		return err
 	}
 	for {
-		stored, err := a.takeInventory(ctx)
+		stored, err := b.takeInventory(ctx)
 		if err != nil || len(stored.snapshots) == 0 {
 			return err
 		}
-		err = v.checkInventory(ctx, a, stored)
-		remaining, listErr := a.listSnapshots(ctx)
+		err = v.checkInventory(ctx, b, stored)
+		remaining, listErr := b.listSnapshots(ctx)
 		if hasExpired := listErr == nil && !slices.Contains(remaining, stored.snapshots[0]); err == nil || !hasExpired {
 			return err
 		}
 	}
 }
 
-func (v *Verifier) checkInventory(ctx context.Context, a archive, stored inventory) error {
+func (v *Verifier) checkInventory(ctx context.Context, b cellBackup, stored inventory) error {
 	newest := stored.snapshots[len(stored.snapshots)-1]
-	if err := a.checkSnapshot(ctx, newest, stored.files); err != nil {
+	if err := b.checkSnapshot(ctx, newest, stored.files); err != nil {
 		return err
 	}
 	// The first map of a backup precedes its settings.
@@ -126,12 +126,12 @@ func (v *Verifier) checkInventory(ctx context.Context, a archive, stored invento
 	if settings.GetBackupUrl() != "" {
 		windowStart := getWindowStart(settings, newest.time)
 		stored.snapshots = dropExpired(stored.snapshots, windowStart)
-		if err := a.checkFirstSnapshot(stored.snapshots[0], windowStart); err != nil {
+		if err := b.checkFirstSnapshot(stored.snapshots[0], windowStart); err != nil {
 			return err
 		}
 	}
 	for _, next := range slices.Backward(listIntervals(stored.snapshots)) {
-		if _, err := a.checkInterval(ctx, next, stored.files); err != nil {
+		if _, err := b.checkInterval(ctx, next, stored.files); err != nil {
 			return err
 		}
 	}

@@ -123,7 +123,7 @@ func (s *shipper) claimBackup(ctx context.Context, writer writerID) (chain, erro
 	if err := s.loadWriters(ctx); err != nil {
 		return chain{}, err
 	}
-	found, err := s.findOwnChain(ctx, s.archive)
+	found, err := s.findOwnChain(ctx, s.target)
 	if err != nil {
 		return chain{}, err
 	}
@@ -146,7 +146,7 @@ func (s *shipper) claimBackup(ctx context.Context, writer writerID) (chain, erro
 		})
 		concurrent.Sleep(ctx, delay)
 		earlier := found
-		if found, err = s.findOwnChain(ctx, s.archive); err != nil {
+		if found, err = s.findOwnChain(ctx, s.target); err != nil {
 			return chain{}, err
 		}
 		if found.lastListed.incarnation < s.leadership.incarnation && found.lastListed != earlier.lastListed {
@@ -161,8 +161,8 @@ func (s *shipper) claimBackup(ctx context.Context, writer writerID) (chain, erro
 }
 
 // findOwnChain returns a chain with the zero snapshot if the backup has none.
-func (t *term) findOwnChain(ctx context.Context, a archive) (chain, error) {
-	snapshots, err := a.listSnapshots(ctx)
+func (t *term) findOwnChain(ctx context.Context, b cellBackup) (chain, error) {
+	snapshots, err := b.listSnapshots(ctx)
 	if err != nil {
 		return chain{}, err
 	}
@@ -170,7 +170,7 @@ func (t *term) findOwnChain(ctx context.Context, a archive) (chain, error) {
 	if len(snapshots) > 0 {
 		newest = snapshots[len(snapshots)-1]
 	}
-	found, err := a.followLog(ctx, newest)
+	found, err := b.followLog(ctx, newest)
 	if err != nil {
 		return chain{}, err
 	}

@@ -51,6 +51,21 @@ func TestCellThatRefusesWritesAffectsItsAccounts(t *testing.T) {
 	require.InDelta(t, 0.75, region.AffectedAccountFraction, 1e-9)
 }
 
+func TestEachBrokenBackupIsAProblem(t *testing.T) {
+	routingMap := newTestMap(t, 9, 2)
+	for expected, backup := range map[string]*cellindexv1.CellBackupStatus{
+		"backup_diverged": {Diverged: true, Lag: durationpb.New(time.Hour)},
+		"backup_failing":  {Problem: "timeout", ProblemDuration: durationpb.New(time.Minute)},
+		"backup_damaged":  {Damage: "absent", Problem: "timeout", ProblemDuration: durationpb.New(time.Second)},
+	} {
+		reports := newTestReports(routingMap)
+		reports["node-6"].Replicas[0].Cell = &peerpb.CellReport{Backup: backup}
+		problems := Evaluate(routingMap, reports).Problems
+		require.Len(t, problems, 1)
+		require.Equal(t, expected, problems[0].Code)
+	}
+}
+
 func TestBackupLagOverAMinuteDegradesTheRegion(t *testing.T) {
 	routingMap := newTestMap(t, 9, 2)
 	evaluateWithLag := func(lag time.Duration) *cellindexv1.RegionStatus {

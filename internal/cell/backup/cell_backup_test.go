@@ -37,19 +37,19 @@ func (s *testStore) List(ctx context.Context, directory, startAfter string) ([]b
 	return page, err
 }
 
-// testArchive holds entries whose time is their index.
-type testArchive struct {
-	archive
+// testBackup holds entries whose time is their index.
+type testBackup struct {
+	cellBackup
 	t     *testing.T
 	store *testStore
 }
 
-func newArchive(t *testing.T) testArchive {
+func newTestBackup(t *testing.T) testBackup {
 	store := &testStore{root: t.TempDir()}
 	var err error
 	store.Store, err = blob.Open("file://" + store.root)
 	require.NoError(t, err)
-	return testArchive{(&Region{root: newRootDirectory(store)}).openCell(1), t, store}
+	return testBackup{(&Region{root: newRootDirectory(store)}).openCell(1), t, store}
 }
 
 func newVolume(firstIndex, term, nonce uint64) volumeName {
@@ -57,58 +57,58 @@ func newVolume(firstIndex, term, nonce uint64) volumeName {
 }
 
 // addSegment stores one entry for each byte of content.
-func (a testArchive) addSegment(volume volumeName, previous link, content string) segmentName {
+func (b testBackup) addSegment(volume volumeName, previous link, content string) segmentName {
 	next := newSegment(volume, previous)
 	for _, value := range []byte(content) {
 		next.addEntry(kv.Batch{value})
 	}
 	next.name.time = wallTime(next.name.index)
-	require.NoError(a.t, next.writeEntries(a.t.Context(), a.archive))
+	require.NoError(b.t, next.writeEntries(b.t.Context(), b.cellBackup))
 	return next.name
 }
 
-func (a testArchive) addSegments(volume volumeName, previous link, contents ...string) (names []segmentName) {
+func (b testBackup) addSegments(volume volumeName, previous link, contents ...string) (names []segmentName) {
 	for _, content := range contents {
-		names = append(names, a.addSegment(volume, previous, content))
+		names = append(names, b.addSegment(volume, previous, content))
 		previous = names[len(names)-1].getEnd()
 	}
 	return names
 }
 
-func (a testArchive) addSnapshot(volume volumeName, index uint64, blobs ...string) snapshotName {
+func (b testBackup) addSnapshot(volume volumeName, index uint64, blobs ...string) snapshotName {
 	stored := &peerpb.BackupSnapshot{}
 	for _, name := range blobs {
 		file := &peerpb.BackupSnapshot_File{Blob: name, Size: int64(len(name)), Checksum: xxhash.Sum64String(name)}
 		stored.Files = append(stored.Files, file)
 	}
 	name := snapshotName{position: position{1, index}, time: wallTime(index), volume: volume}
-	require.NoError(a.t, a.snapshots.writeMessage(a.t.Context(), name.String(), stored))
+	require.NoError(b.t, b.snapshots.writeMessage(b.t.Context(), name.String(), stored))
 	return name
 }
 
 // addFile stores a file whose content is its name.
-func (a testArchive) addFile(term uint64, suffix string) string {
+func (b testBackup) addFile(term uint64, suffix string) string {
 	name := position{1, term}.String() + suffix
-	require.NoError(a.t, a.files.writeBlob(a.t.Context(), name, blob.NewContent([]byte(name))))
+	require.NoError(b.t, b.files.writeBlob(b.t.Context(), name, blob.NewContent([]byte(name))))
 	return name
 }
 
-func (a testArchive) getSegmentPath(name segmentName) string {
-	return filepath.Join(a.store.root, a.openVolume(name.volume).getPath(name.String()))
+func (b testBackup) getSegmentPath(name segmentName) string {
+	return filepath.Join(b.store.root, b.openVolume(name.volume).getPath(name.String()))
 }
 
-func (a testArchive) readContent(found chain, err error) (content string) {
-	require.NoError(a.t, err)
-	require.NoError(a.t, found.scanEntries(a.t.Context(), func(_ position, effects kv.Batch) error {
+func (b testBackup) readContent(found chain, err error) (content string) {
+	require.NoError(b.t, err)
+	require.NoError(b.t, found.scanEntries(b.t.Context(), func(_ position, effects kv.Batch) error {
 		content += string(effects)
 		return nil
 	}))
 	return content
 }
 
-func (a testArchive) listNames(d directory) (names []string) {
-	entries, err := d.listEntries(a.t.Context(), "")
-	require.NoError(a.t, err)
+func (b testBackup) listNames(d directory) (names []string) {
+	entries, err := d.listEntries(b.t.Context(), "")
+	require.NoError(b.t, err)
 	for _, entry := range entries {
 		names = append(names, entry.Name)
 	}
@@ -116,42 +116,42 @@ func (a testArchive) listNames(d directory) (names []string) {
 }
 
 func TestExpiryKeepsTheWindowAndTheUploadsOfALaterLeader(t *testing.T) {
-	a, layout1, first, second := newArchive(t), newVolume(1, 0, 0), newVolume(2, 4, 1), newVolume(3, 5, 1)
-	shared, unpublished := a.addFile(4, "-shared"), a.addFile(6, "-unpublished")
-	a.addFile(5, "-abandoned")
-	a.addSnapshot(layout1, 0, shared, a.addFile(4, "-expired"))
-	a.addSnapshot(second, 4, shared)
-	a.addSnapshot(second, 6)
-	end := a.addSegment(first, a.addSegment(layout1, link{}, "a").getEnd(), "b").getEnd()
-	kept := a.addSegments(second, end, "c", "defg")[1]
-	require.NoError(t, a.deleteExpired(t.Context(), 5, position{1, 5}))
+	b, layout1, first, second := newTestBackup(t), newVolume(1, 0, 0), newVolume(2, 4, 1), newVolume(3, 5, 1)
+	shared, unpublished := b.addFile(4, "-shared"), b.addFile(6, "-unpublished")
+	b.addFile(5, "-abandoned")
+	b.addSnapshot(layout1, 0, shared, b.addFile(4, "-expired"))
+	b.addSnapshot(second, 4, shared)
+	b.addSnapshot(second, 6)
+	end := b.addSegment(first, b.addSegment(layout1, link{}, "a").getEnd(), "b").getEnd()
+	kept := b.addSegments(second, end, "c", "defg")[1]
+	require.NoError(t, b.deleteExpired(t.Context(), 5, position{1, 5}))
 
-	require.Equal(t, "efg", a.readContent(a.findChain(t.Context(), 5)))
-	require.Equal(t, []string{shared, unpublished}, a.listNames(a.files))
-	require.Empty(t, a.listNames(a.layout1Log))
-	require.Equal(t, []string{second.String()}, a.listNames(a.volumes))
-	require.Equal(t, []string{kept.String()}, a.listNames(a.openVolume(second)))
+	require.Equal(t, "efg", b.readContent(b.findChain(t.Context(), 5)))
+	require.Equal(t, []string{shared, unpublished}, b.listNames(b.files))
+	require.Empty(t, b.listNames(b.layout1Log))
+	require.Equal(t, []string{second.String()}, b.listNames(b.volumes))
+	require.Equal(t, []string{kept.String()}, b.listNames(b.openVolume(second)))
 }
 
 func TestOldRestoresAndExpiryDoNotListTheLaterLog(t *testing.T) {
 	for name, writer := range map[string]writerID{"layout 1": layout1Writer, "layout 2": {1, 1}} {
 		t.Run(name, func(t *testing.T) {
-			a, volume, end := newArchive(t), volumeName{}, link{}
+			b, volume, end := newTestBackup(t), volumeName{}, link{}
 			for end.index < 5*blob.PageSize {
 				if end.index%maxVolumeSegmentCount == 0 {
 					volume = volumeName{position{1, end.index + 1}, writer}
-					a.addSnapshot(volume, end.index+10)
+					b.addSnapshot(volume, end.index+10)
 				}
-				end = a.addSegment(volume, end, "a").getEnd()
+				end = b.addSegment(volume, end, "a").getEnd()
 			}
-			require.Len(t, a.readContent(a.findChain(t.Context(), 20)), 11)
-			require.Less(t, a.store.listedCount.Swap(0), int64(2*blob.PageSize))
-			require.NoError(t, a.deleteExpired(t.Context(), 20, position{1, 1}))
-			require.Less(t, a.store.listedCount.Load(), int64(2*blob.PageSize))
+			require.Len(t, b.readContent(b.findChain(t.Context(), 20)), 11)
+			require.Less(t, b.store.listedCount.Swap(0), int64(2*blob.PageSize))
+			require.NoError(t, b.deleteExpired(t.Context(), 20, position{1, 1}))
+			require.Less(t, b.store.listedCount.Load(), int64(2*blob.PageSize))
 
-			snapshots, err := a.listSnapshots(t.Context())
+			snapshots, err := b.listSnapshots(t.Context())
 			require.NoError(t, err)
-			whole, err := a.followLog(t.Context(), snapshots[0])
+			whole, err := b.followLog(t.Context(), snapshots[0])
 			require.NoError(t, err)
 			require.Equal(t, end.index, whole.lastIndex)
 		})

@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
+	"github.com/vokara/cellindex/internal/testing/filedamage"
+)
+
+func newTestMap(t *testing.T) *routing.Map {
+	routingMap, err := routing.NewMap(routing.MapConfig{
+		RegionID: "region",
+		Hasher:   routingtest.NewHasher(t, 1),
+		Nodes:    []routing.Node{{Name: "node", Rack: "rack", Address: "host:1"}},
+		Cells:    []routing.Cell{{ID: 0, Nodes: []string{"node"}}, {ID: 1, Nodes: []string{"node"}}},
+		Routes:   routing.InitialRoutes(1),
+	})
+	require.NoError(t, err)
+	return routingMap
+}
+
+func TestDamagedRoutingMapIsSkippedAndWrittenAgain(t *testing.T) {
+	for name, damage := range filedamage.ByName {
+		t.Run(name, func(t *testing.T) {
+			root, earlier := t.TempDir(), newTestMap(t)
+			current, err := earlier.Apply(routing.Change{ControlBackup: []byte("changed")})
+			require.NoError(t, err)
+			region, err := OpenRegion("file://"+root, "region")
+			require.NoError(t, err)
+			requireNewest := func(expected *routing.Map) {
+				actual, err := region.ReadNewestMap(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, expected.Version(), actual.Version())
+			}
+			require.NoError(t, region.Initialize(t.Context(), earlier, time.Unix(0, 5)))
+			require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, 1)))
+			requireNewest(current) // The clock has gone back.
+
+			require.NoError(t, damage(filepath.Join(root, "region", mapsDirectory, mapName(6).String())))
+			requireNewest(earlier)
+			require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, 9)))
+			requireNewest(current)
+			names, err := region.listMaps(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, []mapName{5, 9}, names)
+		})
+	}
+}

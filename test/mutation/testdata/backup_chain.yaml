@@ -1,0 +1,15 @@
+SegmentsLinkByIndexAlone:
+  package: internal/cell/backup
+  original: 'case writer == layout1Writer: return f.last,'
+  replacement: 'case true: return f.last,'
+  tests: TestChainDoesNotMixTheEntriesOfTwoCopiesOfACell
+GapNeedsNoAcceptance:
+  package: internal/cell/backup
+  original: hasUnacceptedGap || loss.IsGap
+  replacement: 'false'
+  tests: TestDamagedSegmentIsANamedLoss
+CloneAcceptsLaterEntriesOfItsOriginal:
+  package: internal/cell/backup
+  original: record.LastIndex == 0 || index <= record.LastIndex
+  replacement: 'true'
+  tests: TestWriterHistoryRecognizesOtherCopiesOfTheCell
