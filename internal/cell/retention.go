@@ -37,6 +37,8 @@ type Retention struct {
 	settings    atomic.Pointer[peerpb.CellSettings]
 	updateMutex sync.Mutex
 	backup      atomic.Pointer[BackupProgress]
+	// settingsTime is when settings was stored. The lag of a backup without any progress starts then.
+	settingsTime atomic.Pointer[time.Time]
 	// holdCount is the number of calls of HoldGarbage that are not released.
 	holdCount atomic.Int32
 	// ownershipChangeTime is a cell time at or after the latest change of ownership.
@@ -56,9 +58,14 @@ type BackupProgress struct {
 var noBackupProgress = &BackupProgress{Status: &cellindexv1.CellBackupStatus{}}
 
 func (r *Retention) initialize(settings *peerpb.CellSettings, loggedTime time.Duration) {
-	r.settings.Store(settings)
+	r.storeSettings(settings)
 	r.backup.Store(noBackupProgress)
 	r.ownershipChangeTime.Store(int64(loggedTime))
+}
+
+func (r *Retention) storeSettings(settings *peerpb.CellSettings) {
+	r.settingsTime.Store(new(time.Now()))
+	r.settings.Store(settings)
 }
 
 func (r *Retention) isBackupEnabled() bool { return r.Settings().GetBackupUrl() != "" }
@@ -103,7 +110,8 @@ func (r *Retention) addToReport(report *peerpb.CellReport, now time.Time) {
 	}
 	progress := r.getBackupProgress()
 	report.Backup = progress.Status.CloneVT()
-	report.Backup.Lag = durationpb.New(max(now.Sub(cmp.Or(progress.LagStart, now)), 0))
+	lagStart := cmp.Or(progress.LagStart, now.Add(-time.Since(*r.settingsTime.Load())))
+	report.Backup.Lag = durationpb.New(max(now.Sub(lagStart), 0))
 }
 
 func newCellSettings(settings *cellindexv1.RetentionSettings) *peerpb.CellSettings {
@@ -145,7 +153,7 @@ func (r *Retention) UpdateSettings(
 	if err := r.proposeEntry(write).Wait(term); err != nil {
 		return err
 	}
-	r.settings.Store(newCellSettings(settings))
+	r.storeSettings(newCellSettings(settings))
 	return nil
 }
 

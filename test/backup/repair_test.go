@@ -35,6 +35,11 @@ func readFile(t *testing.T, path string) []byte {
 	return content
 }
 
+func hasContent(path string, expected []byte) bool {
+	actual, err := os.ReadFile(path)
+	return err == nil && bytes.Equal(expected, actual)
+}
+
 func TestLeaderRepairsEachKindOfBlob(t *testing.T) {
 	t.Parallel()
 	for name, damage := range filedamage.ByName {
@@ -51,17 +56,19 @@ func TestLeaderRepairsEachKindOfBlob(t *testing.T) {
 			})
 			expected := readFile(t, file)
 			require.NoError(t, damage(file))
-			f.waitUntil(func() bool {
-				actual, _ := os.ReadFile(file)
-				return bytes.Equal(expected, actual) && len(listBlobs(t, store, "snapshots")) == 2
-			})
+			f.waitUntil(func() bool { return hasContent(file, expected) && len(listBlobs(t, store, "snapshots")) == 2 })
 
-			segment := f.putInNewSegment(store, bucket, "key")
-			f.RequireCLI("bucket", "move", account+"/"+moved, "--to", lostCell.String())
-			require.NoError(t, errors.Join(damage(listBlobs(t, store, "tables")[0]), damage(segment)))
+			require.NoError(t, damage(f.putInNewSegment(store, bucket, "key")))
 			f.waitUntil(func() bool { return f.RunCLI("backup", "verify").ExitCode == 0 })
 			f.waitUntil(func() bool { return f.fetchBackupStatus().Cells[0].Damage == "" })
 			require.Equal(t, firstRestorable, f.fetchBackupStatus().Cells[0].RestorableFrom.AsTime())
+
+			// A move can flush the store and so truncate the log, in which case a snapshot replaces the table.
+			f.RequireCLI("bucket", "move", account+"/"+moved, "--to", lostCell.String())
+			table := listBlobs(t, store, "tables")[0]
+			expected = readFile(t, table)
+			require.NoError(t, damage(table))
+			f.waitUntil(func() bool { return hasContent(table, expected) || len(listBlobs(t, store, "snapshots")) > 2 })
 		})
 	}
 }

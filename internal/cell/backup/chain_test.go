@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/testing/filedamage"
@@ -114,7 +113,7 @@ func TestScrubFindsAFlippedBitInAnEarlierInterval(t *testing.T) {
 	path := b.getSegmentPath(b.addSegments(volume, link{}, "ab", "cd", "ef")[1])
 	for _, expected := range []error{ErrDamaged, nil} {
 		require.NoError(t, filedamage.FlipBit(path))
-		require.NoError(t, b.scrubBlobs(t.Context(), rate.NewLimiter(rate.Inf, 0), nil))
+		require.NoError(t, newUnlimitedScrub(b.cellBackup, snapshotName{}).run(t.Context()))
 		_, err := b.checkInterval(t.Context(), earlier, nil)
 		require.ErrorIs(t, err, expected)
 	}

@@ -32,7 +32,7 @@ type progressState struct {
 	damage      error
 	intactSince wallTime
 
-	logFailure, snapshotFailure, checkFailure error
+	logFailure, snapshotFailure, checkFailure, scrubFailure error
 }
 
 // progress shares a progressState between the tasks of a term, and publishes it to the leader.
@@ -80,7 +80,8 @@ func (p *progress) addProblemsLocked(status *cellindexv1.CellBackupStatus) {
 	if p.state.damage != nil {
 		status.Damage = p.state.damage.Error()
 	}
-	if failure := cmp.Or(p.state.logFailure, p.state.snapshotFailure, p.state.checkFailure); failure != nil {
+	failure := cmp.Or(p.state.logFailure, p.state.snapshotFailure, p.state.checkFailure, p.state.scrubFailure)
+	if failure != nil {
 		p.failureStart = cmp.Or(p.failureStart, time.Now())
 		status.Problem, status.ProblemDuration = failure.Error(), durationpb.New(time.Since(p.failureStart))
 		return

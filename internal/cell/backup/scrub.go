@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 const (
@@ -21,7 +22,8 @@ const (
 	scrubBurstSize      = 16 << 20
 	minScrubCost        = 128 << 10
 	// The pause between passes doubles up to maxScrubPause, so a growing backup is read about twice.
-	maxScrubPause = 24 * time.Hour
+	maxScrubPause   = 24 * time.Hour
+	scrubRetryDelay = 3 * time.Second
 )
 
 // runScrubs reads the whole backup again and again. The checker acts on the damage that this records.
@@ -30,11 +32,23 @@ func (s *shipper) runScrubs(ctx context.Context) {
 		if s.progress.getState().snapshot == nil {
 			continue
 		}
-		if err := s.target.scrubBlobs(ctx, s.service.scrubLimiter, nil); err != nil && ctx.Err() == nil {
-			s.service.config.Logger.Warn("backup scrub is incomplete", "cell", s.cell, "error", err)
-		}
+		// retryRead fails only once ctx has ended.
+		_ = (&scrub{cellBackup: s.target, limiter: s.service.scrubLimiter, runRead: s.retryRead}).run(ctx)
 		s.checkRequests.addRequest()
 		pause = min(2*pause, maxScrubPause, s.leader.Retention.Settings().RestoreWindow.AsDuration())
+	}
+}
+
+// retryRead repeats read until the store answers. An unreadable blob thus stays a reported failure.
+func (s *shipper) retryRead(ctx context.Context, read func() error) error {
+	for hasFailed := false; ; hasFailed = true {
+		err := read()
+		if hasFailed || err != nil {
+			s.progress.updateState(func(state *progressState) { state.scrubFailure = err })
+		}
+		if err == nil || !concurrent.Sleep(ctx, scrubRetryDelay) {
+			return err
+		}
 	}
 }
 
@@ -42,42 +56,71 @@ func (s *shipper) runScrubs(ctx context.Context) {
 type scrub struct {
 	cellBackup
 	limiter *rate.Limiter
-	reads   errgroup.Group
-	// isVerified holds the blobs of files that need no further read.
-	isVerified map[string]bool
+	runRead func(ctx context.Context, read func() error) error
+	// The chain of verified needs no read.
+	verified snapshotName
+
+	reads errgroup.Group
+	// isFileRead has the names of blobs as its keys.
+	isFileRead map[string]bool
 }
 
-// scrubBlobs reads every blob that a restore can need, newest first, and records which are damaged.
-// It omits the chain of verified, unless that is nil. It continues after an error, and returns the first.
-func (b cellBackup) scrubBlobs(ctx context.Context, limiter *rate.Limiter, verified *snapshotName) error {
-	snapshots, err := b.listSnapshots(ctx)
-	if err != nil {
+// newUnlimitedScrub returns a scrub that neither waits nor retries.
+func newUnlimitedScrub(b cellBackup, verified snapshotName) *scrub {
+	readOnce := func(_ context.Context, read func() error) error { return read() }
+	return &scrub{cellBackup: b, limiter: rate.NewLimiter(rate.Inf, 0), runRead: readOnce, verified: verified}
+}
+
+// run reads every blob that a restore can need, newest first, and records which are damaged.
+func (s *scrub) run(ctx context.Context) error {
+	var snapshots []snapshotName
+	err := s.readStore(ctx, func() (err error) {
+		snapshots, err = s.listSnapshots(ctx)
 		return err
-	}
-	s := &scrub{cellBackup: b, limiter: limiter, isVerified: map[string]bool{}}
+	})
+	s.isFileRead = map[string]bool{}
 	s.reads.SetLimit(maxConcurrentRequests)
-	end := snapshotName{position: position{incarnation: math.MaxUint64}}
-	for _, next := range slices.Backward(listIntervals(append(snapshots, end))) {
-		err = cmp.Or(err, s.readInterval(ctx, next, verified != nil && next.start == *verified))
+	intervals := listIntervals(append(snapshots, snapshotName{position: position{incarnation: math.MaxUint64}}))
+	for i := len(intervals) - 1; i >= 0 && err == nil; i-- {
+		err = cmp.Or(s.readFiles(ctx, intervals[i].start), s.readLog(ctx, intervals[i]))
 	}
-	return cmp.Or(s.reads.Wait(), err)
+	return cmp.Or(s.reads.Wait(), err, ctx.Err())
 }
 
-func (s *scrub) readInterval(ctx context.Context, next interval, isVerified bool) error {
-	files, err := s.readFileList(ctx, next.start)
-	if err != nil && !errors.Is(err, ErrDamaged) {
+// readStore ignores damage, which the checks that follow a scrub report.
+func (s *scrub) readStore(ctx context.Context, read func() error) error {
+	return s.runRead(ctx, func() error {
+		if err := read(); !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (s *scrub) readFiles(ctx context.Context, snapshot snapshotName) error {
+	var files []*peerpb.BackupSnapshot_File
+	err := s.readStore(ctx, func() (err error) {
+		files, err = s.readFileList(ctx, snapshot)
 		return err
-	}
+	})
 	for _, file := range files {
-		if !isVerified && !s.isVerified[file.Blob] {
+		if snapshot != s.verified && !s.isFileRead[file.Blob] {
 			s.startRead(ctx, file.Size, func() error { return s.verifyFile(ctx, file) })
 		}
-		s.isVerified[file.Blob] = true
+		s.isFileRead[file.Blob] = true
 	}
-	if isVerified {
+	return err
+}
+
+func (s *scrub) readLog(ctx context.Context, next interval) error {
+	if next.start == s.verified {
 		return nil
 	}
-	found, err := s.followInterval(ctx, next)
+	var found chain
+	err := s.readStore(ctx, func() (err error) {
+		found, err = s.followInterval(ctx, next)
+		return err
+	})
 	// An operator may have replaced a damaged segment by an intact copy.
 	for _, name := range slices.Concat(found.segments, found.damagedSegments) {
 		s.startRead(ctx, name.size, func() error { return s.verifySegment(ctx, name, next.start) })
@@ -92,10 +135,5 @@ func (s *scrub) startRead(ctx context.Context, size int64, read func() error) {
 			return
 		}
 	}
-	s.reads.Go(func() error {
-		if err := read(); !errors.Is(err, ErrDamaged) {
-			return err
-		}
-		return nil
-	})
+	s.reads.Go(func() error { return s.readStore(ctx, read) })
 }

@@ -171,40 +171,57 @@ func (s *shipper) waitUntilUploadIsDue(ctx context.Context, lastUpload time.Time
 	concurrent.Sleep(ctx, logPollInterval) // The size includes entries that cannot be shipped until they commit.
 }
 
-// resumeLog extends the newest chain, which replaces any segments after a damaged one. If no
-// member's log reaches back to the chain's end, it leaves a gap, and the backup needs a snapshot.
+// resumeLog continues from the first resume point that the log of some member reaches.
 func (s *shipper) resumeLog(ctx context.Context, writer writerID) error {
 	newest, err := s.claimBackup(ctx, writer)
 	if err != nil {
 		return err
 	}
-	startIndex, _ := s.store.Applied()
+	points := s.listResumePoints(newest)
 	// Every later checkpoint then has a wall time, and so has the next segment.
 	if err := s.leader.LogTime(ctx); err != nil {
 		return err
 	}
-	// Entries that the store has lost are damage, which the next snapshot must not declare a mere gap.
-	var continuousSince wallTime
-	if newest.snapshot.incarnation == s.leadership.incarnation {
-		if previous := s.progress.getState(); previous.lastIndex > newest.lastIndex {
-			continuousSince = previous.continuousSince
-		} else if newest.isBroken() {
-			continuousSince = newest.snapshot.continuousSince
-		}
-		s.startVolume(writer, link{newest.lastIndex, newest.lastHash})
+	for _, point := range points {
 		s.progress.updateState(func(state *progressState) {
-			state.snapshot, state.continuousSince = &newest.snapshot, newest.snapshot.continuousSince
+			state.snapshot, state.continuousSince = point.snapshot, point.continuousSince
 			state.lastTime, state.logSize = cell.EntryTime{Wall: newest.lastTime.toTime()}, newest.logSize
 		})
-		if err := s.shipLog(ctx); !errors.Is(err, errGap) {
-			return err
+		s.startVolume(writer, point.link)
+		// A store that refuses writes fails here, before a checkpoint has cost a flush.
+		if err = s.shipLog(ctx); !errors.Is(err, errGap) {
+			break
 		}
 		s.service.config.Logger.Warn("backup has a gap", "cell", s.cell, "last_index", s.progress.getState().lastIndex)
 	}
-	s.progress.updateState(func(state *progressState) { state.snapshot, state.continuousSince = nil, continuousSince })
-	s.startVolume(writer, link{index: startIndex})
-	// A store that refuses writes fails here, before a checkpoint has cost a flush.
-	return s.shipLog(ctx)
+	return err
+}
+
+// resumePoint is a predecessor for the next segment, with the fields of progressState that follow from it.
+type resumePoint struct {
+	link
+	snapshot        *snapshotName
+	continuousSince wallTime
+}
+
+// listResumePoints prefers the end of newest, which replaces any segments from a damaged one on. The
+// next choice is the last upload, so that putting the damaged file back closes the gap.
+func (s *shipper) listResumePoints(newest chain) (points []resumePoint) {
+	appliedIndex, _ := s.store.Applied()
+	afterGap := resumePoint{link: link{index: appliedIndex}}
+	if newest.snapshot.incarnation == s.leadership.incarnation {
+		end := link{newest.lastIndex, newest.lastHash}
+		points = append(points, resumePoint{end, &newest.snapshot, newest.snapshot.continuousSince})
+	}
+	// Entries that the store has lost are damage, which a new continuousSince would hide.
+	if previous := s.progress.getState(); previous.lastIndex > newest.lastIndex && previous.continuousSince != 0 {
+		afterGap.continuousSince = previous.continuousSince
+		points = append(points, resumePoint{link{previous.lastIndex, previous.lastHash}, nil, previous.continuousSince})
+	} else if len(points) > 0 && newest.isBroken() {
+		afterGap.continuousSince = newest.snapshot.continuousSince
+		points = append(points, resumePoint{newest.lastListed.getEnd(), nil, newest.snapshot.continuousSince})
+	}
+	return append(points, afterGap)
 }
 
 // startVolume makes the next segment the successor of previous, in a new directory.

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -100,7 +98,7 @@ func (v *Verifier) VerifyCell(ctx context.Context, id routing.CellID) (Verificat
 // verifyHistory reads the blobs outside verified, and checks every snapshot and interval.
 func (v *Verifier) verifyHistory(ctx context.Context, verified chain) error {
 	b := verified.cellBackup
-	if err := b.scrubBlobs(ctx, rate.NewLimiter(rate.Inf, 0), &verified.snapshot); err != nil {
+	if err := newUnlimitedScrub(b, verified.snapshot).run(ctx); err != nil {
 		return err
 	}
 	for {
