@@ -41,6 +41,11 @@ func (t *logTruncator) truncateLog() error {
 		} else if t.role.leading != nil && log.SizeBetween(t.getCatchUpIndexLocked(), index) <= maxRetainedSize {
 			index = min(index, t.getCatchUpIndexLocked())
 		}
+		// RetainLog applies even if a member needs more than retainedSize.
+		if lead := t.role.leading; lead != nil && lead.firstRetainedIndex > 0 &&
+			log.SizeBetween(lead.firstRetainedIndex-1, index) <= retainedSize {
+			index = min(index, lead.firstRetainedIndex-1)
+		}
 		t.log.hideEntries(index)
 	})
 	t.store.Tables().Release(index)

@@ -1,5 +1,7 @@
 package replica
 
+import "context"
+
 // TermStart is what a leader knew when it was elected.
 type TermStart struct {
 	Term uint64
@@ -10,14 +12,14 @@ type TermStart struct {
 	FollowedTerm, ReleasedIndex uint64
 }
 
-// DescribeTermStart returns the zero TermStart unless the replica leads and has applied an entry of its term.
-// That holds from StateMachine.BeginTerm on, slightly before the replica serves.
-func (r *Replica) DescribeTermStart() (start TermStart) {
-	r.executor.readState(func() {
-		lead := r.role.leading
-		if lead == nil {
-			return
-		}
+// WaitForTermStart returns once the replica serves, which is slightly after StateMachine.BeginTerm.
+// It fails unless the replica leads.
+func (r *Replica) WaitForTermStart(ctx context.Context) (start TermStart, _ error) {
+	lead, err := r.role.waitForServing(ctx)
+	if err != nil {
+		return start, err
+	}
+	isCurrent := lead.runEvent(func() {
 		start = TermStart{lead.term, r.log.appliedIndex, r.follower.heartbeatTerm, r.follower.replicatedIndex}
 		for ; start.PreviousIndex >= r.log.firstIndex; start.PreviousIndex-- {
 			// An applied entry that is not synced yet is from this term.
@@ -25,9 +27,9 @@ func (r *Replica) DescribeTermStart() (start TermStart) {
 				break
 			}
 		}
-		if start.PreviousIndex == r.log.appliedIndex {
-			start = TermStart{}
-		}
 	})
-	return start
+	if !isCurrent {
+		return start, r.local.newNotLeaderError()
+	}
+	return start, nil
 }

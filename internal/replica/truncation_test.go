@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -19,5 +20,21 @@ func TestLogKeepsTheEntriesThatTheStoreHasNotFlushed(t *testing.T) {
 			leader.Restart()
 			require.NotEmpty(t, readLocalValue(t, g.WaitForLeader(), "key0"))
 		}
+	})
+}
+
+func TestLeaderRetainsItsLogWhileAMemberIsTooFarBehind(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.Nodes()[2].Crash()
+		value := strings.Repeat("v", 1<<20)
+		for range 70 {
+			appliedIndex, _ := leader.Store().Applied()
+			leader.Replica().RetainLog(appliedIndex + 1)
+			require.NoError(t, putValue(newContext(t), leader, "key", value))
+		}
+		require.NoError(t, leader.Store().Flush())
+		time.Sleep(truncationDelay)
+		log, _ := leader.Replica().Files()
+		require.Equal(t, log.LastIndex(), log.FirstIndex())
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -107,6 +106,10 @@ func NewService(config Config) (*Service, error) {
 
 // Lead writes the backup of a cell whenever its settings enable that, until ctx ends with the term.
 func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.Store) {
+	start, err := leader.Replica().WaitForTermStart(ctx)
+	if err != nil {
+		return // The term has ended.
+	}
 	state, _ := leader.Ownership()
 	t := &term{
 		ctx:            ctx,
@@ -114,16 +117,10 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.
 		leader:         leader,
 		store:          store,
 		restoreSlot:    semaphore.NewWeighted(1),
-		start:          leader.Replica().DescribeTermStart(),
+		start:          start,
 		nonce:          rand.Uint64() | 1,
 		uploadRequests: make(requests, 1),
 		checkRequests:  make(requests, 1),
-	}
-	// The replica serves only once BeginTerm, which starts this call, has returned.
-	for ; t.start.Term == 0; t.start = leader.Replica().DescribeTermStart() {
-		if !concurrent.Sleep(ctx, time.Millisecond) {
-			return
-		}
 	}
 	s.setTerm(t.cell, t)
 	defer t.calls.Wait()
