@@ -73,7 +73,8 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [node-restart](node-restart.md) | The order of work after a restart | The rate of rebuilds, by [snapshot-files](snapshot-files.md); the rule for full disks, by [disk-faults](disk-faults.md) |
 | [old-disks](old-disks.md) | Detecting empty, outdated and cloned disks | |
 | [cell-recovery](cell-recovery.md) | Recovering cells, their spans and the control cell | |
-| [continuous-backup](continuous-backup.md) | Backup and restore | Retries of a restore, by [exact-restores](exact-restores.md) |
+| [continuous-backup](continuous-backup.md) | Backup and restore | Retries of a restore, by [exact-restores](exact-restores.md); the layout, by [backup-chain](backup-chain.md) |
+| [backup-chain](backup-chain.md) | Gaps, clones and damage in a backup | |
 | [exact-restores](exact-restores.md) | Restoring once, without freed locations, and on a full disk | |
 
 ## Control and operations

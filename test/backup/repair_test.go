@@ -3,7 +3,6 @@ package backup_test
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -127,7 +126,9 @@ func TestEmptiedStoreGetsANewBackup(t *testing.T) {
 
 	f.WaitUntil(hasProblem("backup_damaged"))
 	f.waitForBackup()
-	f.waitUntil(func() bool { return strings.Contains(f.RunCLI("backup", "verify").Stdout, "its first snapshot is from") })
+	f.waitUntil(func() bool {
+		return strings.Contains(f.RunCLI("backup", "verify").Stdout, "its first snapshot is from")
+	})
 	restored := newFixture(t, devtest.Start(t, devcluster.Config{BackupURL: store.url}))
 	require.Equal(t, []string{"key"}, restored.listKeys(bucket))
 }

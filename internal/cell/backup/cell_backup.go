@@ -140,7 +140,9 @@ func (b cellBackup) verifySegment(ctx context.Context, name segmentName, snapsho
 }
 
 // readTables passes each table that an entry ingests to consume.
-func (b cellBackup) readTables(ctx context.Context, entry position, effects kv.Batch, consume func([]byte) error) error {
+func (b cellBackup) readTables(
+	ctx context.Context, entry position, effects kv.Batch, consume func([]byte) error,
+) error {
 	for _, table := range effects.Tables() {
 		name := formatTableName(entry, table)
 		encoded, err := b.tables.readBytes(ctx, name)

@@ -114,8 +114,7 @@ func TestScrubFindsAFlippedBitInAnEarlierInterval(t *testing.T) {
 	for _, expected := range []error{ErrDamaged, nil} {
 		require.NoError(t, filedamage.FlipBit(path))
 		require.NoError(t, newUnlimitedScrub(b.cellBackup, snapshotName{}).run(t.Context()))
-		_, err := b.checkInterval(t.Context(), earlier, nil)
-		require.ErrorIs(t, err, expected)
+		require.ErrorIs(t, b.checkInterval(t.Context(), earlier, nil), expected)
 	}
 }
 

@@ -14,18 +14,18 @@ const (
 	minCheckInterval = time.Second
 	maxCheckInterval = 40 * time.Second
 	checksPerWindow  = 60
-	// A check ends with the earlier interval that brings its requests for those to maxHistoryRequestCount.
-	maxHistoryRequestCount = 12
+	// maxIntervalsPerCheck keeps the requests of the checks below those of the uploads.
+	maxIntervalsPerCheck = 3
 )
 
 // checker compares listings of the store with what its leader has written. Each check covers the
 // newest snapshot and its log, and continues a rotation through the earlier intervals.
 type checker struct {
 	shipper *shipper
-	// damageBySnapshot holds the result of the last check of each damaged interval.
+	// damageBySnapshot holds the result of the last check of each interval, by its start.
 	damageBySnapshot map[snapshotName]error
-	// lastChecked starts the interval that was checked last. The rotation runs from new to old.
-	lastChecked position
+	// rotationIndex is that of the interval that the rotation checked last.
+	rotationIndex int
 }
 
 func newChecker(s *shipper) *checker {
@@ -96,28 +96,25 @@ func (c *checker) checkBackup(ctx context.Context) error {
 
 // checkHistory checks some intervals before the last snapshot of stored, and publishes the latest damage.
 func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStart wallTime) error {
+	b := c.shipper.target
 	stored.snapshots = dropExpired(stored.snapshots, windowStart)
 	intervals := listIntervals(stored.snapshots)
-	index := slices.IndexFunc(intervals, func(next interval) bool { return next.start.position == c.lastChecked })
-	for requestCount, remaining := 0, len(intervals); remaining > 0 && requestCount < maxHistoryRequestCount; remaining-- {
-		if index--; index < 0 {
-			index = len(intervals) - 1
-		}
-		checked := intervals[index]
-		found, err := c.shipper.target.checkInterval(ctx, checked, stored.files)
-		if errors.Is(err, ErrDamaged) && index > 0 && c.removeIfRedundant(ctx, intervals[index-1], checked, stored) {
-			return nil // The next check lists the intervals that remain.
-		}
+	for _, index := range c.chooseIntervals(intervals) {
+		err := b.checkInterval(ctx, intervals[index], stored.files)
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return err
 		}
-		c.damageBySnapshot[checked.start], c.lastChecked = err, checked.start.position
-		requestCount += 3 + len(found.segments)/maxVolumeSegmentCount
+		if err != nil && index > 0 && c.removeIfRedundant(ctx, intervals[index-1], intervals[index], stored) {
+			delete(c.damageBySnapshot, intervals[index-1].start)
+			c.shipper.checkRequests.addRequest()
+			return nil
+		}
+		c.damageBySnapshot[intervals[index].start] = err
 	}
-	maps.DeleteFunc(c.damageBySnapshot, func(name snapshotName, damage error) bool {
-		return damage == nil || !slices.Contains(stored.snapshots, name)
+	maps.DeleteFunc(c.damageBySnapshot, func(name snapshotName, _ error) bool {
+		return !slices.Contains(stored.snapshots, name)
 	})
-	damage, intactSince := c.shipper.target.checkFirstSnapshot(stored.snapshots[0], windowStart), stored.snapshots[0].time
+	damage, intactSince := b.checkFirstSnapshot(stored.snapshots[0], windowStart), stored.snapshots[0].time
 	for _, next := range intervals {
 		if err := c.damageBySnapshot[next.start]; err != nil {
 			damage, intactSince = err, next.end.time
@@ -132,12 +129,29 @@ func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStar
 	return nil
 }
 
+// chooseIntervals returns the next indexes of the rotation, and that of the last interval if it is unchecked.
+func (c *checker) chooseIntervals(intervals []interval) (indexes []int) {
+	// An operator who lengthens the upload interval wants fewer requests.
+	uploadInterval := getUploadInterval(c.shipper.leader.Retention.Settings())
+	count := max(int(maxIntervalsPerCheck*minUploadInterval/uploadInterval), 1)
+	for range min(count, len(intervals)) {
+		c.rotationIndex = (c.rotationIndex + 1) % len(intervals)
+		indexes = append(indexes, c.rotationIndex)
+	}
+	if last := len(intervals) - 1; last >= 0 && !slices.Contains(indexes, last) {
+		if _, isChecked := c.damageBySnapshot[intervals[last].start]; !isChecked {
+			indexes = append(indexes, last)
+		}
+	}
+	return indexes
+}
+
 // removeIfRedundant deletes the snapshot between two intervals if a restore can replay the log across it.
 func (c *checker) removeIfRedundant(ctx context.Context, previous, damaged interval, stored inventory) bool {
 	b, merged := c.shipper.target, interval{previous.start, damaged.end}
 	if !merged.isContinuous() {
 		return false
 	}
-	_, err := b.checkInterval(ctx, merged, stored.files)
+	err := b.checkInterval(ctx, merged, stored.files)
 	return err == nil && b.snapshots.deleteBlob(ctx, damaged.start.String()) == nil
 }

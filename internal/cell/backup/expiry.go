@@ -84,7 +84,8 @@ func (b cellBackup) deleteLogBefore(ctx context.Context, first snapshotName) err
 }
 
 func (b cellBackup) deleteVolume(ctx context.Context, volume volumeName) error {
-	if err := b.openVolume(volume).deleteBlobsBefore(ctx, afterEveryName); err != nil || volume.writer == layout1Writer {
+	err := b.openVolume(volume).deleteBlobsBefore(ctx, afterEveryName)
+	if err != nil || volume.writer == layout1Writer {
 		return err
 	}
 	return b.volumes.deleteBlob(ctx, volume.String())

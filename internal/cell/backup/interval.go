@@ -26,15 +26,15 @@ func (b cellBackup) followInterval(ctx context.Context, i interval) (chain, erro
 }
 
 // checkInterval is like checkSnapshot for the start of an interval, and checks its log too.
-func (b cellBackup) checkInterval(ctx context.Context, i interval, files listing) (chain, error) {
+func (b cellBackup) checkInterval(ctx context.Context, i interval, files listing) error {
 	if err := b.checkSnapshot(ctx, i.start, files); err != nil {
-		return chain{}, err
+		return err
 	}
 	found, err := b.followInterval(ctx, i)
 	if err == nil && i.isContinuous() && found.lastIndex < i.end.index {
-		err = found.describeBreak()
+		return found.describeBreak()
 	}
-	return found, err
+	return err
 }
 
 // checkFirstSnapshot fails if the oldest snapshot had a predecessor that a restore from windowStart on needs.

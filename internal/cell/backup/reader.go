@@ -87,7 +87,9 @@ func (r Reader) readState(ctx context.Context, c chain, instant wallTime, ranges
 	path := r.newTemporaryPath()
 	store, err := r.Engine.OpenPartialStore(storage.PartialStoreConfig{
 		Directory: path, Ranges: ranges, FileNames: fileNames, CheckFreeSpace: r.checkFreeSpace,
-		FetchFile: func(fileIndex int) error { return r.downloadFile(ctx, c.cellBackup, snapshot.Files[fileIndex], path) },
+		FetchFile: func(fileIndex int) error {
+			return r.downloadFile(ctx, c.cellBackup, snapshot.Files[fileIndex], path)
+		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot %v of %v: %w", c.snapshot, c.cell, err)

@@ -60,7 +60,8 @@ func listRegions(ctx context.Context, url string) (ids []string, err error) {
 	entries, err := root.listEntries(ctx, "")
 	for _, entry := range entries {
 		// Other files, such as lost+found, may be unreadable.
-		if maps, _ := root.openSubdirectory(entry.Name).openSubdirectory(mapsDirectory).listEntries(ctx, ""); maps != nil {
+		maps, _ := root.openSubdirectory(entry.Name).openSubdirectory(mapsDirectory).listEntries(ctx, "")
+		if maps != nil {
 			ids = append(ids, entry.Name)
 		}
 	}
@@ -102,7 +103,8 @@ func (r *Region) AvoidDamage(
 ) (_ End, hasChanged bool) {
 	verified, err := r.openCell(id).findVerifiedChain(ctx)
 	end := r.describeEnd(verified)
-	return end, err == nil && (end.Point.Snapshot != failed.GetSnapshot() || end.Point.LastIndex < failed.GetLastIndex())
+	hasChanged = end.Point.Snapshot != failed.GetSnapshot() || end.Point.LastIndex < failed.GetLastIndex()
+	return end, err == nil && hasChanged
 }
 
 func (r *Region) describeEnd(c chain) End {

@@ -272,7 +272,8 @@ func (s *shipper) shipSegment(ctx context.Context, next *segment, lastIndex uint
 	} else {
 		s.noAnswerCount = 0
 	}
-	if err != nil && (s.noAnswerCount >= maxNoAnswerCount || time.Since(s.lastSuccessTime) > maxRetentionWithoutProgress) {
+	hasTimedOut := s.noAnswerCount >= maxNoAnswerCount || time.Since(s.lastSuccessTime) > maxRetentionWithoutProgress
+	if err != nil && hasTimedOut {
 		return errGap
 	}
 	return err

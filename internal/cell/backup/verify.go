@@ -129,7 +129,7 @@ func (v *Verifier) checkInventory(ctx context.Context, b cellBackup, stored inve
 		}
 	}
 	for _, next := range slices.Backward(listIntervals(stored.snapshots)) {
-		if _, err := b.checkInterval(ctx, next, stored.files); err != nil {
+		if err := b.checkInterval(ctx, next, stored.files); err != nil {
 			return err
 		}
 	}
