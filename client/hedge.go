@@ -11,7 +11,7 @@ const (
 	minHedgeDelay       = 5 * time.Millisecond
 	// Each answered read repays 1 of the debt, to which a hedge adds hedgeCost.
 	hedgeCost    = 10
-	maxHedgeDebt = 128 * hedgeCost
+	maxHedgeDebt = 32 * hedgeCost
 )
 
 // hedgePolicy decides when a client sends a slow read to a further replica. It is safe for concurrent use.

@@ -65,6 +65,7 @@ type Node struct {
 	gossip    *gossip.Agent
 	calls     *callserver.Server
 	callStats *callstats.NodeStats
+	delay     scheduling.DelayMeter
 	control   *control.Controller
 	moves     *move.Service
 	backups   *backup.Service
@@ -257,7 +258,7 @@ func (n *Node) openHost() (err error) {
 	})
 	n.runOnExit(n.shipping.Close)
 	peers := gossip.NewPeerTable()
-	processDelay := &scheduling.DelayMeter{}
+	processDelay := &n.delay
 	n.runInBackground(processDelay.Run)
 	n.callStats = callstats.NewNode(callstats.Config{
 		GetMap: n.maps.Current, ProcessDelay: processDelay, Logger: n.config.Logger,
@@ -272,6 +273,8 @@ func (n *Node) openHost() (err error) {
 		ObserveLogSync: n.callStats.RecordLogSync,
 		GrantLeases:    n.config.ReadLease,
 		StartTime:      time.Now(),
+
+		HasOtherHotReplica: func(id routing.CellID) bool { return n.calls.HasOtherHotReplica(id) },
 	}
 	n.host, err = replicahost.Open(replicahost.Config{
 		Replicas:            shared,

@@ -32,6 +32,7 @@ func (n *Node) registerServices() error {
 		Address:     n.self.Address,
 		CoreCount:   scheduling.GetCoreCount(),
 		ControlOnly: n.config.ControlOnly,
+		NodeDelay:   &n.delay,
 		UseLeases:   n.config.ReadLease,
 		LeaseClock:  n.config.LeaseClock,
 		Statistics:  n.callStats,

@@ -60,6 +60,8 @@ type NodeConfig struct {
 	// ProcessDelay and Congestion may be nil.
 	ProcessDelay *scheduling.DelayMeter
 	Congestion   *scheduling.CongestionMeter
+	// HasOtherHotReplica may be nil. While it is true, the replica transfers and declines the leadership.
+	HasOtherHotReplica func(routing.CellID) bool
 	// ObserveLogSync may be nil. It must not block.
 	ObserveLogSync func(routing.CellID, time.Duration)
 	// GrantLeases makes the replica promise its leader not to vote for LeaseDuration. With a

@@ -122,7 +122,10 @@ func (h *handover) transferIfStalledLocked(lead *leadership) {
 
 func (h *handover) transferIfSlowLocked(lead *leadership) {
 	now := time.Now()
-	delay := h.speed.publishLeaderDelay(lead, now)
+	delay, sharesNode := h.speed.publishLeaderDelay(lead, now), h.speed.sharesNodeWithHotReplica()
+	if sharesNode {
+		delay = max(delay, hotNodeDelay)
+	}
 	lead.mayBeSlow = delay > slowMargin
 	successor := raft.None
 	if lead.mayBeSlow && !lead.transferring {
@@ -130,7 +133,7 @@ func (h *handover) transferIfSlowLocked(lead *leadership) {
 	}
 	isSlow := successor != raft.None && isMuchHigher(delay, h.rankSuccessorLocked(lead.peers.byID[successor], now))
 	isPersistentlySlow := h.speed.recordTick(isSlow)
-	mustTransfer := isPersistentlySlow && h.speed.congestion.AllowHandover(now)
+	mustTransfer := isPersistentlySlow && (sharesNode || h.speed.congestion.AllowHandover(now))
 	if mustTransfer {
 		h.local.logger.Warn("transferring leadership because the node is slow",
 			"delay", delay,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
@@ -16,6 +17,8 @@ const (
 	slowMargin = 15 * time.Millisecond
 	// congestionFactor times the excess delay of the node's peers does not count against a leader.
 	congestionFactor = 5
+	// hotNodeDelay is the least delay that counts against a leader whose node has another, hot replica.
+	hotNodeDelay = 200 * time.Millisecond
 	// slowTickLimit is the excess of slow ticks over others at which a leader hands over.
 	slowTickLimit = 10
 	// declineTicks is how long a replica declines the leadership after it has left it for
@@ -35,6 +38,8 @@ type speedMonitor struct {
 	outbox     *outbox
 	process    *scheduling.DelayMeter
 	congestion *scheduling.CongestionMeter
+
+	hasOtherHotReplica func(routing.CellID) bool
 
 	logSync scheduling.RecentDelay
 
@@ -94,7 +99,13 @@ func (m *speedMonitor) declineLeadership() {
 	m.declineEndTick = m.local.tickCount + declineTicks
 }
 
-func (m *speedMonitor) isDecliningLeadership() bool { return m.local.tickCount < m.declineEndTick }
+func (m *speedMonitor) isDecliningLeadership() bool {
+	return m.local.tickCount < m.declineEndTick || m.sharesNodeWithHotReplica()
+}
+
+func (m *speedMonitor) sharesNodeWithHotReplica() bool {
+	return m.hasOtherHotReplica != nil && m.hasOtherHotReplica(routing.CellID(m.local.descriptor.Load().CellId))
+}
 
 // getCampaignPenalty returns how long this replica lets faster voters replace a lost leader.
 func (m *speedMonitor) getCampaignPenalty() time.Duration {

@@ -56,6 +56,7 @@ func (r *Replica) connectRoles() {
 	}
 	r.speed = speedMonitor{
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,
+		hasOtherHotReplica: r.config.Node.HasOtherHotReplica,
 	}
 	r.handover = handover{local: &r.local, raft: &r.raft, speed: &r.speed, isStalled: r.isStalledLocked}
 }

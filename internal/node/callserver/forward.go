@@ -39,5 +39,6 @@ func (s *Server) forwardToNode(c *call, routingMap *routing.Map, now time.Time) 
 			"forward call: no node of the routing map has address %.256q", address))
 		return
 	}
+	c.reply.LeaveProxy = !s.hasHeadroom(now)
 	s.proxy.forwardCall(c, s.proxy.replicas.Stream(address), now)
 }

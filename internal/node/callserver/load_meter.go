@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// loadWindow is the period over which a loadMeter averages.
-	loadWindow = 250 * time.Millisecond
-	// A replica becomes hot when its calls cost more than hotCostPerCore lookups per second and core,
-	// and spend more than hotCallDelay on the node. It stays hot until their cost is below half
-	// of that for coolDownDuration, because the remedies remove the delay but not its cause.
+	// loadWindow is short, because a backlog of packets grows faster than the time that passes.
+	loadWindow = 50 * time.Millisecond
+	// A replica becomes hot when its calls cost over hotCostPerCore lookups per second and core, and spend over
+	// hotCallDelay on the node. Twice the delay makes up for half of the cost. The remedies remove the
+	// delay but not its cause, so the cost alone keeps it hot, each time for coolDownDuration.
 	hotCostPerCore   = 1000
-	hotCallDelay     = 20 * time.Millisecond
-	coolDownDuration = 2 * time.Second
+	hotCallDelay     = 30 * time.Millisecond
+	coolDownDuration = 800 * time.Millisecond
 )
 
 // loadMeter decides whether the node's replica of one cell is hot. It is safe for concurrent use.
@@ -46,8 +46,9 @@ func (m *loadMeter) recordCall(cost int, delay time.Duration, now time.Time) {
 		return
 	}
 	costPerCore := float64(m.cost) / elapsed.Seconds() / float64(m.coreCount)
-	isSlow := m.totalDelay > time.Duration(m.callCount)*hotCallDelay
-	if costPerCore > hotCostPerCore && isSlow || costPerCore > hotCostPerCore/2 && m.isHot(now) {
+	meanDelay := m.totalDelay / time.Duration(m.callCount)
+	if costPerCore > hotCostPerCore && (meanDelay > hotCallDelay || m.isHot(now)) ||
+		costPerCore > hotCostPerCore/2 && meanDelay > 2*hotCallDelay {
 		m.hotEndTime.Store(new(now.Add(coolDownDuration)))
 	}
 	m.windowStartTime, m.callCount, m.cost, m.totalDelay = now, 0, 0, 0

@@ -20,6 +20,7 @@ const (
 	forwardedCallOverhead = 1 << 10
 	// proxyRatePerCore is the number of calls per second that a node forwards before it sends clients away.
 	proxyRatePerCore = 600
+	maxFrameInterval = 50 * time.Millisecond
 	// A leader whose address has accepted no connection for connectTimeout is asked for a leadership transfer.
 	connectTimeout = 900 * time.Millisecond
 )
@@ -38,6 +39,7 @@ type proxy struct {
 	lastID      uint64
 	pending     map[uint64]forwardedCall
 	pendingSize int
+	batches     map[*transport.Stream]*batch
 	// rate is that of the window which ended at windowStartTime, when lastID was windowStartID.
 	rate            int
 	windowStartID   uint64
@@ -45,16 +47,24 @@ type proxy struct {
 }
 
 type forwardedCall struct {
-	call    *call
-	replica *transport.Stream
-	size    int
+	call        *call
+	replica     *transport.Stream
+	size        int
+	arrivalTime time.Time
+}
+
+// batch holds the calls for the next frame to one node. A sender that only waited for the node's answers
+// would fill all of its idle time with packets, so frames are a third of its reply time apart.
+type batch struct {
+	calls    []*callpb.Call
+	sendTime time.Time
+	// replyTime is a moving average, which includes the wait in the batch.
+	replyTime time.Duration
 }
 
 func newProxy(dialer transport.Dialer, maxRate int) *proxy {
-	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall)}
-	p.replicas = transport.NewMesh(transport.MeshConfig{
-		Dialer: dialer, Protocol: callpb.Protocol, Receiver: p, FrameWindow: true,
-	})
+	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall), batches: make(map[*transport.Stream]*batch)}
+	p.replicas = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p
 }
 
@@ -73,46 +83,67 @@ func (p *proxy) getForwardedCount() uint64 {
 }
 
 func (p *proxy) updateRateLocked(now time.Time) {
-	if elapsed := now.Sub(p.windowStartTime); elapsed >= loadWindow {
+	if elapsed := now.Sub(p.windowStartTime); elapsed >= pollInterval {
 		p.rate = int(float64(p.lastID-p.windowStartID) / elapsed.Seconds())
 		p.windowStartID, p.windowStartTime = p.lastID, now
 	}
 }
 
 func (p *proxy) forwardCall(c *call, replica *transport.Stream, now time.Time) {
+	if err := replica.Err(); err != nil {
+		c.failForwarding(cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "forward call: %v", err))
+		return
+	}
 	// Another goroutine can end c as soon as it is pending.
 	forwarded := c.message.CloneVT()
 	// Send times of different clients must not meet on one connection.
 	forwarded.Forward, forwarded.ForwardAddress, forwarded.SendTime, forwarded.Forwarded = false, "", 0, true
-	forwarded.Id = p.addCall(forwardedCall{c, replica, forwarded.SizeVT() + forwardedCallOverhead}, now)
-	if forwarded.Id == 0 {
+	isAccepted := p.addCall(forwardedCall{c, replica, forwarded.SizeVT() + forwardedCallOverhead, now}, forwarded)
+	if !isAccepted {
 		c.failForwarding(errProxyFull)
-		return
-	}
-	err := replica.Send(forwarded)
-	if err == nil {
-		return
-	}
-	unanswered := p.takeCall(forwarded.Id)
-	if unanswered != nil {
-		c.failForwarding(cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "forward call: %v", err))
 	}
 }
 
-// addCall returns the call's ID on the stream to the replica, or 0 if the proxy is full.
-func (p *proxy) addCall(forwarded forwardedCall, now time.Time) uint64 {
+// addCall numbers message and adds it to the next frame, unless the proxy is full.
+func (p *proxy) addCall(forwarded forwardedCall, message *callpb.Call) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.pendingSize >= maxForwardedSize {
-		return 0
+		return false
 	}
-	p.updateRateLocked(now)
+	p.updateRateLocked(forwarded.arrivalTime)
 	p.lastID++
-	p.pending[p.lastID] = forwarded
+	message.Id, p.pending[p.lastID] = p.lastID, forwarded
 	p.pendingSize += forwarded.size
 	// The margin of a quarter keeps random variation from moving clients.
-	forwarded.call.reply.LeaveProxy = float64(p.lastID-p.windowStartID) > 1.25*float64(p.maxRate)*loadWindow.Seconds()
-	return p.lastID
+	if float64(p.lastID-p.windowStartID) > 1.25*float64(p.maxRate)*pollInterval.Seconds() {
+		forwarded.call.reply.LeaveProxy = true
+	}
+	next := p.batches[forwarded.replica]
+	if next == nil {
+		next = &batch{replyTime: hotCallDelay}
+		p.batches[forwarded.replica] = next
+	}
+	next.calls = append(next.calls, message)
+	if len(next.calls) == 1 {
+		delay := time.Until(next.sendTime.Add(min(next.replyTime/3, maxFrameInterval)))
+		time.AfterFunc(delay, func() { p.sendBatch(forwarded.replica, next) })
+	}
+	return true
+}
+
+func (p *proxy) sendBatch(replica *transport.Stream, due *batch) {
+	p.mutex.Lock()
+	calls := due.calls
+	due.calls, due.sendTime = nil, time.Now()
+	p.mutex.Unlock()
+	for _, message := range calls {
+		if err := replica.Queue(message); err != nil {
+			p.Closed(replica, err)
+			break
+		}
+	}
+	replica.Flush()
 }
 
 // takeCall returns nil if another goroutine has taken the call.
@@ -122,6 +153,9 @@ func (p *proxy) takeCall(id uint64) *call {
 	forwarded := p.pending[id]
 	delete(p.pending, id)
 	p.pendingSize -= forwarded.size
+	if sent := p.batches[forwarded.replica]; sent != nil {
+		sent.replyTime += (time.Since(forwarded.arrivalTime) - sent.replyTime) / 32
+	}
 	return forwarded.call
 }
 
@@ -162,6 +196,7 @@ func cutReplyID(reply []byte) (id uint64, otherFields []byte, err error) {
 func (p *proxy) Closed(stream *transport.Stream, cause error) {
 	var ids []uint64
 	p.mutex.Lock()
+	delete(p.batches, stream)
 	for id, forwarded := range p.pending {
 		if forwarded.replica == stream {
 			ids = append(ids, id)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -17,10 +19,9 @@ const (
 	minBatchedCallCount = 4
 	// A node uses one proxy per connectionsPerProxy connections at most, or no proxy would merge frames.
 	connectionsPerProxy = 12
-	// A poll asks sampledNodeCount new nodes while the known ones have too little capacity.
-	sampledNodeCount = 16
+	pollInterval        = 250 * time.Millisecond
 	// offerLifetime covers a few polls, so only a proxy that has stopped answering is dropped.
-	offerLifetime = 4 * loadWindow
+	offerLifetime = 6 * pollInterval
 )
 
 // proxyPool finds the nodes that batch the calls to this node's hot replicas, and divides the
@@ -31,8 +32,10 @@ type proxyPool struct {
 	nodes   *transport.Mesh
 
 	mutex sync.Mutex
-	// offers is ordered by first answer, which puts nodes with headroom first and keeps the choice stable.
+	// The order of offers is stable, so that clients fill few proxies.
 	offers []proxyOffer
+	// candidates are the nodes to try next.
+	candidates []routing.Node
 	// requiredRate is the rate of calls that wanted a proxy before pollTime. callCount counts those since.
 	requiredRate, callCount int
 	pollTime                time.Time
@@ -40,7 +43,8 @@ type proxyPool struct {
 
 type proxyOffer struct {
 	address string
-	// spareRate is the number of further calls per second that the node offered at answerTime.
+	// spareRate is the number of further calls per second that the node offered at answerTime. Until
+	// its first answer, which an overloaded node takes seconds to get, one core's rate is assumed.
 	spareRate  int
 	answerTime time.Time
 }
@@ -56,46 +60,55 @@ func (p *proxyPool) chooseProxy(routingMap *routing.Map, maxProxyCount int, now 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.callCount++
-	if elapsed := now.Sub(p.pollTime); elapsed >= loadWindow {
+	if elapsed := now.Sub(p.pollTime); elapsed >= pollInterval {
 		p.requiredRate = int(float64(p.callCount) / elapsed.Seconds())
-		p.pollNodesLocked(routingMap, maxProxyCount)
 		p.pollTime, p.callCount = now, 0
+		p.pollNodesLocked(routingMap, now)
 	}
 	// Choose among the fewest offers that cover the rate, in proportion to their size.
-	requiredRate := max(p.requiredRate, p.callCount*int(time.Second/loadWindow))
-	offeredRate := 0
-	for _, offer := range p.offers[:min(len(p.offers), maxProxyCount)] {
-		if offeredRate < requiredRate && offer.spareRate > 0 && now.Sub(offer.answerTime) < offerLifetime {
-			offeredRate += offer.spareRate
-			if rand.N(offeredRate) < offer.spareRate {
-				address = offer.address
-			}
+	requiredRate := max(p.requiredRate, int(float64(p.callCount)/max(now.Sub(p.pollTime), loadWindow).Seconds()))
+	for i, offeredRate := 0, 0; offeredRate <= requiredRate && i < maxProxyCount; i++ {
+		if i == len(p.offers) && !p.addCandidateLocked(now) {
+			break
+		}
+		offeredRate += p.offers[i].spareRate
+		if p.offers[i].spareRate > 0 && rand.N(offeredRate) < p.offers[i].spareRate {
+			address = p.offers[i].address
 		}
 	}
 	return address
 }
 
-func (p *proxyPool) pollNodesLocked(routingMap *routing.Map, maxProxyCount int) {
+// pollNodesLocked forgets the nodes that accept no further client, and asks the others again.
+func (p *proxyPool) pollNodesLocked(routingMap *routing.Map, now time.Time) {
 	p.offers = slices.DeleteFunc(p.offers, func(offer proxyOffer) bool {
-		return p.nodes.Stream(offer.address).SilentDuration() > offerLifetime
+		return offer.spareRate == 0 || now.Sub(offer.answerTime) > offerLifetime
 	})
-	if len(p.offers) > maxProxyCount {
-		p.offers = p.offers[:maxProxyCount]
-	}
-	offeredRate := 0
 	for _, offer := range p.offers {
-		offeredRate += offer.spareRate
 		p.requestOffer(offer.address)
 	}
-	if offeredRate > p.requiredRate || len(p.offers) == maxProxyCount {
+	if len(p.offers) > 0 && len(p.candidates) > 0 {
 		return
 	}
-	nodes := routingMap.Nodes()
-	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), sampledNodeCount)] {
-		if address := nodes[index].Address; address != p.address && p.findOfferLocked(address) < 0 {
+	// Each node has an order of its own, and so returns to the proxies that it has used before.
+	p.candidates = slices.DeleteFunc(routingMap.Nodes(), func(node routing.Node) bool { return node.Address == p.address })
+	rand.New(rand.NewPCG(xxhash.Sum64String(p.address), 0)).Shuffle(len(p.candidates), func(i, j int) {
+		p.candidates[i], p.candidates[j] = p.candidates[j], p.candidates[i]
+	})
+}
+
+// addCandidateLocked appends an assumed offer, and reports false if no node is left.
+func (p *proxyPool) addCandidateLocked(now time.Time) bool {
+	for len(p.candidates) > 0 {
+		address := p.candidates[0].Address
+		p.candidates = p.candidates[1:]
+		if p.findOfferLocked(address) < 0 {
+			p.offers = append(p.offers, proxyOffer{address, proxyRatePerCore, now})
 			p.requestOffer(address)
+			return true
 		}
 	}
+	return false
 }
 
 func (p *proxyPool) requestOffer(address string) {
@@ -117,8 +130,6 @@ func (p *proxyPool) Receive(stream *transport.Stream, messages [][]byte) error {
 	defer p.mutex.Unlock()
 	if index := p.findOfferLocked(offer.address); index >= 0 {
 		p.offers[index] = offer
-	} else if offer.spareRate > 0 {
-		p.offers = append(p.offers, offer)
 	}
 	return nil
 }

@@ -134,7 +134,7 @@ const hotRate = hotCostPerCore * 3 / 2
 
 func TestOnlyABusyAndSlowReplicaUsesProxies(t *testing.T) {
 	for callsPerSecond, callDelay := range map[int]time.Duration{
-		hotRate: hotCallDelay / 2, hotRate / 2: 2 * hotCallDelay,
+		hotRate: hotCallDelay / 2, hotRate / 4: 3 * hotCallDelay,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			require.Zero(t, sumCounts(startProxyRegion(t, callDelay).offerLoad(callsPerSecond, 2)))

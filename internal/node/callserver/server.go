@@ -51,6 +51,8 @@ type Config struct {
 	CoreCount int
 	// ControlOnly keeps the node from offering itself as a proxy.
 	ControlOnly bool
+	// NodeDelay may be nil.
+	NodeDelay *scheduling.DelayMeter
 	// UseLeases lets a lease replace the confirmation of a read; see replica.NodeConfig.GrantLeases.
 	UseLeases bool
 	// LeaseClock is the monotonic clock by which leases expire on this node. UseLeases requires it.
@@ -158,9 +160,21 @@ func (s *Server) countHotReplicas(now time.Time) (count int) {
 	return count
 }
 
+// HasOtherHotReplica reports whether the node needs its CPU for a hot replica, which is not that of id.
+func (s *Server) HasOtherHotReplica(id routing.CellID) bool {
+	own, now := s.executors.Load(id), time.Now()
+	return s.countHotReplicas(now) > 0 && (own == nil || !own.load.isHot(now))
+}
+
+// hasHeadroom reports whether the node can be a proxy without harm to its own cells.
+func (s *Server) hasHeadroom(now time.Time) bool {
+	delay := s.config.NodeDelay.Delay() + s.config.NodeDelay.ShortestRoundTrip(now)
+	return !s.config.ControlOnly && delay < hotCallDelay && s.countHotReplicas(now) == 0
+}
+
 // getSpareProxyRate returns the node's offer to hot replicas elsewhere, in calls per second.
 func (s *Server) getSpareProxyRate(now time.Time) int {
-	if s.config.ControlOnly || s.countHotReplicas(now) > 0 {
+	if !s.hasHeadroom(now) {
 		return 0
 	}
 	return s.proxy.getSpareRate(now)
