@@ -7,10 +7,10 @@ import (
 
 const (
 	// A read is hedged after latencyToHedgeRatio times the mean latency of the client's reads.
-	latencyToHedgeRatio = 2
+	latencyToHedgeRatio = 3
 	minHedgeDelay       = 5 * time.Millisecond
 	// Each answered read repays 1 of the debt, to which a hedge adds hedgeCost.
-	hedgeCost    = 10
+	hedgeCost    = 20
 	maxHedgeDebt = 32 * hedgeCost
 )
 

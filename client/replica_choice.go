@@ -79,9 +79,9 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 	return leader
 }
 
-// isSilentLocked reports whether the node of m already owes an answer for as long as a read would wait for a hedge.
+// isSilentLocked reports whether the node of m owes an answer for so long that a new read would need a hedge.
 func (s *session) isSilentLocked(m *member) bool {
-	return m.stream.SilentDuration() > s.client.hedges.getDelay()
+	return m.stream.SilentDuration() > 2*s.client.hedges.getDelay()
 }
 
 // drawReplicaLocked returns a replica that does not have the read c yet, or nil. The probability of each

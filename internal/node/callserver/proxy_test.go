@@ -165,8 +165,8 @@ func TestFailureOfAProxyFailsNoCall(t *testing.T) {
 		}
 	}
 	for name, injectFault := range map[string]func(region *proxyRegion, proxyIndex int){
-		"killed":                   func(region *proxyRegion, proxyIndex int) { region.endpoints[proxyIndex].Close() },
-		"powered off":              func(region *proxyRegion, proxyIndex int) { region.endpoints[proxyIndex].PowerOff() },
+		"killed":                   func(r *proxyRegion, proxyIndex int) { r.endpoints[proxyIndex].Close() },
+		"powered off":              func(r *proxyRegion, proxyIndex int) { r.endpoints[proxyIndex].PowerOff() },
 		"cut off from the clients": blockLink("clients"),
 		"cut off from the replica": blockLink("node-0"),
 	} {

@@ -1,12 +1,18 @@
 package transport
 
 import (
+	"errors"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // redialInterval is the minimum time between two connection attempts to one peer.
 const redialInterval = 100 * time.Millisecond
+
+// maxRedialRate bounds the attempts per second to all peers that are down, however many those are.
+const maxRedialRate = 200
 
 // MeshConfig configures a Mesh.
 type MeshConfig struct {
@@ -30,6 +36,8 @@ type MeshConfig struct {
 type Mesh struct {
 	config       MeshConfig
 	creationTime time.Time
+	// redials limits the attempts that follow a failed one.
+	redials *rate.Limiter
 
 	mutex  sync.Mutex
 	peers  map[string]*meshPeer
@@ -45,7 +53,12 @@ type meshPeer struct {
 
 // NewMesh returns a mesh without streams. Register Accept with a Server.
 func NewMesh(config MeshConfig) *Mesh {
-	return &Mesh{config: config, creationTime: time.Now(), peers: make(map[string]*meshPeer)}
+	return &Mesh{
+		config:       config,
+		creationTime: time.Now(),
+		redials:      rate.NewLimiter(maxRedialRate, maxRedialRate),
+		peers:        make(map[string]*meshPeer),
+	}
 }
 
 // Accept is an Acceptor that adds a stream to the mesh. The mesh trusts the
@@ -80,7 +93,9 @@ func (m *Mesh) Stream(address string) *Stream {
 		closed := newStream(address, m.config.Dialer.Loop)
 		closed.Close()
 		return closed
-	case time.Since(peer.dialTime) >= redialInterval:
+	case time.Since(peer.dialTime) < redialInterval:
+	case peer.dialed != nil && errors.Is(peer.dialed.Err(), ErrNotConnected) && !m.redials.Allow():
+	default:
 		handshake := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
 		stream := newStream(address, m.config.Dialer.Loop)
 		stream.window.enabled, stream.liveness.origin = m.config.FrameWindow, m.creationTime
