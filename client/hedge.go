@@ -52,7 +52,8 @@ func (s *session) hedgeLocked(c *call) {
 	// The budget protects slow replicas. It must not leave a read with one that has failed.
 	hasFailed := c.deliveries[0].stream.SilentDuration() > s.client.latency.getSilenceTimeout() ||
 		waitDuration > (c.expiryTime-c.startTime)/4
-	if c.deliveryCount == maxDeliveryCount || !hasFailed && !s.client.hedges.hasBudget() || s.throttle.isThrottled(c.account) {
+	isAffordable := hasFailed || s.client.hedges.hasBudget()
+	if c.deliveryCount == maxDeliveryCount || !isAffordable || s.throttle.isThrottled(c.account) {
 		return
 	}
 	recipient := s.drawReplicaLocked(c)

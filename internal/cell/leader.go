@@ -172,7 +172,7 @@ func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e.evaluator.Flush(journaled)
 	e.results.Flush(journaled)
 	l.load.resultCount.Store(int64(e.results.Count()))
-	transaction.Set(headKey, e.head.encode(e.headBuffer[:0]))
+	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
 	return e.journal.flush(transaction, e.sequence)
 }
 

@@ -60,7 +60,7 @@ func TestShutdownTransfersLeadershipAndRefusesItAfterwards(t *testing.T) {
 
 		require.ErrorContains(t,
 			r.b.node.host.FindReplica(testCell).TransferLeadership(t.Context(), 1),
-			"did not take over",
+			"did not become the leader",
 		)
 		require.NoError(t, r.a.node.Shutdown(t.Context()))
 		require.NoError(t, r.putObject(testCell, "key"))

@@ -90,7 +90,7 @@ func (r *Replica) TransferLeadership(ctx context.Context, replicaID uint64) erro
 	if err != nil || replicaID == r.local.id {
 		return err
 	}
-	return r.handover.transferLeadership(ctx, lead, replicaID)
+	return r.transfers.transferLeadership(ctx, lead, replicaID)
 }
 
 // AdoptTerm makes the replica a follower in term, unless it has reached that term.

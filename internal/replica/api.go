@@ -156,7 +156,7 @@ func (r *Replica) ReportDisconnected(address string) {
 }
 
 // ReportLeaderUnreachable tells a follower that neither a client nor its own node can
-// connect to the leader's address. It asks the leader, over their open link, to hand over.
+// connect to the leader's address. It asks the leader, over their open link, for a transfer.
 func (r *Replica) ReportLeaderUnreachable() {
 	r.executor.runEvent(func() {
 		if r.role.leading == nil && r.raft.hasLeader() {

@@ -79,7 +79,7 @@ func (a *applier) reportAppliedLocked(responses []*raftpb.Message) {
 		a.raft.stepMessage(response)
 		a.log.evictEntries(response.Entries[len(response.Entries)-1].GetIndex())
 	}
-	a.election.attemptTakeover()
+	a.election.followTransferOrder()
 }
 
 func (a *applier) observeEffects(index uint64, effects kv.Batch) error {

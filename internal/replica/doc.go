@@ -42,7 +42,7 @@
 //	lease              promises not to vote
 //	speedMonitor       the delay that this replica adds to a call
 //	election           campaigns and votes
-//	handover           leadership transfers
+//	transferrer        leadership transfers
 //
 //	logWriter          appends and syncs
 //	logTruncator       retention of entries
@@ -138,7 +138,7 @@
 //   - A refused pre-vote carries the voter's applied entry. The candidate commits it
 //     through a synthetic heartbeat from that voter (election.learnCommitFromVoter).
 //     TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit, TestRefusedPreVoteCommitsOnlyTheSameEntry.
-//   - MsgTimeoutNow is stepped again after each apply (election.attemptTakeover).
+//   - MsgTimeoutNow is stepped again after each apply (election.followTransferOrder).
 //     TestTransferSucceedsWhileSuccessorAppliesSystemEntry.
 //   - A synthetic MsgForgetLeader raises the term without an election (raftNode.adoptTerm).
 //     TestAdoptedTermDeposesTheLeaderAndIsDurable, TestLeaderThatHasForgottenEntriesOfItsTermIsDeposed.

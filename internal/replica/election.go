@@ -48,9 +48,9 @@ type election struct {
 	lostLeader uint64
 	// campaignCount and voteCount count since a leader was last known.
 	campaignCount, voteCount int
-	// takeover is nil or a leader's order to campaign, received at takeoverTick.
-	takeover     *peerpb.RaftMessage
-	takeoverTick uint64
+	// transferOrder is nil or a leader's order to campaign, received at transferOrderTick.
+	transferOrder     *peerpb.RaftMessage
+	transferOrderTick uint64
 }
 
 func (e *election) recordLeaderMessage() { e.silentTicks = 0 }
@@ -116,20 +116,21 @@ func (e *election) startCampaign() {
 	}
 }
 
-func (e *election) receiveTakeover(order *peerpb.RaftMessage) {
-	e.takeover, e.takeoverTick = order, e.local.tickCount
-	e.attemptTakeover()
+func (e *election) receiveTransferOrder(order *peerpb.RaftMessage) {
+	e.transferOrder, e.transferOrderTick = order, e.local.tickCount
+	e.followTransferOrder()
 }
 
-// attemptTakeover follows the order of a leader that transfers its leadership.
+// followTransferOrder follows the order of a leader that transfers its leadership.
 // Raft ignores that order while a committed system entry is unapplied, so it is
 // repeated after each apply, until the term changes or the leader gives up.
-func (e *election) attemptTakeover() {
-	if e.takeover == nil || e.takeover.Term < e.raft.term() || e.local.ticksSince(e.takeoverTick) >= electionTicks {
-		e.takeover = nil
+func (e *election) followTransferOrder() {
+	if e.transferOrder == nil || e.transferOrder.Term < e.raft.term() ||
+		e.local.ticksSince(e.transferOrderTick) >= electionTicks {
+		e.transferOrder = nil
 		return
 	}
-	e.raft.stepPeerMessage(e.takeover)
+	e.raft.stepPeerMessage(e.transferOrder)
 }
 
 // postponeCampaign gives the candidate that received this replica's

@@ -114,7 +114,7 @@ func TestFailedTransferResumesWrites(t *testing.T) {
 		go func() { result <- leader.Replica().TransferLeadership(t.Context(), 0) }()
 		time.Sleep(100 * time.Millisecond)
 		putValues(t, leader, "key", 1)
-		require.ErrorContains(t, <-result, "did not take over")
+		require.ErrorContains(t, <-result, "did not become the leader")
 	})
 }
 
@@ -144,7 +144,7 @@ func TestTransferToDeadVoterIsRefused(t *testing.T) {
 	})
 }
 
-func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+func TestLeaderWithStalledDiskTransfers(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		resume := leader.Disk().Stall()
 		require.NoError(t, <-proposeIncrement(leader.Replica(), "counter").result)

@@ -106,12 +106,12 @@ func (r *Replica) tickLocked(heartbeatDue bool) {
 func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 	lead.peers.recordTick(r.raft.commitIndex())
 	r.reconciler.startIfNeededLocked(lead)
-	r.handover.transferIfStalledLocked(lead)
-	r.handover.transferIfSlowLocked(lead)
+	r.transfers.transferIfStalledLocked(lead)
+	r.transfers.transferIfSlowLocked(lead)
 	if heartbeatDue {
 		// A new round makes the heartbeat measure the round trips and renew the lease.
 		r.quorum.requestRound()
 		r.raft.Tick()
 	}
-	r.handover.detectAbortLocked(lead)
+	r.transfers.detectAbortLocked(lead)
 }

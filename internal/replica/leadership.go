@@ -36,8 +36,8 @@ type leadership struct {
 	serving bool
 	// transferring is true while raft refuses proposals because of a leadership transfer.
 	transferring bool
-	// hasOrderedTakeover is true from the start of the term's first transfer.
-	hasOrderedTakeover bool
+	// hasOrderedTransfer is true from the start of the term's first transfer.
+	hasOrderedTransfer bool
 	// mayBeSlow makes heartbeats ask the followers to measure their round trips.
 	mayBeSlow bool
 
@@ -155,8 +155,8 @@ func (l *leadership) recordResponseLocked(response *peerpb.RaftMessage) *peer {
 
 // updateLeaseLocked must follow each change of the voters and of their promises.
 func (l *leadership) updateLeaseLocked() {
-	// The order to take over can reach a successor at any later time of the term.
-	if l.ended || l.hasOrderedTakeover {
+	// The order to campaign can reach a successor at any later time of the term.
+	if l.ended || l.hasOrderedTransfer {
 		l.lease.startTime.Store(nil)
 		return
 	}

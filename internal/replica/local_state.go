@@ -2,7 +2,6 @@ package replica
 
 import (
 	"log/slog"
-	"slices"
 	"sync/atomic"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -51,11 +50,6 @@ func (s *localState) ticksSince(tick uint64) uint64 { return s.tickCount - tick 
 func (s *localState) isRecipient(cellID uint32, incarnation, replicaID uint64) bool {
 	descriptor := s.descriptor.Load()
 	return cellID == descriptor.CellId && incarnation == descriptor.Incarnation && replicaID == s.id
-}
-
-func (s *localState) formsMajorityWithLeader(followerID uint64) bool {
-	voters := s.termState.Load().Voters
-	return len(voters) <= 3 && slices.Contains(voters, followerID)
 }
 
 func (s *localState) newNotLeaderError() error {

@@ -143,7 +143,8 @@ func TestReadNeedsAnAnswerOfItsOwnRoundAndTerm(t *testing.T) {
 
 		fromLaterTerm := newResponse(secondCheck, peerpb.RaftMessage_READ_CHECK_RESPONSE)
 		fromLaterTerm.Term++
-		fromLaterTerm.Basis, fromLaterTerm.LogTerm, fromLaterTerm.Index = peerpb.RaftMessage_LOG, fromLaterTerm.Term, 1000
+		fromLaterTerm.Basis = peerpb.RaftMessage_LOG
+		fromLaterTerm.LogTerm, fromLaterTerm.Index = fromLaterTerm.Term, 1000
 		isolated.deliverMessage(fromLaterTerm)
 		require.True(t, isNotLeader(<-second))
 	})

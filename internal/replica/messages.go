@@ -25,7 +25,7 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 	case peerpb.RaftMessage_VOTE_RESPONSE, peerpb.RaftMessage_PRE_VOTE_RESPONSE:
 		r.election.receiveVoteResponse(message)
 	case peerpb.RaftMessage_TIMEOUT_NOW:
-		r.election.receiveTakeover(message)
+		r.election.receiveTransferOrder(message)
 	case peerpb.RaftMessage_READ_CHECK:
 		r.follower.answerReadCheck(message, r.reads.getOwnAnswer())
 	case peerpb.RaftMessage_READ_CHECK_RESPONSE:
@@ -44,7 +44,7 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 	case peerpb.RaftMessage_LEADER_UNREACHABLE:
 		peer := r.role.observeResponseLocked(message)
 		if peer != nil {
-			r.handover.transferToReporterLocked(r.role.leading, peer.id)
+			r.transfers.transferToReporterLocked(r.role.leading, peer.id)
 		}
 	case peerpb.RaftMessage_DIGEST_REQUEST:
 		r.scrubber.answerDigestRequestLocked(message)

@@ -47,7 +47,8 @@ func (c writeSetCache) newBarrier(read *pendingRead, log *logView) *ReadBarrier 
 	barrier := &ReadBarrier{
 		position:   read.barrier,
 		descriptor: read.descriptor,
-		affectsAll: len(entries) == 0 || len(entries) > maxCachedEntryCount || slices.ContainsFunc(entries, isSystemEntry),
+		affectsAll: len(entries) == 0 || len(entries) > maxCachedEntryCount ||
+			slices.ContainsFunc(entries, isSystemEntry),
 	}
 	if barrier.affectsAll {
 		return barrier

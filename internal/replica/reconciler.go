@@ -16,7 +16,7 @@ type reconciler struct {
 	local       *localState
 	outbox      *outbox
 	descriptors *descriptorChanger
-	handover    *handover
+	transfers   *transferrer
 	isStalled   func() bool
 }
 
@@ -80,7 +80,7 @@ func (r *reconciler) reconcileDescriptor(lead *leadership) error {
 		isReplaced := current.Replacement.GetOldReplicaId() == r.local.id
 		isOutgoing := current.FindMember(r.local.id).GetRole() == peerpb.Member_OUTGOING_VOTER
 		if isOutgoing || (isReplaced && len(membership.NewConfState(current).Voters) > 1) {
-			return r.handover.transferLeadership(lead.ctx, lead, raft.None)
+			return r.transfers.transferLeadership(lead.ctx, lead, raft.None)
 		}
 		next, err := r.descriptors.commitEdit(lead.ctx, NoControlEpoch, r.advanceMembership)
 		if err != nil || next.Version == current.Version {

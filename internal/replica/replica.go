@@ -29,11 +29,11 @@ type Replica struct {
 	quorum   readQuorum
 
 	// Roles and their changes.
-	role     role
-	follower follower
-	speed    speedMonitor
-	election election
-	handover handover
+	role      role
+	follower  follower
+	speed     speedMonitor
+	election  election
+	transfers transferrer
 
 	// The log and copies of the store.
 	scrubber       scrubber

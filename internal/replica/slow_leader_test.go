@@ -20,7 +20,7 @@ func delayMessages(g *group, isSlow func(sender *node) bool) {
 	})
 }
 
-func TestSlowLeaderHandsOverAndIsNotChosenAgain(t *testing.T) {
+func TestSlowLeaderTransfersAndIsNotChosenAgain(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, slow *node) {
 		delayMessages(g, func(sender *node) bool { return sender == slow })
 		time.Sleep(3 * time.Second)
@@ -94,7 +94,7 @@ func TestSlowLeaderStaysAmongCongestedPeers(t *testing.T) {
 	}
 }
 
-func TestUnreachableLeaderHandsOverOnce(t *testing.T) {
+func TestUnreachableLeaderTransfersOnce(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, unreachable *node) {
 		time.Sleep(time.Second)
 		reporter := g.ListOthers(unreachable)[0]

@@ -10,7 +10,7 @@ import (
 
 // A member's call delay is what it would add to a call as the leader: the delay of
 // its process, one log sync, and the round trip to the nearest other voter. A leader
-// hands over to a member whose call delay is much lower. See journal/slow-leaders.md.
+// transfers the leadership to a member whose call delay is much lower. See journal/slow-leaders.md.
 const (
 	// A delay is much higher than another if it exceeds slowFactor times that plus slowMargin.
 	slowFactor = 2
@@ -19,10 +19,10 @@ const (
 	congestionFactor = 5
 	// hotNodeDelay is the least delay that counts against a leader whose node has another, hot replica.
 	hotNodeDelay = 200 * time.Millisecond
-	// slowTickLimit is the excess of slow ticks over others at which a leader hands over.
+	// slowTickLimit is the excess of slow ticks over others at which a leader transfers the leadership.
 	slowTickLimit = 10
 	// declineTicks is how long a replica declines the leadership after it has left it for
-	// being slow or unreachable. It bounds the rate of handovers that do not help.
+	// being slow or unreachable. It bounds the rate of transfers that do not help.
 	declineTicks = 300
 	// A campaign waits for campaignPenaltyFactor times the call delay beyond slowMargin.
 	// maxCampaignPenalty gives the other voters time to repeat a refused pre-vote.
@@ -84,7 +84,7 @@ func (m *speedMonitor) publishLeaderDelay(lead *leadership, now time.Time) time.
 	return delay - congestionFactor*m.congestion.GetExcessDelay()
 }
 
-// recordTick reports whether the leader has been slow for long enough to hand over.
+// recordTick reports whether the leader has been slow for long enough for a transfer.
 func (m *speedMonitor) recordTick(isSlow bool) bool {
 	if isSlow {
 		m.slowTickCount++

@@ -58,7 +58,7 @@ func (r *Replica) connectRoles() {
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,
 		hasOtherHotReplica: r.config.Node.HasOtherHotReplica,
 	}
-	r.handover = handover{local: &r.local, raft: &r.raft, speed: &r.speed, isStalled: r.isStalledLocked}
+	r.transfers = transferrer{local: &r.local, raft: &r.raft, speed: &r.speed, isStalled: r.isStalledLocked}
 }
 
 func (r *Replica) connectLog() {
@@ -127,7 +127,7 @@ func (r *Replica) connectMembership() {
 		local:       &r.local,
 		outbox:      &r.outbox,
 		descriptors: &r.descriptors,
-		handover:    &r.handover,
+		transfers:   &r.transfers,
 		isStalled:   r.isStalledLocked,
 	}
 }

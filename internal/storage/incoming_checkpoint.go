@@ -50,7 +50,7 @@ func (s *Store) ReceiveCheckpoint(term uint64, sourceID string, fileNames []stri
 	}
 	isResumable := func(_ uint64, attemptSourceID string) bool { return attemptSourceID == sourceID }
 	discardErr := s.discardAttempts(func(_ uint64, attemptSourceID string) bool { return attemptSourceID != sourceID })
-	directory, _, err := s.takeOverAttempt(fmt.Sprint(term, "-", sourceID), isResumable)
+	directory, _, err := s.adoptAttempt(fmt.Sprint(term, "-", sourceID), isResumable)
 	if err := errors.Join(discardErr, err, fs.MkdirAll(directory, 0o700)); err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ type attemptFilter func(term uint64, sourceID string) bool
 
 func (s *Store) discardAttempts(isMatch attemptFilter) error {
 	for {
-		directory, found, err := s.takeOverAttempt("0-", isMatch)
+		directory, found, err := s.adoptAttempt("0-", isMatch)
 		if err != nil || !found {
 			return err
 		}
@@ -83,8 +83,8 @@ func (s *Store) discardAttempts(isMatch attemptFilter) error {
 	}
 }
 
-// takeOverAttempt returns a new path whose name has prefix, to which it moves the first matching attempt.
-func (s *Store) takeOverAttempt(prefix string, isMatch attemptFilter) (directory string, found bool, err error) {
+// adoptAttempt returns a new path whose name has prefix, to which it moves the first matching attempt.
+func (s *Store) adoptAttempt(prefix string, isMatch attemptFilter) (directory string, found bool, err error) {
 	directory = s.getReceivedPath(prefix + "-" + rand.Text())
 	names, err := s.engine.config.FS.List(s.getReceivedPath(""))
 	if errors.Is(err, os.ErrNotExist) {

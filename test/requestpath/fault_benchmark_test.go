@@ -53,7 +53,8 @@ func BenchmarkClientDuringOutage(b *testing.B) {
 		Duration:       duration,
 	}
 	region.Preload(load.Dataset)
-	b.ReportMetric(region.StartLoad(load).WaitForResult().Summarize(0).GeneratorCPUMicrosecondsPerCall, "serving-µs/call")
+	serving := region.StartLoad(load).WaitForResult()
+	b.ReportMetric(serving.Summarize(0).GeneratorCPUMicrosecondsPerCall, "serving-µs/call")
 	run := region.StartLoad(load)
 	run.SleepUntilOffset(0)
 	devcluster.KillAll(region.Nodes...)

@@ -15,14 +15,14 @@ type WriteSet struct {
 // NewWriteSet indexes batch, and aliases it. A table or a malformed operation can change any key.
 func NewWriteSet(batch Batch) *WriteSet {
 	set := &WriteSet{}
-	for operation := range batch.All() {
-		switch operation.Kind {
-		case OperationSet, OperationDelete:
-			set.keys = append(set.keys, operation.Key)
-		case OperationDeleteRange:
-			set.ranges = append(set.ranges, Range{Start: operation.Key, End: operation.End})
-		default:
+	for operation, err := range batch.All() {
+		switch {
+		case err != nil, operation.Kind == OperationTableChunk, operation.Kind == OperationIngestTable:
 			return &WriteSet{ranges: []Range{AllKeys()}}
+		case operation.Kind != OperationDeleteRange:
+			set.keys = append(set.keys, operation.Key)
+		default:
+			set.ranges = append(set.ranges, Range{Start: operation.Key, End: operation.End})
 		}
 	}
 	slices.SortFunc(set.keys, bytes.Compare)

@@ -102,7 +102,7 @@ const (
 	// A follower measures its round trip to another.
 	RaftMessage_PING          RaftMessage_Type = 70
 	RaftMessage_PING_RESPONSE RaftMessage_Type = 71
-	// A follower cannot connect to the leader's address, and offers to take over.
+	// A follower cannot connect to the leader's address, and asks for a transfer.
 	RaftMessage_LEADER_UNREACHABLE RaftMessage_Type = 72
 )
 
@@ -1333,8 +1333,8 @@ type ReplicaCounters struct {
 	LeaderChanges      uint64                 `protobuf:"varint,7,opt,name=leader_changes,json=leaderChanges,proto3" json:"leader_changes,omitempty"`
 	SnapshotsSent      uint64                 `protobuf:"varint,8,opt,name=snapshots_sent,json=snapshotsSent,proto3" json:"snapshots_sent,omitempty"`
 	SnapshotsInstalled uint64                 `protobuf:"varint,9,opt,name=snapshots_installed,json=snapshotsInstalled,proto3" json:"snapshots_installed,omitempty"`
-	StallHandovers     uint64                 `protobuf:"varint,10,opt,name=stall_handovers,json=stallHandovers,proto3" json:"stall_handovers,omitempty"`
-	SlowHandovers      uint64                 `protobuf:"varint,20,opt,name=slow_handovers,json=slowHandovers,proto3" json:"slow_handovers,omitempty"`
+	StallTransfers     uint64                 `protobuf:"varint,10,opt,name=stall_transfers,json=stallTransfers,proto3" json:"stall_transfers,omitempty"`
+	SlowTransfers      uint64                 `protobuf:"varint,20,opt,name=slow_transfers,json=slowTransfers,proto3" json:"slow_transfers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1432,16 +1432,16 @@ func (x *ReplicaCounters) GetSnapshotsInstalled() uint64 {
 	return 0
 }
 
-func (x *ReplicaCounters) GetStallHandovers() uint64 {
+func (x *ReplicaCounters) GetStallTransfers() uint64 {
 	if x != nil {
-		return x.StallHandovers
+		return x.StallTransfers
 	}
 	return 0
 }
 
-func (x *ReplicaCounters) GetSlowHandovers() uint64 {
+func (x *ReplicaCounters) GetSlowTransfers() uint64 {
 	if x != nil {
-		return x.SlowHandovers
+		return x.SlowTransfers
 	}
 	return 0
 }
@@ -1717,9 +1717,9 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0eleader_changes\x18\a \x01(\x04R\rleaderChanges\x12%\n" +
 	"\x0esnapshots_sent\x18\b \x01(\x04R\rsnapshotsSent\x12/\n" +
 	"\x13snapshots_installed\x18\t \x01(\x04R\x12snapshotsInstalled\x12'\n" +
-	"\x0fstall_handovers\x18\n" +
-	" \x01(\x04R\x0estallHandovers\x12%\n" +
-	"\x0eslow_handovers\x18\x14 \x01(\x04R\rslowHandovers\"`\n" +
+	"\x0fstall_transfers\x18\n" +
+	" \x01(\x04R\x0estallTransfers\x12%\n" +
+	"\x0eslow_transfers\x18\x14 \x01(\x04R\rslowTransfers\"`\n" +
 	"\fDigestReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12:\n" +
 	"\adigests\x18\x02 \x03(\v2 .cellindex.peer.v1.ReplicaDigestR\adigests\"t\n" +

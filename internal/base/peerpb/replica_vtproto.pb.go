@@ -323,8 +323,8 @@ func (m *ReplicaCounters) CloneVT() *ReplicaCounters {
 	r.LeaderChanges = m.LeaderChanges
 	r.SnapshotsSent = m.SnapshotsSent
 	r.SnapshotsInstalled = m.SnapshotsInstalled
-	r.StallHandovers = m.StallHandovers
-	r.SlowHandovers = m.SlowHandovers
+	r.StallTransfers = m.StallTransfers
+	r.SlowTransfers = m.SlowTransfers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -909,10 +909,10 @@ func (this *ReplicaCounters) EqualVT(that *ReplicaCounters) bool {
 	if this.SnapshotsInstalled != that.SnapshotsInstalled {
 		return false
 	}
-	if this.StallHandovers != that.StallHandovers {
+	if this.StallTransfers != that.StallTransfers {
 		return false
 	}
-	if this.SlowHandovers != that.SlowHandovers {
+	if this.SlowTransfers != that.SlowTransfers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1907,15 +1907,15 @@ func (m *ReplicaCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SlowHandovers != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowHandovers))
+	if m.SlowTransfers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowTransfers))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.StallHandovers != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallHandovers))
+	if m.StallTransfers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallTransfers))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -2477,11 +2477,11 @@ func (m *ReplicaCounters) SizeVT() (n int) {
 	if m.SnapshotsInstalled != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotsInstalled))
 	}
-	if m.StallHandovers != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StallHandovers))
+	if m.StallTransfers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StallTransfers))
 	}
-	if m.SlowHandovers != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowHandovers))
+	if m.SlowTransfers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowTransfers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4890,9 +4890,9 @@ func (m *ReplicaCounters) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StallHandovers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StallTransfers", wireType)
 			}
-			m.StallHandovers = 0
+			m.StallTransfers = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4902,16 +4902,16 @@ func (m *ReplicaCounters) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.StallHandovers |= uint64(b&0x7F) << shift
+				m.StallTransfers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SlowHandovers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowTransfers", wireType)
 			}
-			m.SlowHandovers = 0
+			m.SlowTransfers = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4921,7 +4921,7 @@ func (m *ReplicaCounters) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SlowHandovers |= uint64(b&0x7F) << shift
+				m.SlowTransfers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -14,10 +14,10 @@ const (
 	maxExcessDelay = 300 * time.Millisecond
 	// congestionHalfLife bridges the seconds in which saturated peers happen to be fast.
 	congestionHalfLife = 8 * time.Second
-	// The interval between handovers is handoverIntervalFactor times the
-	// peers' excess delay, up to maxHandoverInterval.
-	handoverIntervalFactor = 50
-	maxHandoverInterval    = 4 * time.Second
+	// The interval between transfers is transferIntervalFactor times the
+	// peers' excess delay, up to maxTransferInterval.
+	transferIntervalFactor = 50
+	maxTransferInterval    = 4 * time.Second
 )
 
 // CongestionMeter tells a node whether its peers are slow too. Among saturated nodes some
@@ -29,7 +29,7 @@ type CongestionMeter struct {
 	nextIndex    int
 	excessDelay  time.Duration
 	reportTime   time.Time
-	handoverTime time.Time
+	transferTime time.Time
 }
 
 // RecordPeerDelay adds the delay that any peer has reported for itself.
@@ -58,18 +58,18 @@ func (m *CongestionMeter) GetExcessDelay() time.Duration {
 	return m.excessDelay
 }
 
-// AllowHandover reports whether the node may pass a leadership to a peer now, and if so counts
+// AllowTransfer reports whether the node may pass a leadership to a peer now, and if so counts
 // that. Congested peers get one at a time, because all at once would overload them in turn.
-func (m *CongestionMeter) AllowHandover(now time.Time) bool {
+func (m *CongestionMeter) AllowTransfer(now time.Time) bool {
 	if m == nil {
 		return true
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	interval := min(handoverIntervalFactor*m.excessDelay.Truncate(time.Millisecond), maxHandoverInterval)
-	if interval > 0 && now.Sub(m.handoverTime) < interval {
+	interval := min(transferIntervalFactor*m.excessDelay.Truncate(time.Millisecond), maxTransferInterval)
+	if interval > 0 && now.Sub(m.transferTime) < interval {
 		return false
 	}
-	m.handoverTime = now
+	m.transferTime = now
 	return true
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCongestionMeter_PacesHandoversOnlyWhileManyPeersAreSlow(t *testing.T) {
+func TestCongestionMeter_PacesTransfersOnlyWhileManyPeersAreSlow(t *testing.T) {
 	const peerCount, slowDelay = 8, ordinaryPeerDelay + 10*time.Millisecond
 	for slowPeerCount, expectedExcess := range map[int]time.Duration{1: 0, 3: 10 * time.Millisecond} {
 		var meter CongestionMeter
@@ -20,9 +20,9 @@ func TestCongestionMeter_PacesHandoversOnlyWhileManyPeersAreSlow(t *testing.T) {
 			}
 		}
 		require.Equal(t, expectedExcess, meter.GetExcessDelay())
-		require.True(t, meter.AllowHandover(now))
-		require.Equal(t, expectedExcess == 0, meter.AllowHandover(now))
-		require.True(t, meter.AllowHandover(now.Add(2*time.Second)))
+		require.True(t, meter.AllowTransfer(now))
+		require.Equal(t, expectedExcess == 0, meter.AllowTransfer(now))
+		require.True(t, meter.AllowTransfer(now.Add(2*time.Second)))
 	}
 }
 

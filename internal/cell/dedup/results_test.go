@@ -201,7 +201,7 @@ func BenchmarkFirstAttempt(b *testing.B) {
 	}
 }
 
-// BenchmarkLoad is the takeover of a cell under the load of BenchmarkFirstAttempt.
+// BenchmarkLoad is the start of a term under the load of BenchmarkFirstAttempt.
 func BenchmarkLoad(b *testing.B) {
 	store := kvtest.NewStore()
 	addResults(b, mustLoad(b, store, 0), store, 600_000, time.Second)

@@ -91,7 +91,8 @@ func (p *proxyPool) pollNodesLocked(routingMap *routing.Map, now time.Time) {
 		return
 	}
 	// Each node has an order of its own, and so returns to the proxies that it has used before.
-	p.candidates = slices.DeleteFunc(routingMap.Nodes(), func(node routing.Node) bool { return node.Address == p.address })
+	isSelf := func(node routing.Node) bool { return node.Address == p.address }
+	p.candidates = slices.DeleteFunc(routingMap.Nodes(), isSelf)
 	rand.New(rand.NewPCG(xxhash.Sum64String(p.address), 0)).Shuffle(len(p.candidates), func(i, j int) {
 		p.candidates[i], p.candidates[j] = p.candidates[j], p.candidates[i]
 	})

@@ -58,8 +58,8 @@ var raftMetrics = []definition[*peerpb.ReplicaStatus]{
 		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetMessagesSent()) }},
 	{"replica_leader_changes_total", "Leader changes seen.",
 		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetLeaderChanges()) }},
-	{"replica_slow_handovers_total", "Times that the replica left the leadership for being slow.",
-		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetSlowHandovers()) }},
+	{"replica_slow_transfers_total", "Times that the replica left the leadership for being slow.",
+		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetSlowTransfers()) }},
 	{"replica_installed_snapshots_total", "Snapshots installed.",
 		func(r *peerpb.ReplicaStatus) float64 { return float64(r.Counters.GetSnapshotsInstalled()) }},
 }

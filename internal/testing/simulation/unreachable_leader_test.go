@@ -45,20 +45,20 @@ func TestClientCallsAnUnreachableLeaderThroughAFollower(t *testing.T) {
 	})
 }
 
-func TestWriteWhoseReplyTheRelayLosesHasAnUnknownOutcome(t *testing.T) {
+func TestWriteWhoseReplyTheProxyLosesHasAnUnknownOutcome(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		voters := region.WaitForVoters(faultedCell)
-		leader, relay := voters[0], voters[1]
-		region.Partition(ListHosts(leader, voters[2]), []string{"relayed"})
-		relayed := region.connectClient(region.newEndpoint("relayed"), client.Config{Endpoints: []string{relay.getAddress()}})
-		_, err := relayed.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+		leader, proxy := voters[0], voters[1]
+		region.Partition(ListHosts(leader, voters[2]), []string{"proxied"})
+		proxied := region.connectClient(region.newEndpoint("proxied"), client.Config{Endpoints: []string{proxy.getAddress()}})
+		_, err := proxied.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 		require.NoError(t, err)
 
-		region.BlockLinks(ListLinks(ListHosts(leader), ListHosts(relay)))
-		time.AfterFunc(50*time.Millisecond, func() { region.Depose(relay) })
+		region.BlockLinks(ListLinks(ListHosts(leader), ListHosts(proxy)))
+		time.AfterFunc(50*time.Millisecond, func() { region.Depose(proxy) })
 		result := make(chan error, 1)
 		put := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "committed"}
-		relayed.Start(put.Envelope(), time.Second, func(_ *cellindexv1.Response, err error) { result <- err })
+		proxied.Start(put.Envelope(), time.Second, func(_ *cellindexv1.Response, err error) { result <- err })
 		require.Equal(t, cellindexv1.Error_UNKNOWN, cellindexv1.AsError(<-result).GetOutcome())
 
 		get := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key}

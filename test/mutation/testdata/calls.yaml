@@ -24,4 +24,4 @@ ProxyReportsLostReplyAsNotApplied:
   original: 'cellindexv1.Error_OUTCOME_UNKNOWN, "forward call: %v"'
   replacement: 'cellindexv1.Error_NOT_LEADER, "forward call: %v"'
   test_package: internal/testing/simulation
-  tests: TestWriteWhoseReplyTheRelayLosesHasAnUnknownOutcome
+  tests: TestWriteWhoseReplyTheProxyLosesHasAnUnknownOutcome

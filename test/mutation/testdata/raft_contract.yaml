@@ -54,9 +54,9 @@ RefusedPreVoteCommitsNothing:
   replacement: ''
   tests: TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit
 
-TakeoverIsNotRepeated:
+TransferOrderIsNotRepeated:
   package: internal/replica
-  original: a.election.attemptTakeover()
+  original: a.election.followTransferOrder()
   replacement: ''
   tests: TestTransferSucceedsWhileSuccessorAppliesSystemEntry
 

@@ -178,7 +178,7 @@ LeaseCoversOtherTerm:
 
 LeaseOutlivesTransfer:
   package: internal/replica
-  original: l.ended || l.hasOrderedTakeover
+  original: l.ended || l.hasOrderedTransfer
   replacement: l.ended
   tests: TestTransferEndsTheLeaseBeforeTheSuccessorLeads
 

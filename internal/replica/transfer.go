@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/vokara/cellindex/internal/replica/membership"
+)
+
+// minTransferTicks is the shortest leadership that a stall ends. It limits
+// the rate of elections when every disk is slow.
+const minTransferTicks = 10
+
+// transferrer transfers a leadership on request, or because the leader is stalled, slow or unreachable.
+type transferrer struct {
+	local     *localState
+	raft      *raftNode
+	speed     *speedMonitor
+	isStalled func() bool
+}
+
+// transferLeadership returns nil once lead has ended. With replicaID 0 it chooses the successor.
+func (t *transferrer) transferLeadership(ctx context.Context, lead *leadership, replicaID uint64) error {
+	// A new leader may not have heard from a healthy voter yet.
+	successor := raft.None
+	err := lead.waitUntil(ctx, func() bool {
+		successor = t.chooseSuccessorLocked(lead, replicaID)
+		if successor != raft.None {
+			t.startTransferLocked(lead, successor)
+		}
+		return successor != raft.None || t.local.ticksSince(lead.startTick) > electionTicks
+	})
+	if err != nil {
+		return err
+	}
+	if successor == raft.None {
+		return newNoSuccessorError(replicaID)
+	}
+	err = lead.waitUntil(ctx, func() bool { return !lead.transferring })
+	switch {
+	case lead.ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	default:
+		return fmt.Errorf("transfer leadership: replica %d did not become the leader within %d heartbeats",
+			successor, quorumCheckHeartbeats)
+	}
+}
+
+func newNoSuccessorError(replicaID uint64) error {
+	if replicaID == raft.None {
+		return fmt.Errorf("%w: transfer leadership: no other voter is healthy", ErrRefused)
+	}
+	return fmt.Errorf("%w: transfer leadership: replica %d is slow or not a healthy voter", ErrRefused, replicaID)
+}
+
+// chooseSuccessorLocked returns a healthy voter, or raft.None. If requestedID names one,
+// it refuses a slow one. Otherwise it returns the voter with the lowest call delay among
+// those that are not about to be stopped or removed and do not decline, or else any.
+func (t *transferrer) chooseSuccessorLocked(lead *leadership, requestedID uint64) uint64 {
+	now := time.Now()
+	var successor *peer
+	for _, voter := range lead.peers.otherVoters {
+		switch {
+		case !lead.peers.isHealthy(voter):
+		case requestedID != raft.None:
+			isSlow := isMuchHigher(voter.estimateCallDelay(now), t.speed.getLeaderDelay(lead, now))
+			if voter.id == requestedID && !voter.declinesLeadership && !isSlow {
+				return voter.id
+			}
+		case successor == nil || t.rankSuccessorLocked(voter, now) < t.rankSuccessorLocked(successor, now):
+			successor = voter
+		}
+	}
+	if successor == nil {
+		return raft.None
+	}
+	return successor.id
+}
+
+// rankSuccessorLocked returns the voter's call delay, plus lastResortPenalty if it should not lead.
+func (t *transferrer) rankSuccessorLocked(voter *peer, now time.Time) time.Duration {
+	const lastResortPenalty = time.Hour
+	descriptor := t.local.descriptor.Load()
+	isLeaving := membership.HasPermit(descriptor, descriptor.FindMember(voter.id).GetNode()) ||
+		voter.id == descriptor.Replacement.GetOldReplicaId()
+	if isLeaving || voter.declinesLeadership {
+		return voter.estimateCallDelay(now) + lastResortPenalty
+	}
+	return voter.estimateCallDelay(now)
+}
+
+func (t *transferrer) startTransferLocked(lead *leadership, successor uint64) {
+	lead.transferring, lead.hasOrderedTransfer = true, true
+	lead.updateLeaseLocked()
+	t.raft.TransferLeader(successor)
+}
+
+// detectAbortLocked resumes proposals once raft has given up a transfer.
+func (t *transferrer) detectAbortLocked(lead *leadership) {
+	if lead.transferring {
+		lead.transferring = t.raft.BasicStatus().LeadTransferee != raft.None
+	}
+}
+
+// transferIfStalledLocked replaces a leader that sends heartbeats but cannot
+// complete writes. A transfer needs no disk write on the old leader.
+func (t *transferrer) transferIfStalledLocked(lead *leadership) {
+	if !t.isStalled() || lead.transferring || t.local.ticksSince(lead.startTick) < minTransferTicks {
+		return
+	}
+	if successor := t.chooseSuccessorLocked(lead, raft.None); successor != raft.None {
+		t.local.logger.Warn("transferring leadership because the disk is stalled", "successor", successor)
+		t.local.counters.StallTransfers++
+		t.startTransferLocked(lead, successor)
+	}
+}
+
+func (t *transferrer) transferIfSlowLocked(lead *leadership) {
+	now := time.Now()
+	delay, sharesNode := t.speed.publishLeaderDelay(lead, now), t.speed.sharesNodeWithHotReplica()
+	if sharesNode {
+		delay = max(delay, hotNodeDelay)
+	}
+	lead.mayBeSlow = delay > slowMargin
+	successor := raft.None
+	if lead.mayBeSlow && !lead.transferring {
+		successor = t.chooseSuccessorLocked(lead, raft.None)
+	}
+	isSlow := successor != raft.None && isMuchHigher(delay, t.rankSuccessorLocked(lead.peers.byID[successor], now))
+	isPersistentlySlow := t.speed.recordTick(isSlow)
+	mustTransfer := isPersistentlySlow && (sharesNode || t.speed.congestion.AllowTransfer(now))
+	if mustTransfer {
+		t.local.logger.Warn("transferring leadership because the node is slow",
+			"delay", delay,
+			"process_delay", t.speed.process.Delay(),
+			"log_sync", t.speed.logSync.Median(),
+			"successor", successor,
+			"successor_delay", lead.peers.byID[successor].estimateCallDelay(now))
+		t.local.counters.SlowTransfers++
+		t.speed.declineLeadership()
+		t.startTransferLocked(lead, successor)
+	}
+}
+
+// transferToReporterLocked chooses the follower that has reported the leader's address as unreachable.
+func (t *transferrer) transferToReporterLocked(lead *leadership, reporterID uint64) {
+	if lead.transferring {
+		return
+	}
+	if successor := t.chooseSuccessorLocked(lead, reporterID); successor != raft.None {
+		t.local.logger.Warn("transferring leadership because the advertised address is unreachable",
+			"successor", successor)
+		t.speed.declineLeadership()
+		t.startTransferLocked(lead, successor)
+	}
+}
