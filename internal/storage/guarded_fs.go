@@ -92,11 +92,13 @@ func createDiscardedFile() (vfs.File, error) {
 func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, err error) {
 	defer fs.store.health.containPanic(&err)
 	fs.store.health.waitForRetryIfFailed()
+	fs.store.beginDiskRead()
+	defer fs.store.endDiskRead()
 	file, err := fs.FS.Open(path, options...)
 	if err != nil {
 		return nil, err
 	}
-	return readFile{file, fs.store.engine, fs.store.health, fs.store.engine.warmup.findTable(path)}, nil
+	return readFile{file, fs.store, fs.store.engine.warmup.findTable(path)}, nil
 }
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {

@@ -8,8 +8,7 @@ const minScanReadaheadSize = 256 << 10
 // readFile decides what a read of a table brings into the page cache.
 type readFile struct {
 	vfs.File
-	engine *Engine
-	health *health
+	store *Store
 	// cold is nil unless the whole table is to be fetched.
 	cold *coldTable
 }
@@ -17,19 +16,24 @@ type readFile struct {
 // ReadAt fails the store on an I/O error. Pebble would retry a compaction forever, and
 // a leader would keep failing the calls that another replica can answer.
 func (f readFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	defer f.health.containPanic(&err)
+	defer f.store.health.containPanic(&err)
 	// A wrapper of the file system may inject faults, which its descriptor would bypass.
-	if f.engine.config.FS == vfs.Default && readFromPageCache(f.File, buffer, offset) {
+	usesDescriptor := f.store.engine.config.FS == vfs.Default
+	if usesDescriptor && readFromPageCache(f.File, buffer, offset) {
 		return len(buffer), nil
 	}
-	f.engine.config.Loop.PrepareToBlock()
+	f.store.beginDiskRead()
+	defer f.store.endDiskRead()
 	if f.cold != nil {
 		f.cold.prepareRead(f.File, offset)
 	}
-	f.health.waitForRetryIfFailed()
+	f.store.health.waitForRetryIfFailed()
+	if usesDescriptor && readFromDisk(f.File, buffer, offset) {
+		return len(buffer), nil
+	}
 	count, err = f.File.ReadAt(buffer, offset)
 	if isIOError(err) {
-		f.health.fail(err)
+		f.store.health.fail(err)
 	}
 	return count, err
 }

@@ -42,7 +42,9 @@ type Store struct {
 	ingestions     ingestionOrder
 	staging        staging
 
-	latestStats atomic.Pointer[Stats]
+	// diskReadCount is the number of goroutines that may be waiting for a read of the disk.
+	diskReadCount atomic.Int32
+	latestStats   atomic.Pointer[Stats]
 }
 
 // storeState describes the contents of the database. It is immutable, and is

@@ -106,6 +106,7 @@ func (v *View) getUncached(key []byte) ([]byte, bool, error) {
 	if v.err != nil {
 		return nil, false, v.err
 	}
+	v.store.prepareToReadTables()
 	iterator, err := v.selectIterator(key)
 	if err != nil {
 		return nil, false, err
@@ -142,6 +143,7 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 	if v.err != nil {
 		return nil, v.err
 	}
+	v.store.prepareToReadTables()
 	if bounds.IsEmpty() {
 		bounds = kv.Range{Start: appliedKey, End: appliedKey}
 	}

@@ -1,0 +1,24 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestReadsThroughTheDescriptorSucceedOnlyIfComplete(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "table")
+	require.NoError(t, os.WriteFile(path, []byte("0123456789"), 0o600))
+	file, err := vfs.Default.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+
+	buffer := make([]byte, 4)
+	require.True(t, readFromDisk(file, buffer, 3))
+	require.Equal(t, "3456", string(buffer))
+	require.False(t, readFromDisk(file, buffer, 7))
+	require.False(t, readFromPageCache(file, buffer, 7))
+}
