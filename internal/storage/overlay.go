@@ -2,8 +2,8 @@ package storage
 
 import (
 	"bytes"
+	"fmt"
 	"hash/maphash"
-	"iter"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -30,7 +30,7 @@ func (o *Overlay) Begin() *Transaction {
 		t, o.free = o.free[last], o.free[:last]
 	} else {
 		t = &Transaction{overlay: o, latest: map[uint64]int{}}
-		t.sorted.transaction = t
+		t.scanned.transaction = t
 	}
 	t.isOpen = true
 	o.layers = append(o.layers, t)
@@ -44,7 +44,8 @@ func (o *Overlay) release(layerIndex int) {
 	t := o.layers[layerIndex]
 	o.layers, o.free = slices.Delete(o.layers, layerIndex, layerIndex+1), append(o.free, t)
 	t.effects, t.rangeDeletions = t.effects[:0], t.rangeDeletions[:0]
-	t.sorted.offsets, t.unsorted = t.sorted.offsets[:0], t.unsorted[:0]
+	t.offsets = t.offsets[:0]
+	t.scanned.reset()
 	clear(t.latest)
 }
 
@@ -59,9 +60,9 @@ type Transaction struct {
 	// hash. rangeDeletions holds offsets too.
 	latest         map[uint64]int
 	rangeDeletions []int
-	// unsorted holds the offsets of the writes that sorted does not reflect yet.
-	sorted   sortedWrites
-	unsorted []int
+	// offsets lists all writes in order.
+	offsets []int
+	scanned scannedWrites
 }
 
 // Set implements kv.Writer.
@@ -78,14 +79,14 @@ func (t *Transaction) Delete(key []byte) {
 
 func (t *Transaction) indexNextWrite(key []byte) {
 	t.latest[maphash.Bytes(t.overlay.seed, key)] = len(t.effects)
-	t.unsorted = append(t.unsorted, len(t.effects))
+	t.offsets = append(t.offsets, len(t.effects))
 }
 
 // DeleteRange implements kv.Writer.
 func (t *Transaction) DeleteRange(bounds kv.Range) {
 	if !bounds.IsEmpty() {
 		t.rangeDeletions = append(t.rangeDeletions, len(t.effects))
-		t.unsorted = append(t.unsorted, len(t.effects))
+		t.offsets = append(t.offsets, len(t.effects))
 		t.effects.DeleteRange(bounds)
 	}
 }
@@ -163,7 +164,7 @@ func (t *Transaction) findWrite(hash uint64, key []byte) (last kv.Operation) {
 		return write
 	}
 	// Another key has the same hash.
-	for write := range t.iterateWrites(0) {
+	for write := range t.effects.All() {
 		if coversKey(write, key) {
 			last = write
 		}
@@ -171,26 +172,13 @@ func (t *Transaction) findWrite(hash uint64, key []byte) (last kv.Operation) {
 	return last
 }
 
-func (t *Transaction) decodeWrite(offset int) (write kv.Operation) {
-	for write = range t.iterateWrites(offset) {
-		break
+// decodeWrite panics on an invalid write, because t has encoded it itself.
+func (t *Transaction) decodeWrite(offset int) kv.Operation {
+	write, isValid := t.effects[offset:].DecodeFirst()
+	if !isValid {
+		panic(fmt.Errorf("%w: invalid write at offset %d of %d", kv.ErrMalformedBatch, offset, len(t.effects)))
 	}
 	return write
-}
-
-// iterateWrites yields the writes from offset on. t has encoded them itself, so
-// an error is a bug.
-func (t *Transaction) iterateWrites(offset int) iter.Seq[kv.Operation] {
-	return func(yield func(kv.Operation) bool) {
-		for write, err := range t.effects[offset:].All() {
-			if err != nil {
-				panic(err)
-			}
-			if !yield(write) {
-				return
-			}
-		}
-	}
 }
 
 func coversKey(write kv.Operation, key []byte) bool {

@@ -16,9 +16,15 @@ type sortedWrites struct {
 
 // search returns the position of the first write at or after key.
 func (s sortedWrites) search(key []byte) (position int, found bool) {
-	return slices.BinarySearchFunc(s.offsets, key, func(offset int, key []byte) int {
-		return bytes.Compare(s.transaction.decodeWrite(offset).Key, key)
-	})
+	// A batch of deletions usually ascends.
+	if count := len(s.offsets); count == 0 || s.compareKey(s.offsets[count-1], key) < 0 {
+		return count, false
+	}
+	return slices.BinarySearchFunc(s.offsets, key, s.compareKey)
+}
+
+func (s sortedWrites) compareKey(offset int, key []byte) int {
+	return bytes.Compare(s.transaction.decodeWrite(offset).Key, key)
 }
 
 // searchRange returns the positions that delimit the writes in bounds.
@@ -41,14 +47,44 @@ func (s *sortedWrites) add(offset int) {
 	}
 }
 
+// scannedWrites holds the writes to the keyspaces that a transaction's iterators have covered.
+type scannedWrites struct {
+	sortedWrites
+	hasKeyspaces                bool
+	firstKeyspace, lastKeyspace int
+	// visitedCount is the number of the transaction's writes that sortedWrites reflects.
+	visitedCount int
+}
+
+func (s *scannedWrites) reset() { s.offsets, s.hasKeyspaces, s.visitedCount = s.offsets[:0], false, 0 }
+
+// includeKeyspaces starts again unless s covers bounds.
+func (s *scannedWrites) includeKeyspaces(bounds kv.Range) {
+	first, last := kv.GetKeyspace(bounds.Start), kv.GetKeyspace(bounds.End)
+	if s.hasKeyspaces {
+		if first >= s.firstKeyspace && last <= s.lastKeyspace {
+			return
+		}
+		first, last = min(first, s.firstKeyspace), max(last, s.lastKeyspace)
+	}
+	s.reset()
+	s.hasKeyspaces, s.firstKeyspace, s.lastKeyspace = true, first, last
+}
+
 // listWritesIn returns the last write of each key in bounds, unless a later range
-// deletion covers it. Each write is sorted once, by the first call after it, so a
+// deletion covers it. Each write is sorted by the first call after it, so a
 // transaction without iterators sorts nothing and one with many is not quadratic.
 func (t *Transaction) listWritesIn(bounds kv.Range) sortedWrites {
-	for _, offset := range t.unsorted {
-		t.sorted.add(offset)
+	s := &t.scanned
+	s.includeKeyspaces(bounds)
+	for _, offset := range t.offsets[s.visitedCount:] {
+		write := t.decodeWrite(offset)
+		keyspace := kv.GetKeyspace(write.Key)
+		if write.Kind == kv.OperationDeleteRange || (keyspace >= s.firstKeyspace && keyspace <= s.lastKeyspace) {
+			s.add(offset)
+		}
 	}
-	t.unsorted = t.unsorted[:0]
-	start, end := t.sorted.searchRange(bounds)
-	return sortedWrites{t, slices.Clone(t.sorted.offsets[start:end])}
+	s.visitedCount = len(t.offsets)
+	start, end := s.searchRange(bounds)
+	return sortedWrites{t, slices.Clone(s.offsets[start:end])}
 }

@@ -91,6 +91,12 @@ func (b Batch) All() iter.Seq2[Operation, error] {
 	}
 }
 
+// DecodeFirst returns the first write of a batch that is not empty, and whether it is valid.
+func (b Batch) DecodeFirst() (_ Operation, isValid bool) {
+	first, _, isValid := decodeOperation(b)
+	return first, isValid
+}
+
 // ApplyTo performs the writes on writer in order. After an error, writer has
 // received the writes that precede the malformed one.
 func (b Batch) ApplyTo(writer Writer) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -49,9 +50,7 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 			return err
 		case request.IsMutation():
 			f.prefetcher.Prefetch(view, f.scope.Key, request)
-			if MayPromote(request) {
-				require.NoError(f.t, ScanPromotions(view, f.scope.Key, request))
-			}
+			f.scanPromotions(view, request)
 		default:
 			_, err = f.reader.Read(view, f.scope, request)
 		}
@@ -61,6 +60,7 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 	}
 	transaction := f.overlay.Begin()
 	for _, request := range requests {
+		f.scanPromotions(transaction, request)
 		_, err = f.evaluator.Evaluate(transaction, f.scope, request)
 	}
 	f.evaluator.Flush(transaction)
@@ -68,6 +68,12 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 	require.NoError(f.t, f.pebble.Apply(appliedIndex+1, 1, transaction.Commit()))
 	f.overlay.ReleaseOldest()
 	return err
+}
+
+func (f pebbleFixture) scanPromotions(reader kv.Reader, request *pb.Request) {
+	if MayPromote(request) {
+		require.NoError(f.t, ScanPromotions(reader, f.scope.Key, request))
+	}
 }
 
 func formatBenchmarkKey(i int) string {

@@ -64,16 +64,19 @@ func (b *bucketReader) findNoncurrent(key, id string, slot sequence) (entry, err
 
 // findEntry returns the entry with versionID, or the latest if that is empty.
 func (b *bucketReader) findEntry(key, versionID string) (entry, error) {
-	if versionID == "" {
-		return b.findLatest(key)
+	latest, err := b.findLatest(key)
+	if err != nil || versionID == "" || (latest.found && latest.hasID(versionID)) {
+		return latest, err
+	}
+	// Few IDs have an alias, so the slot that the ID itself names comes first.
+	if slot, isSequence := parseSequence(versionID); isSequence && latest.found {
+		if older, err := b.findNoncurrent(key, versionID, slot); err != nil || older.found {
+			return older, err
+		}
 	}
 	slot, err := b.resolveVersionID("version_id", key, versionID)
-	if err != nil {
-		return entry{}, err
-	}
-	latest, err := b.findLatest(key)
-	if err != nil || !latest.found || latest.hasID(versionID) {
-		return latest, err
+	if err != nil || !latest.found {
+		return entry{isLatest: true}, err
 	}
 	return b.findNoncurrent(key, versionID, slot)
 }

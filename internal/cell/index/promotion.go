@@ -75,15 +75,29 @@ func ScanPromotions(reader kv.Reader, routingKey routing.Key, request *cellindex
 		return err
 	}
 	for key, removedIDs := range listRemovedIDs(request) {
-		latest, err := bucket.findLatest(key)
-		for err == nil && latest.found && slices.Contains(removedIDs, latest.formatID()) {
-			latest, err = bucket.findOlderEntry(key, latest.sequence, nil)
-		}
-		if err != nil {
+		if err := bucket.scanToFirstSurvivor(key, removedIDs); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (b *bucketReader) scanToFirstSurvivor(key string, removedIDs []string) error {
+	slices.Sort(removedIDs)
+	isRemoved := func(candidate *version) bool {
+		_, found := slices.BinarySearch(removedIDs, candidate.formatID())
+		return found
+	}
+	latest, err := b.findLatest(key)
+	if err != nil || !latest.found || !isRemoved(&latest.version) || latest.sequence == nullSlot {
+		return err
+	}
+	return b.scanHistory(key, latest.sequence-1, func(older *version) error {
+		if !isRemoved(older) {
+			return kv.ErrStopScan
+		}
+		return nil
+	})
 }
 
 // listRemovedIDs returns the version IDs that request deletes, by key.

@@ -113,7 +113,9 @@ func (v *version) writeID() sequence {
 	return cmp.Or(v.sequence, sequence(max(v.lastModifiedMs*microsecondsPerMillisecond, 1)))
 }
 
-func (v *version) hasID(id string) bool { return v.formatID() == id }
+func (v *version) hasID(id string) bool {
+	return string(v.appendID(make([]byte, 0, maxIdentifierSize))) == id
+}
 
 func (v *version) formatID() string {
 	if v.isNull {
