@@ -13,6 +13,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,8 @@ type Node struct {
 	moves     *move.Service
 	backups   *backup.Service
 	mapBackup control.MapBackup
+	// initialReplicaCount is set while the region is being created.
+	initialReplicaCount atomic.Uint32
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]
 
@@ -246,10 +249,11 @@ func (n *Node) openAuditOutput() (io.Writer, error) {
 
 func (n *Node) openHost() (err error) {
 	n.engine = storage.NewEngine(storage.EngineConfig{
-		Loop:      n.loop,
-		FS:        n.config.FS,
-		CacheSize: n.config.CacheSizeBytes,
-		Logger:    n.config.Logger,
+		Loop:              n.loop,
+		FS:                n.config.FS,
+		CacheSize:         n.config.CacheSizeBytes,
+		PredictStoreCount: n.predictReplicaCount,
+		Logger:            n.config.Logger,
 	})
 	n.runOnExit(n.engine.Close)
 	n.shipping = shipping.NewService(shipping.Config{

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,21 +27,11 @@ const (
 	// The divisors give shares of EngineConfig.CacheSize. Pebble charges memtables to
 	// the block cache, so blocks get the rest and whatever the memtables leave unused.
 	rowCacheDivisor   = 5
-	rangeCacheDivisor = 10
+	rangeCacheDivisor = 16
 	memtableDivisor   = 3
 	maxOpenFileCount  = 8192
-
-	// The memtables' share holds an active and a recycled memtable for each of
-	// typicalStoreCount stores. A memtable starts at 256 KiB and doubles as needed.
-	typicalStoreCount = 25
-	minMemtableSize   = 512 << 10
-	maxMemtableSize   = 48 << 20
-	// memtableBytesPerEffectByte is the overhead of a skip list for typical effects.
-	memtableBytesPerEffectByte = 1.7
-
-	// The effects applied since the last flush began are what a restart replays.
-	// A node's stores divide maxNodeUnflushedSize.
-	maxNodeUnflushedSize = 128 << 20
+	// typicalStoreCount is that of a node in a full region.
+	typicalStoreCount = 23
 )
 
 // EngineConfig configures an Engine. Each zero field selects a default.
@@ -52,7 +41,10 @@ type EngineConfig struct {
 	Loop *scheduling.Loop
 	// CacheSize is the size in bytes of all caches and memtables.
 	CacheSize int64
-	Logger    *slog.Logger
+	// PredictStoreCount returns the number of stores among which to divide the memory of
+	// memtables, or 0 for typicalStoreCount.
+	PredictStoreCount func() int
+	Logger            *slog.Logger
 }
 
 // Engine holds what the stores of one node share. It is safe for concurrent use.
@@ -72,6 +64,9 @@ type Engine struct {
 func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
+	if config.PredictStoreCount == nil {
+		config.PredictStoreCount = func() int { return 0 }
+	}
 	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
 	return &Engine{
 		config:      config,
@@ -99,20 +94,4 @@ func (e *Engine) Close() {
 	e.files.Unref()
 	e.blocks.Unref()
 	e.rows.Close()
-}
-
-// chooseMemtableSize returns the limit for the memtables of a store that is about
-// to be opened. Pebble cannot change it afterwards.
-func (e *Engine) chooseMemtableSize(storeCount int64) int {
-	size := e.config.CacheSize / memtableDivisor / (2 * max(storeCount, typicalStoreCount))
-	return int(min(max(size, minMemtableSize), maxMemtableSize))
-}
-
-// drawFlushThreshold returns the size of effects after which a store flushes
-// next. It is random so that a cell's replicas, which apply the same effects,
-// do not all flush and compact at the same moment.
-func (s *Store) drawFlushThreshold() int {
-	nodeShare := maxNodeUnflushedSize / int(s.engine.storeCount.Load())
-	limit := min(nodeShare, int(float64(s.memtableSize)/memtableBytesPerEffectByte))
-	return limit - rand.IntN(limit/4)
 }

@@ -62,6 +62,7 @@ func BenchmarkWriteBursts(b *testing.B) {
 				Layout:        devcluster.Layout{NodeCount: 3, CellCount: cellCount},
 				NodeArguments: []string{"--cache-size", "128MiB"},
 			})
+			started.PinDataNodes(1)
 			r := &region{Region: started.Region, client: started.NewClient()}
 			bucket := r.declareBucket("written", 0, nil)()
 			latencies := make([]time.Duration, burstCount*loadConcurrency*putsPerCaller)
