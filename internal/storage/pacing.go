@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -37,7 +36,7 @@ func (e *Engine) NewBackgroundPacer() *scheduling.Pacer {
 // work, with the urgency of a scheduling.Pacer. It is valid until v is closed.
 func (v *View) NewPacedReader(urgency float64) kv.Reader {
 	if v.iterator == nil && v.err == nil {
-		v.iterator, v.err = v.openIterator(&pebble.IterOptions{UseL6Filters: true})
+		v.iterator, v.err = v.openIterator(v.store.newLookupOptions())
 	}
 	paced := *v
 	paced.pacer = scheduling.NewPacer(&v.store.engine.idle, func() float64 { return urgency })

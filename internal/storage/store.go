@@ -35,6 +35,7 @@ type Store struct {
 	ingestionEpoch atomic.Uint64
 	isIngesting    atomic.Bool
 	unflushed      unflushedCounter
+	filterRamp     filterRamp
 
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	sizeUntilFlush int
@@ -95,6 +96,7 @@ func (s *Store) open() (err error) {
 		return errors.Join(err, s.db.Close())
 	}
 	s.sweeper, s.reclaimer = newSweeper(s), &reclaimer{store: s}
+	s.filterRamp.start(s.DiskUsage())
 	s.scheduler.start(s.db)
 	return nil
 }

@@ -62,7 +62,7 @@ func (s *Store) NewView() *View {
 // newViewDuringWrite opens an iterator at once, and determines which state it reads.
 func (s *Store) newViewDuringWrite() *View {
 	before, epoch := s.state.Load(), s.ingestionEpoch.Load()
-	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
+	view := s.newUncachedView(s.newLookupOptions())
 	after := s.state.Load()
 	view.ingestionEpoch = epoch
 	if s.ingestionEpoch.Load() != epoch {
@@ -77,6 +77,10 @@ func (s *Store) newViewDuringWrite() *View {
 		view.filter = &before.filter
 	}
 	return view
+}
+
+func (s *Store) newLookupOptions() *pebble.IterOptions {
+	return &pebble.IterOptions{UseL6Filters: s.filterRamp.shouldUseFilters()}
 }
 
 func (s *Store) newUncachedView(options *pebble.IterOptions) *View {
@@ -111,6 +115,7 @@ func (v *View) getUncached(key []byte) ([]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
+	v.store.filterRamp.countLookup()
 	if !iterator.SeekPrefixGE(key) {
 		return nil, false, classifyError(iterator.Error())
 	}
@@ -125,7 +130,8 @@ func (v *View) selectIterator(key []byte) (_ *pebble.Iterator, err error) {
 		selected = &v.tableIterator
 	}
 	if *selected == nil {
-		options := &pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: skipsMemtables}
+		options := v.store.newLookupOptions()
+		options.OnlyReadGuaranteedDurable = skipsMemtables
 		*selected, err = v.openIterator(options)
 	}
 	return *selected, err

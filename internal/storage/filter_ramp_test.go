@@ -1,0 +1,41 @@
+package storage
+
+import (
+	"crypto/rand"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+)
+
+func TestReopenedStoreUsesTheFiltersOfItsLastLevelGradually(t *testing.T) {
+	const coldLookupCount = 16
+	engine := newEngineWithCache(t, vfs.NewMem(), largeCacheSize)
+	store, err := engine.Open(storeDirectory)
+	require.NoError(t, err)
+	applyNext(t, store, func(effects *kv.Batch) {
+		value := make([]byte, bytesPerColdLookup/2)
+		_, _ = rand.Read(value)
+		for number := range 2 * coldLookupCount {
+			effects.Set(makeKey(number), value)
+		}
+	})
+	store.compactRange(testKeys)
+	require.NoError(t, errors.Join(store.Flush(), store.Close()))
+
+	store = openStoreIn(t, engine, storeDirectory)
+	countFilterUses := func(firstNumber int) int64 {
+		before := store.db.Metrics().Filter.Misses
+		for offset := range coldLookupCount {
+			_, found, err := openView(t, store).Get(makeKey(firstNumber + offset))
+			require.NoError(t, err)
+			require.True(t, found)
+		}
+		return store.db.Metrics().Filter.Misses - before
+	}
+	require.Less(t, countFilterUses(0), int64(coldLookupCount/2))
+	require.EqualValues(t, coldLookupCount, countFilterUses(coldLookupCount))
+}
