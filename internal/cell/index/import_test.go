@@ -211,6 +211,7 @@ func TestImportRejectsInvalidSequences(t *testing.T) {
 		"lacks its latest version":        {Key: "c", NewerVersionCount: 1},
 		"expected a positive one below":   {Key: "b", VersionId: "v0", WriteId: maxWriteID},
 		"Unix time in milliseconds":       {Key: "c", LastModifiedMs: 1_800_000_000},
+		"expected valid UTF-8":            {Key: "c", UserMetadata: map[string]string{"name": "\xff"}},
 		"repeats an earlier one":          {Key: "b", VersionId: "v1", DeleteMarker: true},
 		"the total of its parts":          {Key: "c", Parts: newMultipartVersion("c", "").Parts},
 		"delete_marker is set together":   {Key: "c", DeleteMarker: true, Location: []byte("lost")},

@@ -28,6 +28,7 @@ func ValidateSegment(segment *cellindexv1.ImportSegment) error {
 	return cmp.Or(
 		ValidateBucketName(segment.Account, segment.Bucket),
 		checkSize("import_id", len(segment.ImportId), 1, maxIdentifierSize),
+		checkText("import_id", segment.ImportId, maxIdentifierSize),
 		checkRange("versioning", int64(segment.Versioning), 0, int64(cellindexv1.Bucket_SUSPENDED)),
 		checkNotNegative("offset", segment.Offset))
 }

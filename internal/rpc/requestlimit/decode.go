@@ -25,9 +25,12 @@ func (r *Reservation) Decode(encoded []byte, request proto.Message) (err error) 
 	if err := r.Grow(0, counter.count); err != nil {
 		return err
 	}
-	if generated, isGenerated := request.(generatedRequest); isGenerated {
+	switch generated := request.(type) {
+	case generatedRequest:
 		err = generated.UnmarshalVT(encoded)
-	} else {
+	case *cellindexv1.ImportSegment: // Its cell validates every string too.
+		err = generated.UnmarshalVT(encoded)
+	default:
 		err = proto.Unmarshal(encoded, request)
 	}
 	if err != nil {
