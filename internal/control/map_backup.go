@@ -25,6 +25,7 @@ const (
 // MapBackup adds each routing map to the backup while its node leads the control cell.
 type MapBackup struct {
 	Controller *Controller
+	Backups    backup.Reader
 	WallClock  func() time.Time
 
 	failure atomic.Pointer[string]
@@ -91,7 +92,7 @@ func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map) error
 	if err != nil || state.Retention.GetBackupUrl() == "" {
 		return err
 	}
-	stored, err := backup.OpenRegion(state.Retention.BackupUrl, routingMap.RegionID())
+	stored, err := b.Backups.OpenRegion(state.Retention.BackupUrl, routingMap.RegionID())
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ func (n *Node) openBackups() (err error) {
 	n.backups, err = backup.NewService(backup.Config{
 		Reader: backup.Reader{
 			FS: n.config.FS, Engine: n.engine, Directory: n.directory.Path("restore"),
-			GetDiskReport: n.host.DiskReport,
+			GetDiskReport: n.host.DiskReport, WrapStore: n.config.WrapBackupStore,
 		},
 		GetRegionID: n.directory.RegionID,
 		Pool:        n.pool,
@@ -23,7 +23,7 @@ func (n *Node) openBackups() (err error) {
 	}
 	cellindexv1.RegisterBackupServiceServer(n.server.GRPC(), commands)
 	peerpb.RegisterCellBackupServiceServer(n.server.GRPC(), n.backups)
-	n.mapBackup.Controller, n.mapBackup.WallClock = n.control, n.config.WallClock
+	n.mapBackup.Controller, n.mapBackup.Backups, n.mapBackup.WallClock = n.control, n.backups.Reader, n.config.WallClock
 	n.runInBackground(n.mapBackup.Run)
 	return err
 }

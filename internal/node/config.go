@@ -15,6 +15,7 @@ import (
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 // Config configures a Node. Name, Rack, ListenAddress and DataDirectory are required.
@@ -66,6 +67,8 @@ type Config struct {
 	FS                    vfs.FS
 	Network               transport.Network
 	WallClock, LeaseClock func() time.Time
+	// WrapBackupStore, unless it is nil, lets a simulation delay and fail the calls to the backup store.
+	WrapBackupStore func(blob.Store) blob.Store
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)

@@ -117,7 +117,7 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	if err := checkRestoreTime(settings, instant, a.service.config.WallClock()); err != nil {
 		return nil, err
 	}
-	region, err := OpenRegion(settings.BackupUrl, a.service.config.GetRegionID())
+	region, err := a.service.OpenRegion(settings.BackupUrl, a.service.config.GetRegionID())
 	if err != nil {
 		return nil, err
 	}

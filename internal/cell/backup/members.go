@@ -103,7 +103,7 @@ func (s *Service) ShipSegment(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(source.ctx, cancel)()
-	region, err := OpenRegion(request.BackupUrl, request.Log.RegionId)
+	region, err := s.OpenRegion(request.BackupUrl, request.Log.RegionId)
 	if err != nil {
 		return nil, err
 	}

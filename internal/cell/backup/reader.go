@@ -19,6 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 // Reader rebuilds states of cells from backups, in a local directory.
@@ -29,6 +30,8 @@ type Reader struct {
 	Directory string
 	// GetDiskReport, unless it is nil, gives the reserve that a restore leaves free. It must not block.
 	GetDiskReport func() *peerpb.DiskReport
+	// WrapStore may be nil.
+	WrapStore func(blob.Store) blob.Store
 }
 
 // PastState is a part of the state that a cell once had.

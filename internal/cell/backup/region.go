@@ -22,10 +22,16 @@ type Region struct {
 }
 
 // OpenRegion performs no I/O. The caller closes the result.
-func OpenRegion(url, regionID string) (*Region, error) {
+func OpenRegion(url, regionID string) (*Region, error) { return Reader{}.OpenRegion(url, regionID) }
+
+// OpenRegion is like the function of that name, but applies WrapStore.
+func (r Reader) OpenRegion(url, regionID string) (*Region, error) {
 	store, err := blob.Open(url)
 	if err != nil {
 		return nil, err
+	}
+	if r.WrapStore != nil {
+		store = r.WrapStore(store)
 	}
 	// Only Initialize creates this root, so an empty mount point does not pass for the store.
 	root := newRootDirectory(store.OpenSubdirectory(regionID))

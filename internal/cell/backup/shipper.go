@@ -33,7 +33,7 @@ func (s *Service) runShippers(t *term) {
 			continue
 		}
 		tracker := &progress{retention: t.leader.Retention, url: url}
-		region, err := OpenRegion(url, s.config.GetRegionID())
+		region, err := s.OpenRegion(url, s.config.GetRegionID())
 		tracker.updateState(func(state *progressState) { state.lagStart, state.logFailure = s.config.WallClock(), err })
 		if err != nil {
 			continue

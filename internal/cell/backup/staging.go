@@ -51,7 +51,7 @@ func (s *Service) stageStore(ctx context.Context, point *peerpb.RestorePoint, pa
 	if _, err := fs.Stat(path); err == nil {
 		return nil
 	}
-	region, err := OpenRegion(point.BackupUrl, point.RegionId)
+	region, err := s.OpenRegion(point.BackupUrl, point.RegionId)
 	if err != nil {
 		return err
 	}

@@ -18,14 +18,15 @@ const (
 	backupDelay = 10 * time.Second
 )
 
-// backupStore is a real directory, whose operations take no simulated time. It is safe for concurrent use.
+// backupStore is a real directory. It is safe for concurrent use.
 type backupStore struct {
 	t         *testing.T
 	directory string
 
-	mutex       sync.Mutex
-	isUnmounted bool
-	remountTime time.Time
+	mutex         sync.Mutex
+	isUnmounted   bool
+	outageCount   int
+	lastOutageEnd time.Time
 }
 
 func newBackupStore(t *testing.T) *backupStore {
@@ -34,15 +35,37 @@ func newBackupStore(t *testing.T) *backupStore {
 
 func (s *backupStore) getURL() string { return "file://" + s.directory }
 
-// unmountDirectory hides the store until remount is called, at most for maxStoreOutage.
-func (s *backupStore) unmountDirectory() (remount func()) {
-	s.setUnmounted(true)
-	timer := time.AfterFunc(maxStoreOutage, func() { s.setUnmounted(false) })
-	s.t.Cleanup(func() { timer.Stop() })
-	return func() {
-		timer.Stop()
-		s.setUnmounted(false)
+// listFaultKinds returns faults of which each ends after at most maxStoreOutage.
+func (s *backupStore) listFaultKinds() []faultKind {
+	return []faultKind{
+		{"unmounted store", func(*injector, *Machine) func() {
+			s.setUnmounted(true)
+			return s.limitOutage(func() { s.setUnmounted(false) })
+		}},
+		{"unreachable store", func(_ *injector, target *Machine) func() {
+			return s.limitOutage(target.DisconnectFromStore())
+		}},
+		{"slow uploads", func(i *injector, target *Machine) func() {
+			return s.limitOutage(target.SlowDownUploads(2 * i.drawDelay()))
+		}},
 	}
+}
+
+func (s *backupStore) limitOutage(repair func()) (end func()) {
+	s.addOutages(1)
+	end = sync.OnceFunc(func() {
+		repair()
+		s.addOutages(-1)
+	})
+	time.AfterFunc(maxStoreOutage, end)
+	s.t.Cleanup(end)
+	return end
+}
+
+func (s *backupStore) addOutages(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outageCount, s.lastOutageEnd = s.outageCount+count, time.Now()
 }
 
 func (s *backupStore) setUnmounted(isUnmounted bool) {
@@ -55,14 +78,13 @@ func (s *backupStore) setUnmounted(isUnmounted bool) {
 	default:
 		assert.NoError(s.t, os.Remove(s.directory), "a node has written to the empty mount point")
 		assert.NoError(s.t, os.Rename(hidden, s.directory))
-		s.remountTime = time.Now()
 	}
 	s.isUnmounted = isUnmounted
 }
 
-// wasUnmountedSince also covers the backupDelay after an outage.
-func (s *backupStore) wasUnmountedSince(startTime time.Time) bool {
+// hadOutageSince also covers the backupDelay after an outage.
+func (s *backupStore) hadOutageSince(startTime time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isUnmounted || startTime.Before(s.remountTime.Add(backupDelay))
+	return s.outageCount > 0 || startTime.Before(s.lastOutageEnd.Add(backupDelay))
 }

@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 // restoreWindow is shorter than a run, so that snapshots, expiry and deliveries occur during faults.
@@ -32,6 +35,8 @@ func TestBucketRestoresAreExactUnderRandomFaults(t *testing.T) {
 		}
 		run.waitForBackup()
 		run.requireLatestStates()
+		PowerOff(region.Machines...)
+		run.requireVerifiedBackup()
 	})
 }
 
@@ -67,6 +72,7 @@ func TestRegionRestoreIsExactAfterRandomFaults(t *testing.T) {
 		run.waitForBackup()
 		stopMoves()
 		PowerOff(region.Machines...)
+		run.requireVerifiedBackup()
 		for _, machine := range region.Machines {
 			machine.WipeDisk()
 		}
@@ -124,8 +130,7 @@ func startBackupRun(region *Region, restoresBuckets bool) *backupRun {
 			r.buckets = append(r.buckets, account+"/"+started.formatBucketName(index))
 		}
 	}
-	outage := faultKind{"backup store outage", func(*injector, *Machine) func() { return r.store.unmountDirectory() }}
-	r.kinds = append(r.kinds, outage, outage, outage)
+	r.kinds = slices.Concat(r.kinds, r.store.listFaultKinds(), r.store.listFaultKinds())
 	return r
 }
 
@@ -160,6 +165,25 @@ func (r *backupRun) waitForBackup() {
 		return len(status.GetCells()) > 0 && status.RoutingMapProblem == "" &&
 			!slices.ContainsFunc(status.Cells, isIncomplete)
 	})
+}
+
+// requireVerifiedBackup makes the checks of "backup verify".
+func (r *backupRun) requireVerifiedBackup() {
+	ctx, disk := r.t.Context(), vfs.NewMem()
+	stored, err := backup.FindRegion(ctx, r.store.getURL(), "")
+	require.NoError(r.t, err)
+	defer stored.Close()
+	engine := storage.NewEngine(storage.EngineConfig{FS: disk, CacheSize: cacheSizeBytes})
+	defer engine.Close()
+	verifier, err := backup.NewVerifier(ctx, backup.Reader{FS: disk, Engine: engine, Directory: "/verify"}, stored)
+	require.NoError(r.t, err)
+	cells, err := verifier.ListCells(ctx)
+	require.NoError(r.t, err)
+	for _, cell := range cells {
+		_, err := verifier.VerifyCell(ctx, cell)
+		require.NoError(r.t, err)
+	}
+	require.NoError(r.t, verifier.VerifySpans(ctx))
 }
 
 // restoreLostCells keeps requesting the restore of each cell that does not serve.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/node"
+	"github.com/vokara/cellindex/internal/storage/blob"
 	"github.com/vokara/cellindex/internal/storage/faultfs"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
@@ -33,8 +34,9 @@ type Machine struct {
 	isControlOnly bool
 	usesLeases    bool
 	disk          *faultfs.FS
-	// These two hold a time.Duration.
-	clockOffset, extraSyncDuration atomic.Int64
+	// These three hold a time.Duration.
+	clockOffset, extraSyncDuration, extraUploadDuration atomic.Int64
+	isStoreUnreachable                                  atomic.Bool
 	// frozenTime is nil while the clock of leases runs.
 	frozenTime atomic.Pointer[time.Time]
 	// process is nil unless the node is running.
@@ -45,6 +47,7 @@ type Machine struct {
 type process struct {
 	node     *node.Node
 	endpoint *faultnet.Endpoint
+	hasEnded *atomic.Bool
 	// resumeDisk ends a stall, if there is one.
 	resumeDisk func()
 	// losePower returns what the disk held at its first call. Any goroutine may call it.
@@ -61,32 +64,34 @@ func (m *Machine) Start() {
 	if m.IsRunning() {
 		return
 	}
-	disk, endpoint := m.disk, m.region.Network.NewEndpoint(m.Name)
+	disk, endpoint, hasEnded := m.disk, m.region.Network.NewEndpoint(m.Name), new(atomic.Bool)
 	started, err := node.Start(node.Config{
-		Name:           m.Name,
-		Rack:           m.rack,
-		ListenAddress:  m.getAddress(),
-		DataDirectory:  dataDirectory,
-		JoinAddresses:  m.region.listAddresses(),
-		ControlOnly:    m.isControlOnly,
-		CacheSizeBytes: cacheSizeBytes,
-		ReadLease:      m.usesLeases,
-		Logger:         m.region.logger,
-		AuditOutput:    io.Discard,
-		FS:             m.delayLogSyncs(),
-		Network:        endpoint,
-		LeaseClock:     func() time.Time { return *cmp.Or(m.frozenTime.Load(), new(time.Now())) },
-		WallClock:      func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		Name:            m.Name,
+		Rack:            m.rack,
+		ListenAddress:   m.getAddress(),
+		DataDirectory:   dataDirectory,
+		JoinAddresses:   m.region.listAddresses(),
+		ControlOnly:     m.isControlOnly,
+		CacheSizeBytes:  cacheSizeBytes,
+		ReadLease:       m.usesLeases,
+		Logger:          m.region.logger,
+		AuditOutput:     io.Discard,
+		FS:              m.delayLogSyncs(),
+		Network:         endpoint,
+		LeaseClock:      func() time.Time { return *cmp.Or(m.frozenTime.Load(), new(time.Now())) },
+		WallClock:       func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		WrapBackupStore: func(store blob.Store) blob.Store { return storeConnection{store, m, hasEnded} },
 	})
 	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
 		m.region.logger.Warn("node failed to start", "node", m.Name, "error", err)
 		return
 	}
 	require.NoError(m.region.t, err, "start %s", m.Name)
-	m.process = &process{node: started, endpoint: endpoint, resumeDisk: func() {}}
+	m.process = &process{node: started, endpoint: endpoint, hasEnded: hasEnded, resumeDisk: func() {}}
 	m.process.losePower = sync.OnceValue(func() *faultfs.FS {
 		// In this order, the node cannot acknowledge a write that the copy lacks.
 		endpoint.PowerOff()
+		hasEnded.Store(true)
 		return disk.LosePower()
 	})
 }
@@ -107,6 +112,7 @@ func (m *Machine) Shutdown() {
 func (m *Machine) Kill() {
 	if m.IsRunning() {
 		m.process.endpoint.Close()
+		m.process.hasEnded.Store(true)
 		m.process.resumeDisk()
 		m.logStopError(m.process.node.Close())
 		m.process = nil

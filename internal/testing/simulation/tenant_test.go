@@ -224,7 +224,8 @@ func (t *tenant) requestRestore(ctx context.Context, request *cellindexv1.Restor
 			return errWindowPassed
 		}
 		isRefused := strings.Contains(err.Error(), backup.ErrNotRestorable.Error())
-		if (isRefused && !t.store.wasUnmountedSince(startTime)) || !concurrent.Sleep(ctx, pollInterval) {
+		isBehind := strings.Contains(err.Error(), "lacks the log after") && t.store.hadOutageSince(startTime)
+		if (isRefused && !isBehind) || !concurrent.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}
