@@ -84,12 +84,19 @@ func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
 			return nil, err
 		}
 	}
-	if len(unlisted) == 0 {
-		return newest, nil
-	}
 	var addition routing.Change
 	for _, id := range unlisted {
-		addition.SetCells = append(addition.SetCells, routing.Cell{ID: id, Nodes: newest.DataCells()[0].Nodes})
+		snapshots, err := r.openCell(id).listSnapshots(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// An expired cell leaves empty directories, and no move into a cell finishes before its first snapshot.
+		if len(snapshots) > 0 {
+			addition.SetCells = append(addition.SetCells, routing.Cell{ID: id, Nodes: newest.DataCells()[0].Nodes})
+		}
+	}
+	if len(addition.SetCells) == 0 {
+		return newest, nil
 	}
 	return newest.Apply(addition)
 }
