@@ -63,14 +63,15 @@ func TestClient_HedgesWithinItsBudget(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		const readCount = 2000
 		c, account := connectAndWrite(t, region, Config{})
-		region.updateState(func() { region.cells[1].nodes[0].replyDelay = 100 * time.Millisecond })
+		for _, node := range region.cells[1].nodes {
+			region.updateState(func() { node.replyDelay = 100 * time.Millisecond })
+		}
 		var reads sync.WaitGroup
 		for range readCount {
 			reads.Go(func() { requireGet(t, c, account, 1) })
 		}
 		reads.Wait()
-		// Each hedged read repays a part of its own cost.
-		require.InDelta(t, maxHedgeDebt/(hedgeCost-1), c.Stats().Hedges, 2)
+		require.EqualValues(t, maxHedgeDebt/hedgeCost, c.Stats().Hedges)
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// hotReportLifetime is how long a replica counts as hot, and keeps its proxy, without a further reply.
 	hotReportLifetime = 5 * time.Second
+	// A cell also counts as hot while this client alone has over hotCallCount calls in flight.
+	hotCallCount = 64
 	// loadSampleLifetime lets a replica that was slow, and so gets few reads, regain its share.
 	loadSampleLifetime = 2 * time.Second
 	// maxFollowerFailureCount failures leave a read to the leader.
@@ -68,8 +70,8 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 		return leader
 	}
 	// The leader resolves any failure, and gets a sample of the reads for its load report and rate limits.
-	isSpread := (s.now < s.reads.spreadEndTime || s.client.config.FollowerReads) &&
-		c.attemptCount == 0 && s.reads.unreportedCount < callpb.MaxFollowerReadCount
+	isHot := s.now < s.reads.spreadEndTime || len(s.inFlight) > hotCallCount || s.client.config.FollowerReads
+	isSpread := isHot && c.attemptCount == 0 && s.reads.unreportedCount < callpb.MaxFollowerReadCount
 	if !isSpread && !s.isSilentLocked(leader) {
 		return leader
 	}
