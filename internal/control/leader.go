@@ -55,7 +55,7 @@ type submission struct {
 type snapshot struct {
 	state      *peerpb.ControlState
 	operations *cellindexv1.ListOperationsResponse
-	ownsBackup bool
+	backupEnd  time.Time
 }
 
 func newLeader(config Config, log replicatedLog) *leader {
@@ -141,7 +141,7 @@ func (l *leader) runStep(ctx context.Context, run step) error {
 		return err
 	}
 	err := run(ctx)
-	l.published.Store(&snapshot{l.state, l.describeOperations(), l.ownsBackup()})
+	l.published.Store(&snapshot{l.state, l.describeOperations(), l.findBackupEnd()})
 	return cmp.Or(err, l.distributeMap(ctx))
 }
 

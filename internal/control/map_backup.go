@@ -44,11 +44,11 @@ func (b *MapBackup) Run(ctx context.Context) {
 	var written *routing.Map
 	var writeTime, failureStart time.Time
 	for concurrent.Sleep(ctx, mapBackupInterval) {
-		current := b.Controller.config.Maps.Current()
+		current, backupEnd := b.Controller.config.Maps.Current(), b.getBackupEnd()
 		var err error
-		if b.isResponsible() && (current != written || time.Since(writeTime) >= mapCheckInterval) {
+		if !backupEnd.IsZero() && (current != written || time.Since(writeTime) >= mapCheckInterval) {
 			failureStart = cmp.Or(failureStart, time.Now())
-			if err = b.writeMap(ctx, current); err == nil {
+			if err = b.writeMap(ctx, current, backupEnd); err == nil {
 				written, writeTime = current, time.Now()
 			}
 		}
@@ -65,20 +65,25 @@ func (b *MapBackup) Run(ctx context.Context) {
 	}
 }
 
-func (b *MapBackup) isResponsible() bool {
-	current := b.Controller.leader.Load()
-	if current == nil {
-		return false
-	}
-	published := current.published.Load()
-	return published != nil && published.ownsBackup
+// getBackupEnd returns zero unless the node leads the control cell and findBackupEnd has a result.
+func (b *MapBackup) getBackupEnd() time.Time {
+	published, _ := b.Controller.loadSnapshot()
+	return published.backupEnd
 }
 
-// ownsBackup reports whether the data cells have found that no other copy of the region writes their backup.
-func (r *region) ownsBackup() bool {
-	return !r.hasDivergedBackup() && slices.ContainsFunc(r.cells, func(cell *status.CellView) bool {
-		return cell.Leader.GetCell().GetBackup().GetRestorableUntil() != nil
-	})
+// findBackupEnd returns the earliest end of the cells' backups, which one wrong clock cannot advance. It
+// returns zero until the cells have found that no other copy of the region writes their backup.
+func (r *region) findBackupEnd() (earliest time.Time) {
+	if r.hasDivergedBackup() {
+		return time.Time{}
+	}
+	for _, cell := range r.cells {
+		end := cell.Leader.GetCell().GetBackup().GetRestorableUntil()
+		if end != nil && (earliest.IsZero() || end.AsTime().Before(earliest)) {
+			earliest = end.AsTime()
+		}
+	}
+	return earliest
 }
 
 func (r *region) hasDivergedBackup() bool {
@@ -87,7 +92,7 @@ func (r *region) hasDivergedBackup() bool {
 	})
 }
 
-func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map) error {
+func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map, backupEnd time.Time) error {
 	state, err := restoreBackup(routingMap)
 	if err != nil || state.Retention.GetBackupUrl() == "" {
 		return err
@@ -100,5 +105,6 @@ func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map) error
 	if err := stored.WriteMap(ctx, routingMap, b.WallClock()); err != nil {
 		return err
 	}
-	return stored.Expire(ctx, routingMap, state.Retention, b.WallClock())
+	now := slices.MinFunc([]time.Time{backupEnd, b.WallClock()}, time.Time.Compare)
+	return stored.Expire(ctx, routingMap, state.Retention, now)
 }

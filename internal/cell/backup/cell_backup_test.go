@@ -8,10 +8,13 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/storage/blob"
@@ -115,18 +118,35 @@ func (b testBackup) listNames(d directory) (names []string) {
 	return names
 }
 
+func newWindow(window time.Duration) *cellindexv1.RetentionSettings {
+	return &cellindexv1.RetentionSettings{RestoreWindow: durationpb.New(window)}
+}
+
+func TestClockThatJumpsAheadExpiresNoPartOfTheWindow(t *testing.T) {
+	var snapshots []snapshotName
+	for _, step := range []struct{ hour, expectedFirstHour time.Duration }{
+		{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}, {6, 2}, {1000, 3}, {6, 2}, {7, 3},
+	} {
+		snapshots = append(snapshots, snapshotName{time: wallTime(step.hour * time.Hour)})
+		actual := listKeptSnapshots(snapshots, newWindow(2*time.Hour))[0].time
+		require.EqualValues(t, step.expectedFirstHour*time.Hour, actual)
+	}
+}
+
 func TestExpiryKeepsTheWindowAndTheUploadsOfALaterLeader(t *testing.T) {
 	b, layout1, first, second := newTestBackup(t), newVolume(1, 0, 0), newVolume(2, 4, 1), newVolume(3, 5, 1)
 	shared, unpublished := b.addFile(4, "-shared"), b.addFile(6, "-unpublished")
 	b.addFile(5, "-abandoned")
 	b.addSnapshot(layout1, 0, shared, b.addFile(4, "-expired"))
-	b.addSnapshot(second, 4, shared)
-	b.addSnapshot(second, 6)
+	oldestKept := b.addSnapshot(second, 4, shared)
+	for index := range uint64(3) {
+		b.addSnapshot(second, 5+index)
+	}
 	end := b.addSegment(first, b.addSegment(layout1, link{}, "a").getEnd(), "b").getEnd()
 	kept := b.addSegments(second, end, "c", "defg")[1]
-	require.NoError(t, b.deleteExpired(t.Context(), 5, position{1, 5}))
+	require.NoError(t, b.deleteExpired(t.Context(), newWindow(1), position{1, 5}))
 
-	require.Equal(t, "efg", b.readContent(b.findChain(t.Context(), 5)))
+	require.Equal(t, "efg", b.readContent(b.followLog(t.Context(), oldestKept)))
 	require.Equal(t, []string{shared, unpublished}, b.listNames(b.files))
 	require.Empty(t, b.listNames(b.layout1Log))
 	require.Equal(t, []string{second.String()}, b.listNames(b.volumes))
@@ -146,7 +166,7 @@ func TestOldRestoresAndExpiryDoNotListTheLaterLog(t *testing.T) {
 			}
 			require.Len(t, b.readContent(b.findChain(t.Context(), 20)), 11)
 			require.Less(t, b.store.listedCount.Swap(0), int64(2*blob.PageSize))
-			require.NoError(t, b.deleteExpired(t.Context(), 20, position{1, 1}))
+			require.NoError(t, b.deleteExpired(t.Context(), newWindow(time.Hour), position{1, 1}))
 			require.Less(t, b.store.listedCount.Load(), int64(2*blob.PageSize))
 
 			snapshots, err := b.listSnapshots(t.Context())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -48,13 +49,44 @@ func (c chain) describeBreak() error {
 		c.cell, ErrDamaged, c.lastIndex, formatTime(c.lastTime.toTime())))
 }
 
-// findChain starts from the last intact snapshot that is not after instant, and ends
-// with the first segment that is.
+// findChain returns a chain that ends with its first segment after instant. If a clock has gone back,
+// several pass instant, and it chooses the one that does not jump across it.
 func (b cellBackup) findChain(ctx context.Context, instant wallTime) (chain, error) {
 	stored, err := b.takeInventory(ctx)
 	if err != nil {
 		return chain{}, err
 	}
+	best, err := b.findChainIn(ctx, stored, instant)
+	for other := best; err == nil && instant != endOfTime && best.measureSilence(instant) > maxClockSkew; {
+		// A clock that goes back starts a new continuousSince.
+		stored.snapshots = stored.snapshots[:slices.IndexFunc(stored.snapshots, func(name snapshotName) bool {
+			return name.continuousSince == other.snapshot.continuousSince
+		})]
+		other, err = b.findChainIn(ctx, stored, instant)
+		if errors.Is(err, ErrNotRestorable) || errors.Is(err, ErrDamaged) {
+			return best, nil
+		}
+		isAlternative := other.snapshot.incarnation == best.snapshot.incarnation && other.lastTime > instant
+		if isAlternative && other.measureSilence(instant) < best.measureSilence(instant) {
+			best = other
+		}
+	}
+	return best, err
+}
+
+// measureSilence returns how long before instant the last snapshot or segment ends.
+func (c chain) measureSilence(instant wallTime) time.Duration {
+	latest := c.snapshot.time
+	for _, segment := range c.segments {
+		if segment.time <= instant {
+			latest = max(latest, segment.time)
+		}
+	}
+	return time.Duration(instant - latest)
+}
+
+// findChainIn starts from the last intact snapshot of stored that is not after instant.
+func (b cellBackup) findChainIn(ctx context.Context, stored inventory, instant wallTime) (chain, error) {
 	if len(stored.snapshots) == 0 {
 		return chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", b.cell, ErrNotRestorable)
 	}

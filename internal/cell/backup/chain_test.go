@@ -4,9 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/testing/filedamage"
 )
@@ -104,6 +106,33 @@ func TestRestoreReplaysTheLogAcrossADamagedSnapshot(t *testing.T) {
 			require.Equal(t, "bcd", b.readContent(found, err))
 			require.Nil(t, found.findLoss())
 		})
+	}
+}
+
+func TestRestoreChoosesTheChainThatNoClockJumpedAcross(t *testing.T) {
+	for name, test := range map[string]struct {
+		// seconds holds the time of each entry. The entry at stepIndex is the first after the clock went back.
+		seconds       []wallTime
+		stepIndex     uint64
+		expectedIndex uint64
+	}{
+		"back and corrected":  {[]wallTime{500, 600, 601, 5, 6, 700}, 4, 3},
+		"ahead and corrected": {[]wallTime{500, 5000, 501, 600, 601, 700}, 3, 5},
+	} {
+		b, volume, end := newTestBackup(t), newVolume(1, 1, 1), link{}
+		for _, second := range test.seconds {
+			next, instant := newSegment(volume, end), second*wallTime(time.Second)
+			next.addEntry(kv.Batch{0})
+			next.name.time = instant
+			require.NoError(t, next.writeEntries(t.Context(), b.cellBackup))
+			if end = next.name.getEnd(); end.index == 1 || end.index == test.stepIndex {
+				snapshot := snapshotName{next.name.position, instant, instant, volume}
+				require.NoError(t, b.snapshots.writeMessage(t.Context(), snapshot.String(), &peerpb.BackupSnapshot{}))
+			}
+		}
+		found, err := b.findChain(t.Context(), 600*wallTime(time.Second))
+		require.NoError(t, err)
+		require.Equal(t, test.expectedIndex, found.lastIndex, name)
 	}
 }
 

@@ -116,6 +116,7 @@ func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStar
 	})
 	damage, intactSince := b.checkFirstSnapshot(stored.snapshots[0], windowStart), stored.snapshots[0].time
 	for _, next := range intervals {
+		intactSince = min(intactSince, next.end.time) // The clock may have gone back.
 		if err := c.damageBySnapshot[next.start]; err != nil {
 			damage, intactSince = err, next.end.time
 		}

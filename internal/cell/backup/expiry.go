@@ -13,10 +13,20 @@ import (
 // maxExpiryDelay lets a restore from the start of the window finish.
 const maxExpiryDelay = 10 * time.Minute
 
-// getExpiryTime returns the earliest time that a backup that ends at end must keep.
-func getExpiryTime(settings *cellindexv1.RetentionSettings, end time.Time) wallTime {
+// getKeptDuration returns how far back from its end a backup must reach.
+func getKeptDuration(settings *cellindexv1.RetentionSettings) time.Duration {
 	window := settings.RestoreWindow.AsDuration()
-	return newWallTime(end.Add(-window - min(window, maxExpiryDelay)))
+	return window + min(window, maxExpiryDelay)
+}
+
+// listKeptSnapshots counts no interval as longer than usual, and keeps one more. A snapshot that
+// a wrong clock has dated far ahead therefore expires no part of the window.
+func listKeptSnapshots(snapshots []snapshotName, settings *cellindexv1.RetentionSettings) []snapshotName {
+	maxAge, first := getMaxSnapshotAge(settings), len(snapshots)-1
+	for remaining := getKeptDuration(settings) + maxAge; remaining > 0 && first > 0; first-- {
+		remaining -= min(max(time.Duration(snapshots[first].time-snapshots[first-1].time), -maxAge), maxAge)
+	}
+	return snapshots[first:]
 }
 
 // dropExpired returns the snapshots that restores from instant on start from.
@@ -27,14 +37,16 @@ func dropExpired(snapshots []snapshotName, instant wallTime) []snapshotName {
 	return snapshots
 }
 
-// deleteExpired deletes what only a restore to a time before expiryTime needs. It keeps the files
+// deleteExpired deletes what no restore within the window needs. It keeps the files
 // of terms after ownTerm, whose leader may not have written their snapshot yet.
-func (b cellBackup) deleteExpired(ctx context.Context, expiryTime wallTime, ownTerm position) error {
+func (b cellBackup) deleteExpired(
+	ctx context.Context, settings *cellindexv1.RetentionSettings, ownTerm position,
+) error {
 	snapshots, err := b.listSnapshots(ctx)
 	if err != nil || len(snapshots) == 0 {
 		return err
 	}
-	snapshots = dropExpired(snapshots, expiryTime)
+	snapshots = listKeptSnapshots(snapshots, settings)
 	if err := b.snapshots.deleteBlobsBefore(ctx, snapshots[0].String()); err != nil {
 		return err
 	}

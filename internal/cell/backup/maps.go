@@ -131,7 +131,7 @@ func (r *Region) readMap(ctx context.Context, name mapName) (*routing.Map, error
 func (r *Region) Expire(
 	ctx context.Context, current *routing.Map, settings *cellindexv1.RetentionSettings, now time.Time,
 ) error {
-	kept, expiredNames, err := r.readMapAt(ctx, getExpiryTime(settings, now))
+	kept, expiredNames, err := r.readMapAt(ctx, newWallTime(now.Add(-getKeptDuration(settings))))
 	if err != nil || len(expiredNames) == 0 {
 		return err
 	}

@@ -70,7 +70,8 @@ type snapshotName struct {
 	// time is that of a slightly later entry, because a checkpoint can hold the tables of
 	// entries after its last one. Only states from then on are exact.
 	time wallTime
-	// continuousSince is the time of the first snapshot since which every entry was uploaded.
+	// continuousSince is the time of the first snapshot since which every entry was uploaded,
+	// and no clock has gone back.
 	continuousSince wallTime
 	// volume is from the same writer. It or a later one holds the next entry.
 	volume volumeName

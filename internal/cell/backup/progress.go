@@ -25,6 +25,8 @@ type progressState struct {
 	continuousSince wallTime
 	// logSize is the size of the log since snapshot.
 	logSize int64
+	// maxTime is the latest time of snapshot and of that log. It exceeds lastTime after the clock has gone back.
+	maxTime wallTime
 	// lagStart stands in for the end of the backup until that is known.
 	lagStart time.Time
 

@@ -186,6 +186,7 @@ func (s *shipper) resumeLog(ctx context.Context, writer writerID) error {
 		s.progress.updateState(func(state *progressState) {
 			state.snapshot, state.continuousSince = point.snapshot, point.continuousSince
 			state.lastTime, state.logSize = cell.EntryTime{Wall: newest.lastTime.toTime()}, newest.logSize
+			state.maxTime = newest.lastTime
 		})
 		s.startVolume(writer, point.link)
 		// A store that refuses writes fails here, before a checkpoint has cost a flush.
@@ -254,6 +255,7 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		s.progress.updateState(func(state *progressState) {
 			state.lastIndex, state.lastHash, state.logFailure = next.name.index, next.name.hash, nil
 			state.lastTime, state.logSize = cmp.Or(next.lastTime, state.lastTime), state.logSize+next.name.size
+			state.maxTime = max(state.maxTime, next.name.time)
 		})
 		if s.volumeSegmentCount++; s.volumeSegmentCount == maxVolumeSegmentCount {
 			s.startVolume(shipped.volume.writer, next.name.getEnd())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
@@ -21,6 +22,9 @@ const (
 	maxSnapshotAge     = time.Hour
 	minSnapshotLogSize = 256 << 20
 	snapshotLogDivisor = 8
+	// A snapshot is also due once the clock has gone back by maxClockSkew, because a restore
+	// replays the log only up to the first entry with a later time.
+	maxClockSkew = 10 * time.Second
 
 	// snapshotTimeout bounds how long a checkpoint keeps deleted files on the disk. The next
 	// attempt reuses the files that were uploaded.
@@ -34,8 +38,7 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 	for lastExpired := s.progress.getState().snapshot; ; concurrent.Sleep(ctx, settingsPollInterval) {
 		err := s.writeSnapshotIfDue(ctx)
 		if newest := s.progress.getState().snapshot; err == nil && newest != nil && newest != lastExpired {
-			expiryTime := getExpiryTime(s.leader.Retention.Settings(), newest.time.toTime())
-			if err = s.target.deleteExpired(ctx, expiryTime, s.leadership); err == nil {
+			if err = s.target.deleteExpired(ctx, s.leader.Retention.Settings(), s.leadership); err == nil {
 				lastExpired = newest
 			}
 		}
@@ -50,13 +53,21 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 	}
 }
 
+func (s progressState) hasClockGoneBack(now wallTime) bool {
+	return time.Duration(s.maxTime-now) >= maxClockSkew
+}
+
+func getMaxSnapshotAge(settings *cellindexv1.RetentionSettings) time.Duration {
+	return min(maxSnapshotAge, settings.RestoreWindow.AsDuration())
+}
+
 func (s *shipper) isSnapshotDue() bool {
 	state := s.progress.getState()
 	if state.snapshot == nil {
 		return true
 	}
-	maxAge := min(maxSnapshotAge, s.leader.Retention.Settings().RestoreWindow.AsDuration())
-	return state.lastTime.Wall.Sub(state.snapshot.time.toTime()) >= maxAge ||
+	return state.lastTime.Wall.Sub(state.snapshot.time.toTime()) >= getMaxSnapshotAge(s.leader.Retention.Settings()) ||
+		state.hasClockGoneBack(newWallTime(state.lastTime.Wall)) ||
 		(state.logSize >= minSnapshotLogSize && uint64(state.logSize) >= s.store.DiskUsage()/snapshotLogDivisor)
 }
 
@@ -82,6 +93,9 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 		return err
 	}
 	name.continuousSince = cmp.Or(before.continuousSince, name.time)
+	if before.hasClockGoneBack(name.time) {
+		name.continuousSince = name.time
+	}
 	if before.volume.writer != layout1Writer {
 		name.volume = before.volume
 	}
@@ -92,6 +106,10 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 		state.snapshot, state.continuousSince = &name, name.continuousSince
 		state.intactSince = min(state.intactSince, name.time)
 		state.logSize -= before.logSize
+		if state.maxTime == before.maxTime {
+			state.maxTime = name.time
+		}
+		state.maxTime = max(state.maxTime, name.time)
 	})
 	if before.snapshot == nil {
 		s.checkRequests.addRequest()
