@@ -15,10 +15,8 @@ import (
 	"github.com/vokara/cellindex/internal/testing/s3test"
 )
 
-func TestRegionIsRestoredWithACellThatNoStoredMapLists(t *testing.T) {
-	t.Parallel()
-	var refusesMaps atomic.Bool
-	storeURL := s3test.StartWithProxy(t, func(response http.ResponseWriter, request *http.Request) bool {
+func startStoreThatRefusesMaps(t *testing.T, refusesMaps *atomic.Bool) (url string) {
+	return s3test.StartWithProxy(t, func(response http.ResponseWriter, request *http.Request) bool {
 		isMapUpload := request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/routing-maps/")
 		isRefused := isMapUpload && refusesMaps.Load()
 		if isRefused {
@@ -26,6 +24,30 @@ func TestRegionIsRestoredWithACellThatNoStoredMapLists(t *testing.T) {
 		}
 		return isRefused
 	})
+}
+
+func TestBucketIsRestoredWhenTheStoredMapNamesARemovedCell(t *testing.T) {
+	t.Parallel()
+	var refusesMaps atomic.Bool
+	storeURL, f := startStoreThatRefusesMaps(t, &refusesMaps), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	bucket := f.createBucketIn(otherCell, "moved")
+	f.RequireCLI("backup", "enable", storeURL)
+	refusesMaps.Store(true)
+	f.RequireCLI("cell", "remove", otherCell.String())
+	f.waitForBackup() // The replicas of the removed cell stop meanwhile.
+	f.putObject(bucket, "kept", "kept")
+	instant := formatNow()
+	refusesMaps.Store(false)
+	f.putObject(bucket, "undone", "undone")
+	f.waitForBackup()
+	f.RequireCLI("bucket", "restore", account+"/"+bucket, "--time", instant, "--confirm")
+	require.Equal(t, []string{"kept"}, f.listKeys(bucket))
+}
+
+func TestRegionIsRestoredWithACellThatNoStoredMapLists(t *testing.T) {
+	t.Parallel()
+	var refusesMaps atomic.Bool
+	storeURL := startStoreThatRefusesMaps(t, &refusesMaps)
 	f, _ := startOneCell(t)
 	f.RequireCLI("backup", "enable", storeURL)
 	refusesMaps.Store(true)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -193,7 +194,7 @@ func (a restoreAttempt) readBucket(
 	}
 	var visited []routing.CellID
 	for id := routingMap.Lookup(key).Cell; ; {
-		source, err := a.waitForChain(ctx, region.openCell(id), instant)
+		source, err := a.waitForChain(ctx, region, id, instant)
 		if err != nil {
 			return nil, err
 		}
@@ -204,11 +205,17 @@ func (a restoreAttempt) readBucket(
 		next, isHandedOff := findNextOwner(state.Ownership.State, key)
 		// Between a handoff and the activation, the destination refers back to the source.
 		isRevisited := slices.Contains(visited, id)
-		if next == id || (isRevisited && isHandedOff) {
+		// A backup that ends earlier, like that of a removed cell, can still name the next owner.
+		includesInstant := source.lastTime > newWallTime(instant)
+		if includesInstant && (next == id || (isRevisited && isHandedOff)) {
 			return state, nil
 		}
 		if err := state.Close(); err != nil {
 			return nil, err
+		}
+		if !includesInstant && (next == id || next == routing.ControlCell || isRevisited) {
+			return nil, fmt.Errorf("%s is %w: the backup of %v lacks the log after %s",
+				formatTime(instant), ErrNotRestorable, id, formatTime(source.lastTime.toTime()))
 		}
 		if next == routing.ControlCell || len(visited) > 2*len(routingMap.Cells()) {
 			return nil, fmt.Errorf("%s is %w: no cell owned the bucket then", formatTime(instant), ErrNotRestorable)
@@ -231,19 +238,24 @@ func findNextOwner(state *ownership.State, key routing.Key) (_ routing.CellID, i
 	})
 }
 
-// waitForChain returns a chain that includes an entry after instant, and so every entry before it.
-func (a restoreAttempt) waitForChain(ctx context.Context, source cellBackup, instant time.Time) (chain, error) {
+// waitForChain waits a limited time for a chain that includes an entry after instant, and so every entry before it.
+func (a restoreAttempt) waitForChain(
+	ctx context.Context, region *Region, id routing.CellID, instant time.Time,
+) (chain, error) {
+	isRemoved := sync.OnceValue(func() bool {
+		newest, err := region.ReadNewestMap(ctx)
+		return err == nil && newest.CellNodes(id) == nil
+	})
 	maxDelay := getUploadInterval(a.leader.Retention.Settings()) + maxShippingDelay
 	for startTime := time.Now(); ; a.uploadRequests.addRequest() {
-		found, err := source.findChain(ctx, newWallTime(instant))
-		if err != nil || found.lastTime > newWallTime(instant) {
+		found, err := region.openCell(id).findChain(ctx, newWallTime(instant))
+		if err != nil || found.lastTime > newWallTime(instant) || (id != a.cell && isRemoved()) {
 			return found, err
 		}
 		// A backup that merely lags may be about to catch up.
 		hasGap := found.isBroken() && a.service.config.WallClock().Sub(instant) > maxDelay
 		if hasGap || time.Since(startTime) > maxDelay || !concurrent.Sleep(ctx, shippingPollInterval) {
-			return found, fmt.Errorf("%s is %w: the backup of %v lacks the log after %s",
-				formatTime(instant), ErrNotRestorable, source.cell, formatTime(found.lastTime.toTime()))
+			return found, ctx.Err()
 		}
 	}
 }
