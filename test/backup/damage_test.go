@@ -38,7 +38,8 @@ func (f fixture) wipeRegion() {
 var acceptLossFlag = regexp.MustCompile(`(--accept-loss) (cell-001:\d+)`)
 
 func (f fixture) requireGapRefusal(arguments ...string) (acceptingArguments []string) {
-	refusal := f.requireFailure(3, "cell-001 loses its writes from", append(arguments, "--accept-loss", "cell-001:1")...)
+	acceptingOtherLoss := append(arguments, "--accept-loss", "cell-001:1")
+	refusal := f.requireFailure(3, "cell-001 loses its writes from", acceptingOtherLoss...)
 	return append(arguments, acceptLossFlag.FindStringSubmatch(refusal.Stderr)[1:]...)
 }
 

@@ -57,10 +57,18 @@ func TestLeaderRepairsEachKindOfBlob(t *testing.T) {
 			require.NoError(t, damage(file))
 			f.waitUntil(func() bool { return hasContent(file, expected) && len(listBlobs(t, store, "snapshots")) == 2 })
 
+			// The other members keep their logs for a stopped one, whenever their stores flush.
+			stopped := f.Nodes[slices.IndexFunc(f.Nodes, func(node *devcluster.Process) bool {
+				return node.Name != f.WaitForCell(lostCell).Leader
+			})]
+			stopped.Stop()
 			require.NoError(t, damage(f.putInNewSegment(store, bucket, "key")))
 			f.waitUntil(func() bool { return f.RunCLI("backup", "verify").ExitCode == 0 })
 			f.waitUntil(func() bool { return f.fetchBackupStatus().Cells[0].Damage == "" })
 			require.Equal(t, firstRestorable, f.fetchBackupStatus().Cells[0].RestorableFrom.AsTime())
+
+			require.NoError(t, stopped.Start())
+			f.WaitUntil(devcluster.IsFullyReplicated)
 
 			// A move can flush the store and so truncate the log, in which case a snapshot replaces the table.
 			f.RequireCLI("bucket", "move", account+"/"+moved, "--to", lostCell.String())
