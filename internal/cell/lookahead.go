@@ -23,7 +23,7 @@ type lookahead struct {
 // getValidHistories returns nil if an import or a restore may have changed the
 // histories. Only a Proposal can do that.
 func (a *lookahead) getValidHistories(current *Leader) index.Lookahead {
-	if a == nil || a.leader != current || a.sequence < current.entry.lastProposalSequence {
+	if a.leader != current || a.sequence < current.entry.lastProposalSequence {
 		return nil
 	}
 	return a.histories
@@ -31,13 +31,15 @@ func (a *lookahead) getValidHistories(current *Leader) index.Lookahead {
 
 // scanPromotions returns kv.ErrScanLimit if evaluating m would delay the cell's
 // other mutations by a long scan.
-func (m *mutation) scanPromotions(reader kv.Reader) error {
+func (m *mutation) scanPromotions(reader kv.Reader) (histories index.Lookahead, err error) {
 	if m.lookahead != nil || !index.MayPromote(m.Request) {
-		return nil
+		return nil, nil
 	}
-	return kv.LimitScans(reader, foregroundScanLimit, func() error {
-		return index.ScanPromotions(reader, m.Key, m.Request)
+	err = kv.LimitScans(reader, foregroundScanLimit, func() (err error) {
+		histories, err = index.ScanPromotions(reader, m.Key, m.Request)
+		return err
 	})
+	return histories, err
 }
 
 // submitWithLookahead performs the long scan of call, and then submits it again.

@@ -34,7 +34,7 @@ type mutation Call
 func (m *mutation) Prefetch(reader kv.Reader) {
 	m.identity = dedup.Identify(m.Key, m.Request)
 	m.cell.prefetcher.Prefetch(reader, m.Key, m.Request)
-	_ = m.scanPromotions(reader) // Evaluate meets any error again.
+	_, _ = m.scanPromotions(reader) // Evaluate meets any error again.
 }
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {
@@ -71,17 +71,19 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 
 // executeFirstAttempt writes the effects of m and retains its result.
 func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry, scope index.Scope) error {
-	switch err := m.scanPromotions(transaction); {
+	var err error
+	switch scope.Lookahead, err = m.scanPromotions(transaction); {
 	case errors.Is(err, kv.ErrScanLimit):
 		m.result.Error = errNeedsLookahead
 		return nil
 	case err != nil:
 		return err
+	case m.lookahead != nil:
+		scope.Lookahead = m.lookahead.getValidHistories(m.leader)
 	}
-	scope.Lookahead = m.lookahead.getValidHistories(m.leader)
 	scope.Revision = index.Revision(entry.sequence)
 	entry.buckets.RecordMutation(scope.Revision, m.Key, m.Request)
-	err := m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrapTransaction(transaction), scope, m.Request))
+	err = m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrapTransaction(transaction), scope, m.Request))
 	if err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 	}
 	transaction := f.overlay.Begin()
 	for _, request := range requests {
-		f.scanPromotions(transaction, request)
+		f.scope.Lookahead = f.scanPromotions(transaction, request)
 		_, err = f.evaluator.Evaluate(transaction, f.scope, request)
 	}
 	f.evaluator.Flush(transaction)
@@ -70,10 +70,13 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 	return err
 }
 
-func (f pebbleFixture) scanPromotions(reader kv.Reader, request *pb.Request) {
-	if MayPromote(request) {
-		require.NoError(f.t, ScanPromotions(reader, f.scope.Key, request))
+func (f pebbleFixture) scanPromotions(reader kv.Reader, request *pb.Request) Lookahead {
+	if !MayPromote(request) {
+		return nil
 	}
+	lookahead, err := ScanPromotions(reader, f.scope.Key, request)
+	require.NoError(f.t, err)
+	return lookahead
 }
 
 func formatBenchmarkKey(i int) string {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"maps"
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -17,47 +18,75 @@ import (
 // Lookahead is exhausted.
 const lookaheadMargin = 256
 
-// Lookahead lists, for some keys of one bucket, the sequences of the newest entries
-// in descending order. A list that reaches the oldest entry ends with nullSlot.
+// Lookahead lists the newest entries of some keys of one bucket.
 //
 // A write gets a higher sequence than every listed one. So a Lookahead stays valid
 // until an import or restore inserts old entries: no entry lies between two listed ones.
-type Lookahead map[string][]sequence
+type Lookahead map[string]newestEntries
+
+type newestEntries struct {
+	// sequences descend.
+	sequences []sequence
+	// isComplete means that the key has no older entry.
+	isComplete bool
+}
 
 // LookAhead scans the histories in which request may promote an entry.
 func LookAhead(view kv.Reader, routingKey routing.Key, request *cellindexv1.Request) (Lookahead, error) {
+	return scanHistories(view, routingKey, request, func(removedIDs []string, _ *version, listedCount int) bool {
+		return listedCount < len(removedIDs)+lookaheadMargin
+	})
+}
+
+// ScanPromotions performs the scans for promoted entries that Evaluate would, which can use the result instead.
+func ScanPromotions(reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request) (Lookahead, error) {
+	return scanHistories(reader, routingKey, request, func(removedIDs []string, listed *version, _ int) bool {
+		_, isRemoved := slices.BinarySearch(removedIDs, listed.formatID())
+		return isRemoved
+	})
+}
+
+// continueFunc reports whether a scan needs the entry after listed. removedIDs is sorted.
+type continueFunc func(removedIDs []string, listed *version, listedCount int) bool
+
+func scanHistories(
+	reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request, shouldContinue continueFunc,
+) (_ Lookahead, err error) {
 	var bucket bucketReader
-	if err := bucket.load(view, routingKey); err != nil {
+	if err := bucket.load(reader, routingKey); err != nil || !bucket.hasHistory() {
 		return nil, err
 	}
-	lookahead := Lookahead{}
-	for key, removedIDs := range listRemovedIDs(request) {
-		sequences, err := bucket.listNewestSequences(key, len(removedIDs)+lookaheadMargin)
-		if err != nil {
+	removedIDsByKey := listRemovedIDs(request)
+	lookahead := make(Lookahead, len(removedIDsByKey))
+	for _, key := range slices.Sorted(maps.Keys(removedIDsByKey)) { // Ascending seeks stay within a block.
+		slices.Sort(removedIDsByKey[key])
+		if lookahead[key], err = bucket.listNewestEntries(key, removedIDsByKey[key], shouldContinue); err != nil {
 			return nil, err
 		}
-		lookahead[key] = sequences
 	}
 	return lookahead, nil
 }
 
-func (b *bucketReader) listNewestSequences(key string, limit int) ([]sequence, error) {
+func (b *bucketReader) listNewestEntries(
+	key string, removedIDs []string, shouldContinue continueFunc,
+) (newestEntries, error) {
 	latest, err := b.findLatest(key)
-	if err != nil || !latest.found {
-		return nil, err
+	if err != nil || !latest.found || !shouldContinue(removedIDs, &latest.version, 1) {
+		return newestEntries{}, err
 	}
-	sequences := []sequence{latest.sequence}
-	err = b.scanHistory(key, latest.sequence, func(older *version) error {
-		sequences = append(sequences, older.sequence)
-		if len(sequences) == limit {
-			return kv.ErrStopScan
+	listed := newestEntries{sequences: []sequence{latest.sequence}, isComplete: true}
+	if latest.sequence == nullSlot {
+		return listed, nil
+	}
+	err = b.scanHistory(key, latest.sequence-1, func(older *version) error {
+		listed.sequences = append(listed.sequences, older.sequence)
+		if shouldContinue(removedIDs, older, len(listed.sequences)) {
+			return nil
 		}
-		return nil
+		listed.isComplete = false
+		return kv.ErrStopScan
 	})
-	if len(sequences) < limit {
-		sequences = append(sequences, nullSlot)
-	}
-	return sequences, err
+	return listed, err
 }
 
 // MayPromote reports whether ScanPromotions has any work for request.
@@ -66,38 +95,6 @@ func MayPromote(request *cellindexv1.Request) bool {
 		slices.ContainsFunc(request.GetDeleteObjects().GetObjects(), func(object *cellindexv1.ObjectIdentifier) bool {
 			return object.VersionId != ""
 		})
-}
-
-// ScanPromotions performs the scans for promoted entries that Evaluate would.
-func ScanPromotions(reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request) error {
-	var bucket bucketReader
-	if err := bucket.load(reader, routingKey); err != nil || !bucket.hasHistory() {
-		return err
-	}
-	for key, removedIDs := range listRemovedIDs(request) {
-		if err := bucket.scanToFirstSurvivor(key, removedIDs); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (b *bucketReader) scanToFirstSurvivor(key string, removedIDs []string) error {
-	slices.Sort(removedIDs)
-	isRemoved := func(candidate *version) bool {
-		_, found := slices.BinarySearch(removedIDs, candidate.formatID())
-		return found
-	}
-	latest, err := b.findLatest(key)
-	if err != nil || !latest.found || !isRemoved(&latest.version) || latest.sequence == nullSlot {
-		return err
-	}
-	return b.scanHistory(key, latest.sequence-1, func(older *version) error {
-		if !isRemoved(older) {
-			return kv.ErrStopScan
-		}
-		return nil
-	})
 }
 
 // listRemovedIDs returns the version IDs that request deletes, by key.
@@ -121,8 +118,8 @@ func (r *bucketRecord) hasHistory() bool {
 // findOlderEntry returns the newest entry of key with a sequence below newer. It
 // crosses no tombstone above newer, so deleting a history newest first takes linear time.
 func (b *bucketReader) findOlderEntry(key string, newer sequence, lookahead Lookahead) (older entry, err error) {
-	if listed := lookahead[key]; len(listed) > 0 && newer <= listed[0] {
-		for _, candidate := range listed {
+	if listed := lookahead[key]; len(listed.sequences) > 0 && newer <= listed.sequences[0] {
+		for _, candidate := range listed.sequences {
 			if candidate >= newer {
 				continue
 			}
@@ -131,6 +128,9 @@ func (b *bucketReader) findOlderEntry(key string, newer sequence, lookahead Look
 				return stored, err
 			}
 			newer = candidate
+		}
+		if listed.isComplete {
+			return entry{}, nil
 		}
 	}
 	if newer == nullSlot || !b.hasHistory() {

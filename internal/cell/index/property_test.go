@@ -47,7 +47,11 @@ func (c *comparison) compareMutations(t *rapid.T) {
 	if rapid.Bool().Draw(t, "look ahead") {
 		c.evaluator.Flush(c.store)
 		request := addressRequest(&pb.DeleteObjectRequest{Key: c.drawKey(t), VersionId: "null"})
-		lookahead, err := LookAhead(c.store, c.buildScope(request).Key, request)
+		scan := LookAhead
+		if rapid.Bool().Draw(t, "stop at the first survivor") {
+			scan = ScanPromotions
+		}
+		lookahead, err := scan(c.store, c.buildScope(request).Key, request)
 		require.NoError(t, err)
 		c.scope.Lookahead = lookahead
 	}
