@@ -98,7 +98,7 @@ func runNode(ctx context.Context, env *environment, config node.Config) error {
 	if err := config.Validate(); err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	config.Load = resources.StartLoadMonitor(ctx)
+	config.Load, config.OwnsProcess = resources.StartLoadMonitor(ctx), true
 	running, err := startNodeAfterPredecessor(ctx, config)
 	if err != nil {
 		return err

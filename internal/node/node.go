@@ -38,6 +38,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/crashlog"
 	"github.com/vokara/cellindex/internal/storage/directio"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
@@ -247,11 +248,26 @@ func (n *Node) openAuditOutput() (io.Writer, error) {
 	return io.NewOffsetWriter(file, info.Size()), nil
 }
 
+// openCrashLog returns nil if crashes are not recorded.
+func (n *Node) openCrashLog() *crashlog.Log {
+	if !n.config.OwnsProcess {
+		return nil
+	}
+	crashes, err := crashlog.Open(n.directory.Path("crash.log"))
+	if err != nil {
+		n.config.Logger.Warn("failed to open the crash log", "error", err)
+		return nil
+	}
+	n.closeOnExit(crashes)
+	return crashes
+}
+
 func (n *Node) openHost() (err error) {
 	n.engine = storage.NewEngine(storage.EngineConfig{
 		Loop:              n.loop,
 		FS:                n.config.FS,
 		CacheSize:         n.config.CacheSizeBytes,
+		Crashes:           n.openCrashLog(),
 		PredictStoreCount: n.predictReplicaCount,
 		Logger:            n.config.Logger,
 	})

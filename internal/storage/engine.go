@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
+	"github.com/vokara/cellindex/internal/storage/crashlog"
 	"github.com/vokara/cellindex/internal/storage/rangecache"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
@@ -39,6 +40,8 @@ type EngineConfig struct {
 	FS vfs.FS
 	// Loop, unless it is nil, is told before a read or Apply waits for the disk.
 	Loop *scheduling.Loop
+	// Crashes may be nil.
+	Crashes *crashlog.Log
 	// CacheSize is the size in bytes of all caches and memtables.
 	CacheSize int64
 	// PredictStoreCount returns the number of stores among which to divide the memory of

@@ -12,6 +12,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
+// ErrCrashed is the result of the first attempt to open a store after it has ended the process.
+var ErrCrashed = errors.New("a panic in its flush or compaction ended the previous process")
+
 // Store is the applied state of one replica. Apply and Ingest must not overlap;
 // the other methods are safe for concurrent use.
 type Store struct {
@@ -65,6 +68,10 @@ type storeState struct {
 // Open opens or creates the store in directory. Its cost does not depend on the
 // number of keys.
 func (e *Engine) Open(directory string) (*Store, error) {
+	hasCrashed := e.config.Crashes.TakeCrash(directory)
+	if hasCrashed {
+		return nil, fmt.Errorf("open store %s: %w", directory, ErrCrashed)
+	}
 	s := &Store{engine: e, directory: directory, logger: e.config.Logger.With("store", directory), health: newHealth()}
 	s.memtableSize = e.chooseMemtableSize(e.storeCount.Add(1))
 	if err := s.open(); err != nil {

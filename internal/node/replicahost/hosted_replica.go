@@ -264,8 +264,8 @@ func (r *hostedReplica) handleFailure(err error) {
 	isDiskFull := errors.Is(err, syscall.ENOSPC)
 	r.mutex.Lock()
 	r.failure = err
-	if errors.Is(err, replica.ErrScrubFailed) && errors.Is(err, syscall.EIO) {
-		// After a restart, a large store would not read the bad sector within stableRunDuration.
+	if (errors.Is(err, replica.ErrScrubFailed) && errors.Is(err, syscall.EIO)) || errors.Is(err, storage.ErrCrashed) {
+		// After a restart, a large store would not read the bad sector or table within stableRunDuration.
 		r.failureCount = max(r.failureCount, rebuildFailureCount-1)
 	}
 	quarantine := diskFullQuarantine
