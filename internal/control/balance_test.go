@@ -125,6 +125,18 @@ func TestNodeThatDeclinesLeadershipReceivesNone(t *testing.T) {
 	})
 }
 
+func TestNewLeaderKeepsItsLeadershipAtFirst(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 12}, func(t *testing.T, r *testRegion) {
+		r.startLoad(1000)
+		r.SetMachine(controltest.Machine{CoreCount: 1, CoreSpeed: 1}, "node-06")
+		r.ReelectLeaders()
+		transferCount, _ := r.countActions(minLeadershipAge - time.Second)
+		require.Zero(t, transferCount)
+		transferCount, _ = r.countActions(2 * time.Second)
+		require.Positive(t, transferCount)
+	})
+}
+
 func TestRefusedTransfersBackOff(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 12}, func(t *testing.T, r *testRegion) {
 		r.SetMachine(controltest.Machine{IsRefusedAsLeader: true}, "node-06")

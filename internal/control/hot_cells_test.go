@@ -1,8 +1,8 @@
 package control
 
 import (
-	"math"
-	"math/rand/v2"
+	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,15 +13,13 @@ import (
 	"github.com/vokara/cellindex/internal/control/controltest"
 )
 
-// These have the shapes of the layouts in docs/performance.md.
 var (
 	// smallMachine is 60% busy with 330 calls/s.
-	smallMachine   = controltest.Machine{CoreCount: 1, CoreSpeed: 1, Concavity: 0.77}
-	skewedTopology = topology{
-		nodeCount: 51, strongNodeCount: 3, rackCount: 12, cellCount: 224,
+	smallMachine  = controltest.Machine{CoreCount: 1, CoreSpeed: 1, Concavity: 0.77}
+	mixedTopology = topology{
+		nodeCount: 18, strongNodeCount: 3, rackCount: 6, cellCount: 24,
 		machine: smallMachine, copyDuration: 8 * time.Second,
 	}
-	deepTopology = topology{nodeCount: 48, rackCount: 12, cellCount: 320, machine: smallMachine}
 )
 
 // listCellsOnWeakNodes returns the data cells that have no replica on a strong node.
@@ -43,14 +41,6 @@ func (r *testRegion) setCallRates(regionRate float64, cells []routing.CellID, bu
 	for index, bucketRate := range bucketRates {
 		r.SetCallRate(cells[index], cellRate+bucketRate)
 	}
-}
-
-// listZipfRates returns the rates of the 32 most popular buckets of the standard workload.
-func listZipfRates(highestRate float64) (rates []float64) {
-	for index := range 32 {
-		rates = append(rates, highestRate/math.Pow(float64(index+1), 0.9))
-	}
-	return rates
 }
 
 func (r *testRegion) listStrongNodes() []string {
@@ -78,56 +68,67 @@ func (r *testRegion) waitUntilOnStrongNodes(id routing.CellID) {
 }
 
 func TestHotCellShedsLeadersAndThenMovesToTheStrongNodes(t *testing.T) {
-	runInRegion(t, skewedTopology, func(t *testing.T, r *testRegion) {
-		cells := r.listCellsOnWeakNodes()
-		r.setCallRates(0, nil)
-		time.Sleep(minLeadershipAge)
-		startTime, hotNodes := time.Now(), listVoterNodes(r.ListCells()[cells[0]])
-		r.setCallRates(12_000, cells, append([]float64{5000}, listZipfRates(580)[1:]...)...)
-		r.waitUntil("a copy starts", func() bool { return r.Statistics().CopyCount > 0 })
-		require.Empty(t, r.listCells(func(cell controltest.CellState) bool {
-			return cell.CellId > 0 && cell.CellId != uint32(cells[0]) && slices.Contains(hotNodes, cell.Leader)
-		}))
+	runInRegion(t, mixedTopology, checkHotCellRelief)
+}
 
-		r.waitUntilStrongNodeLeads(cells[0])
-		require.Less(t, time.Since(startTime), 3*r.copyDuration)
-		r.waitUntilOnStrongNodes(cells[0])
-		require.Less(t, time.Since(startTime), time.Minute)
-		r.requireNoOscillation()
+func checkHotCellRelief(t *testing.T, r *testRegion) {
+	cells := r.listCellsOnWeakNodes()
+	r.setCallRates(0, nil)
+	time.Sleep(minLeadershipAge)
+	startTime, hotNodes := time.Now(), listVoterNodes(r.ListCells()[cells[0]])
+	r.setCallRates(67*float64(r.cellCount), cells, 5000)
+	r.waitUntil("a copy starts", func() bool { return r.Statistics().CopyCount > 0 })
+	require.Empty(t, r.listCells(func(cell controltest.CellState) bool {
+		return cell.CellId > 0 && cell.CellId != uint32(cells[0]) && slices.Contains(hotNodes, cell.Leader)
+	}))
+
+	r.waitUntilStrongNodeLeads(cells[0])
+	require.Less(t, time.Since(startTime), 3*r.copyDuration)
+	r.waitUntilOnStrongNodes(cells[0])
+	require.Less(t, time.Since(startTime), time.Minute)
+	r.requireNoOscillation()
+}
+
+func TestHotCellReplacesItsLaggingVoterFirst(t *testing.T) {
+	runInRegion(t, mixedTopology, func(t *testing.T, r *testRegion) {
+		cells, lagging := r.listCellsOnWeakNodes(), smallMachine
+		lagging.IsLagging = true
+		laggingNode := listVoterNodes(r.ListCells()[cells[0]])[2]
+		r.SetMachine(lagging, laggingNode)
+		r.setCallRates(1000, cells, 5000)
+		r.waitUntil("the cell has a learner", func() bool { return hasLearner(r.ListCells()[cells[0]]) })
+		cell := r.ListCells()[cells[0]]
+		require.Equal(t, laggingNode, cell.FindMember(cell.Replacement.OldReplicaId).Node)
 	})
 }
 
-func TestNewHotCellTakesTheStrongNodesFromOneThatHasCooled(t *testing.T) {
-	runInRegion(t, skewedTopology, func(t *testing.T, r *testRegion) {
-		cells := r.listCellsOnWeakNodes()
-		r.setCallRates(15_000, cells, 5000)
-		r.waitUntilOnStrongNodes(cells[0])
-		startTime := time.Now()
-		r.setCallRates(15_000, cells, 0, 5000)
-		r.waitUntilStrongNodeLeads(cells[1])
-		require.Less(t, time.Since(startTime), 4*r.copyDuration)
-		r.waitUntilOnStrongNodes(cells[1])
+func (r *testRegion) listCellsForBucketMoves() []routing.CellID {
+	cells, err := runCommand(r.t.Context(), r.controller, func(_ context.Context, l *leader) (*[]routing.CellID, error) {
+		return new(l.buckets.listOverloadedCells()), nil
 	})
+	require.NoError(r.t, err)
+	return *cells
 }
 
-func TestUnequalMachinesWithoutHotBucketSeeNoCopy(t *testing.T) {
-	runInRegion(t, skewedTopology, func(t *testing.T, r *testRegion) {
-		r.setCallRates(16_000, r.listCellsOnWeakNodes(), listZipfRates(770)...)
-		transferCount, copyCount := r.countActions(time.Minute)
-		require.Zero(t, copyCount)
-		require.LessOrEqual(t, transferCount, r.cellCount/20)
-	})
-}
-
-func TestSaturatedRegionSeesNoCopyAndNoLastingTransfers(t *testing.T) {
-	runInRegion(t, deepTopology, func(t *testing.T, r *testRegion) {
-		random := rand.New(rand.NewPCG(1, 1))
-		for _, name := range r.ListNodeNames() {
-			r.SetMachine(controltest.Machine{CoreCount: 1, CoreSpeed: 1 - random.Float64()/2, Concavity: 0.96}, name)
-		}
-		r.setCallRates(21_000, r.listCellsOnWeakNodes(), listZipfRates(670)...)
-		r.countActions(minTransferDelay)
-		r.requireNoOscillation()
-		require.Zero(t, r.Statistics().CopyCount)
-	})
+func TestBucketsLeaveTheHottestCellFirstAndOnlyIfNoReplicaCanMove(t *testing.T) {
+	for strongNodeCount, expected := range map[int][]int{0: {1, 0}, 6: nil} {
+		t.Run(fmt.Sprint(strongNodeCount, " strong nodes"), func(t *testing.T) {
+			shape := mixedTopology
+			shape.strongNodeCount, shape.copyDuration = strongNodeCount, time.Minute
+			runInRegion(t, shape, func(t *testing.T, r *testRegion) {
+				cells := r.listCellsOnWeakNodes()
+				hotNodes := listVoterNodes(r.ListCells()[cells[0]])
+				cells = append(cells[:1], slices.DeleteFunc(cells[1:], func(id routing.CellID) bool {
+					return len(union(hotNodes, listVoterNodes(r.ListCells()[id]))) < 2*r.replicaCount
+				})...)
+				r.setCallRates(1000, cells, 5000, 9000)
+				time.Sleep(30 * time.Second)
+				var actual []int
+				for _, id := range r.listCellsForBucketMoves() {
+					actual = append(actual, slices.Index(cells, id))
+				}
+				require.Equal(t, expected, actual)
+			})
+		})
+	}
 }

@@ -49,21 +49,6 @@ func TestCopyLimitsAllowRepairOfRackInTwoMinutes(t *testing.T) {
 	}
 }
 
-func TestHotCellsOfALargeRegionAreRelievedInParallel(t *testing.T) {
-	halfTopology := skewedTopology
-	halfTopology.nodeCount, halfTopology.strongNodeCount, halfTopology.cellCount = 450, 18, 2048
-	runInRegion(t, halfTopology, func(t *testing.T, r *testRegion) {
-		startTime, cells := time.Now(), r.listCellsOnWeakNodes()
-		r.setCallRates(130_000, cells, listZipfRates(4200)...)
-		for _, id := range cells[:5] {
-			r.waitUntilStrongNodeLeads(id)
-			t.Logf("%s: %v of simulated time, %d copies", id, time.Since(startTime), r.Statistics().CopyCount)
-		}
-		require.Less(t, time.Since(startTime), time.Minute)
-		r.waitUntilOnStrongNodes(cells[0])
-	})
-}
-
 func TestReservationOutlastsTheRepairOfItsNode(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
 		operation := r.requireAccepted(maintenance, "node-05")

@@ -163,6 +163,15 @@ func (f *Fleet) CreateCell(descriptor *peerpb.CellDescriptor, initialEffects []b
 	}
 }
 
+// ReelectLeaders starts a new term in every cell.
+func (f *Fleet) ReelectLeaders() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, cell := range f.cells {
+		cell.term++
+	}
+}
+
 // Statistics returns the counts since NewFleet.
 func (f *Fleet) Statistics() Statistics {
 	f.mutex.Lock()

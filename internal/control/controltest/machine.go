@@ -26,6 +26,8 @@ type Machine struct {
 	// with their rate where packets share interrupts.
 	Concavity  float64
 	IsDiskFull bool
+	// IsLagging makes the followers on the node unhealthy.
+	IsLagging bool
 	// IsRefusedAsLeader makes every cell refuse a transfer to the node.
 	IsRefusedAsLeader  bool
 	DeclinesLeadership bool

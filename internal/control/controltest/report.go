@@ -31,9 +31,10 @@ func (c *simulatedCell) reportReplicaLocked(nodeName string) *peerpb.ReplicaRepo
 	report.Status.Role, report.Status.Serving = peerpb.ReplicaStatus_LEADER, true
 	for _, member := range c.descriptor.Members {
 		isActive := !c.isStoppedLocked(member)
+		isHealthy := isActive && member.IsVoter() && !c.fleet.nodes[member.Node].machine.IsLagging
 		report.Status.Members = append(report.Status.Members, &peerpb.MemberProgress{
 			ReplicaId: member.ReplicaId, MatchIndex: counterValue,
-			Active: isActive, Healthy: isActive && member.IsVoter(), ReceivingSnapshot: isActive && !member.IsVoter(),
+			Active: isActive, Healthy: isHealthy, ReceivingSnapshot: isActive && !member.IsVoter(),
 		})
 	}
 	addUsage(report.Cell, c.fleet.nodes[nodeName].addNoiseLocked(c.callsPerSecond))
