@@ -13,11 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
-const (
-	limitedReadSize = 256 << 10
-	// unlimitedReadSize is larger because each read also waits for a processor of a saturated node.
-	unlimitedReadSize = 1 << 20
-)
+const readSize = 256 << 10
 
 // File is open for reading. It is not safe for concurrent use.
 type File struct {
@@ -28,7 +24,6 @@ type File struct {
 		io.ReaderAt
 		io.Closer
 	}
-	readSize int64
 	// buffer holds the content from bufferOffset, which is a multiple of readSize.
 	buffer       []byte
 	bufferOffset int64
@@ -37,10 +32,7 @@ type File struct {
 // Open opens a file whose reads fail once ctx has ended. It uses direct I/O only
 // with vfs.Default, because the faults of a wrapper must not be bypassed.
 func Open(ctx context.Context, fs vfs.FS, path string, limiter *rate.Limiter) (_ *File, err error) {
-	f := &File{ctx: ctx, limiter: limiter, readSize: limitedReadSize}
-	if limiter == nil {
-		f.readSize = unlimitedReadSize
-	}
+	f := &File{ctx: ctx, limiter: limiter}
 	if f.info, err = fs.Stat(path); err != nil {
 		return nil, err
 	}
@@ -62,10 +54,10 @@ func (f *File) ReadAt(destination []byte, offset int64) (count int, err error) {
 		if position >= f.info.Size() {
 			return count, io.EOF
 		}
-		if err := f.fillBuffer(position - position%f.readSize); err != nil {
+		if err := f.fillBuffer(position - position%readSize); err != nil {
 			return count, err
 		}
-		count += copy(destination[count:], f.buffer[position%f.readSize:])
+		count += copy(destination[count:], f.buffer[position%readSize:])
 	}
 	return count, nil
 }
@@ -74,7 +66,7 @@ func (f *File) fillBuffer(offset int64) error {
 	if len(f.buffer) > 0 && f.bufferOffset == offset {
 		return nil
 	}
-	size := int(min(f.readSize, f.info.Size()-offset))
+	size := int(min(readSize, f.info.Size()-offset))
 	if err := WaitForBudget(f.ctx, f.limiter, size); err != nil {
 		return err
 	}

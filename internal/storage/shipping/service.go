@@ -28,7 +28,9 @@ const (
 
 	maxConcurrentFetchCount = 4
 	maxConcurrentReadCount  = 4
-	chunkSize               = 256 << 10
+	// chunkSize is no multiple of gRPC's write buffer of 32 KiB. gRPC yields before it flushes
+	// a remainder below 1,000 bytes, which on a saturated node takes a pass of the run queue.
+	chunkSize = 240 << 10
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)

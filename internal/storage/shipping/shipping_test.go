@@ -30,7 +30,7 @@ type fixture struct {
 	damageReports       chan error
 }
 
-func newFixture(t *testing.T, size int) *fixture {
+func newFixture(t testing.TB, size int) *fixture {
 	getMachine := func() *peerpb.MachineReport { return nil }
 	f := &fixture{
 		Service:       NewService(Config{FS: vfs.Default, GetMachine: getMachine}),
