@@ -12,12 +12,9 @@ import (
 	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
-const (
-	// minRoundsInFlight rounds may start at any time. Further ones are spread evenly,
-	// roundsPerRoundTrip over one round trip, so a read waits for only that part of it.
-	minRoundsInFlight  = 2
-	roundsPerRoundTrip = 2
-)
+// leaderRoundsInFlight rounds may start at any time, and further ones at that rate per round trip, so a
+// read waits for only that part of it. Another replica's rounds cost twice the messages, so it has one.
+const leaderRoundsInFlight = 2
 
 // readQuorum exchanges numbered rounds with the other members, and derives a barrier from the
 // answers of a majority: an entry at or after every write that was visible when the round began.
@@ -121,9 +118,13 @@ func (q *readQuorum) sendChecksIfDue(leaderTerm uint64, now time.Time) {
 	slices.SortFunc(q.otherVoters, func(a, b *respondent) int {
 		return cmp.Compare(a.estimateWait(now), b.estimateWait(now))
 	})
-	roundTrip := q.otherVoters[0].estimateRoundTrip(now)
-	isSpaced := roundTrip > 0 && now.Sub(q.roundStartTime) >= min(roundTrip/roundsPerRoundTrip, tickInterval)
-	if !isSpaced && q.sentRound-q.confirmedRound >= minRoundsInFlight {
+	roundCount := 1
+	if leaderTerm != 0 {
+		roundCount = leaderRoundsInFlight
+	}
+	interval := min(q.otherVoters[0].estimateRoundTrip(now)/time.Duration(roundCount), tickInterval)
+	isSpaced := interval > 0 && now.Sub(q.roundStartTime) >= interval
+	if !isSpaced && q.sentRound-q.confirmedRound >= uint64(roundCount) {
 		return
 	}
 	q.startRound(now)
