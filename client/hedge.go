@@ -50,9 +50,9 @@ func (s *session) hedgeLocked(c *call) {
 		return
 	}
 	// The budget protects slow replicas. It must not leave a read with one that has failed.
-	hasFailed := c.deliveries[0].stream.SilentDuration() > s.client.latency.getSilenceTimeout() ||
+	isStuck := c.deliveries[0].stream.SilentDuration() > s.client.latency.getSilenceTimeout() ||
 		waitDuration > (c.expiryTime-c.startTime)/4
-	isAffordable := hasFailed || s.client.hedges.hasBudget()
+	isAffordable := isStuck || s.client.hedges.hasBudget()
 	if c.deliveryCount == maxDeliveryCount || !isAffordable || s.throttle.isThrottled(c.account) {
 		return
 	}
@@ -62,7 +62,7 @@ func (s *session) hedgeLocked(c *call) {
 	}
 	if err := s.deliverLocked(c, recipient); err == nil {
 		s.client.counters.hedges.Add(1)
-		if !hasFailed {
+		if !isStuck {
 			s.client.hedges.debt.Add(hedgeCost)
 		}
 	}

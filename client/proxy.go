@@ -19,10 +19,12 @@ func hasMissedPing(stream *transport.Stream) bool {
 	return stream.SilentDuration() > transport.MaxPingDelay+silenceTimeout
 }
 
+func hasFailed(stream *transport.Stream) bool { return stream.Err() != nil || hasMissedPing(stream) }
+
 // sendThroughProxy returns the stream to the proxy of m, or nil if it has not sent message.
 func (m *member) sendThroughProxy(message *callpb.Call, now time.Duration) *transport.Stream {
 	stream := m.proxy.stream
-	if stream == nil || message.Forward || stream.SilentDuration() > silenceTimeout {
+	if stream == nil || message.Forward || !stream.HasAnswered() || stream.SilentDuration() > silenceTimeout {
 		return nil
 	}
 	message.ForwardAddress = m.address
@@ -39,8 +41,12 @@ func (m *member) sendThroughProxy(message *callpb.Call, now time.Duration) *tran
 func (c *Client) updateProxy(sent delivery, reply *callpb.Reply, now time.Duration) {
 	route := &sent.member.proxy
 	switch {
-	case reply.ProxyAddress != "" && (route.stream == nil || hasMissedPing(route.stream)):
+	case reply.ProxyAddress != "" && (route.stream == nil || hasFailed(route.stream)):
 		*route = proxyRoute{c.streams.Stream(reply.ProxyAddress), now + hotReportLifetime}
+		if !route.stream.HasAnswered() {
+			// The node may be dead. No call takes the route before an answer.
+			_ = route.stream.Send(&callpb.Call{Kind: callpb.Call_PING, Cell: uint32(pingCell)})
+		}
 	case route.stream != sent.stream:
 	case reply.LeaveProxy || !reply.Hot:
 		*route = proxyRoute{}
@@ -52,5 +58,5 @@ func (c *Client) updateProxy(sent delivery, reply *callpb.Reply, now time.Durati
 // hasLostProxy reports whether the attempt was sent through a proxy that does not answer.
 func (a *attempt) hasLostProxy() bool {
 	first := a.deliveries[0]
-	return first.isProxied && (first.stream.Err() != nil || hasMissedPing(first.stream))
+	return first.isProxied && hasFailed(first.stream)
 }

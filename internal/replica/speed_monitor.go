@@ -17,8 +17,6 @@ const (
 	slowMargin = 15 * time.Millisecond
 	// congestionFactor times the excess delay of the node's peers does not count against a leader.
 	congestionFactor = 5
-	// hotNodeDelay is the least delay that counts against a leader whose node has another, hot replica.
-	hotNodeDelay = 200 * time.Millisecond
 	// slowTickLimit is the excess of slow ticks over others at which a leader transfers the leadership.
 	slowTickLimit = 10
 	// declineTicks is how long a replica declines the leadership after it has left it for
@@ -76,12 +74,11 @@ func (m *speedMonitor) getLeaderDelay(lead *leadership, now time.Time) time.Dura
 	return m.getLocalDelay() + roundTrip
 }
 
-// publishLeaderDelay returns the part of getLeaderDelay that the congestion of the region does not
-// explain. It also updates the round trip of the process.
+// publishLeaderDelay returns getLeaderDelay, and updates the round trip of the process.
 func (m *speedMonitor) publishLeaderDelay(lead *leadership, now time.Time) time.Duration {
 	delay := m.getLeaderDelay(lead, now)
 	m.process.ReportRoundTrip(delay-m.getLocalDelay(), now)
-	return delay - congestionFactor*m.congestion.GetExcessDelay()
+	return delay
 }
 
 // recordTick reports whether the leader has been slow for long enough for a transfer.

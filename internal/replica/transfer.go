@@ -123,8 +123,9 @@ func (t *transferrer) transferIfStalledLocked(lead *leadership) {
 func (t *transferrer) transferIfSlowLocked(lead *leadership) {
 	now := time.Now()
 	delay, sharesNode := t.speed.publishLeaderDelay(lead, now), t.speed.sharesNodeWithHotReplica()
-	if sharesNode {
-		delay = max(delay, hotNodeDelay)
+	// Congestion explains a delay, unless the cause is known to be local.
+	if !sharesNode {
+		delay -= congestionFactor * t.speed.congestion.GetExcessDelay()
 	}
 	lead.mayBeSlow = delay > slowMargin
 	successor := raft.None

@@ -82,8 +82,7 @@ func (c *call) prepare(executor *executor, hasher routing.Hasher, size int, now 
 func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.queue.Release(&c.ticket)
 	c.executor.statistics.RecordCall(c.message.Request, c.ticket.ArrivalTime, c.startTime)
-	now := time.Now()
-	c.executor.load.recordCall(c.ticket.Cost+c.cellCall.FollowerReadCount, now.Sub(c.ticket.ArrivalTime), now)
+	c.executor.load.recordDelay(time.Since(c.ticket.ArrivalTime))
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()

@@ -15,10 +15,11 @@ import (
 
 // connection is the transport.Receiver of one client.
 type connection struct {
-	server *Server
-	stream *transport.Stream
-	caller caller
-	clock  clientClock
+	server   *Server
+	stream   *transport.Stream
+	caller   caller
+	clock    clientClock
+	randomID uint32
 	// frameCallCount is the number of messages in the current Receive.
 	frameCallCount int
 	// admitted collects the valid calls of one Receive, and batch those of one cell.
@@ -84,7 +85,7 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 	received.reply.Hot = executor.load.isHot(now)
 	if received.reply.Hot && !received.message.Forwarded && c.frameCallCount < minBatchedCallCount {
 		maxProxyCount := int(c.server.connectionCount.Load()) / connectionsPerProxy
-		received.reply.ProxyAddress = c.server.proxies.chooseProxy(routingMap, maxProxyCount, now)
+		received.reply.ProxyAddress = c.server.proxies.chooseProxy(routingMap, c.randomID, maxProxyCount, now)
 	}
 	executor.statistics.Clients.AddReport(&received.message, now)
 	refusal := c.server.limits.AdmitCall(routingMap, &received.message)
@@ -109,13 +110,16 @@ func (c *connection) startCalls() {
 	for remaining := c.admitted; len(remaining) > 0; {
 		first := remaining[0].Call
 		c.batch = c.batch[:0]
+		cost := 0
 		remaining = slices.DeleteFunc(remaining, func(t *ticket) bool {
 			matches := t.Call.executor == first.executor
 			if matches {
 				c.batch = append(c.batch, t)
+				cost += t.Cost + t.Call.cellCall.FollowerReadCount
 			}
 			return matches
 		})
+		first.executor.load.recordArrival(cost, first.ticket.ArrivalTime)
 		first.executor.queue.Enqueue(c.batch)
 	}
 	c.admitted = c.admitted[:0]

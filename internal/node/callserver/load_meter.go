@@ -7,14 +7,16 @@ import (
 )
 
 const (
-	// loadWindow is short, because a backlog of packets grows faster than the time that passes.
-	loadWindow = 50 * time.Millisecond
-	// A replica becomes hot when its calls cost over hotCostPerCore lookups per second and core, and spend over
-	// hotCallDelay on the node. Twice the delay makes up for half of the cost. The remedies remove the
-	// delay but not its cause, so the cost alone keeps it hot, each time for coolDownDuration.
-	hotCostPerCore   = 1000
-	hotCallDelay     = 30 * time.Millisecond
-	coolDownDuration = 800 * time.Millisecond
+	// A replica is busy once its calls have cost maxBurstPerCore more than hotCostPerCore per second, both
+	// in lookups per core. The allowance for a burst ignores the calls that a stall has delayed.
+	hotCostPerCore  = 1000
+	maxBurstPerCore = 200
+	// A busy replica becomes hot when its calls spend hotCallDelay on the node. The remedies remove the
+	// delay but not its cause, so it stays hot until it has not been busy for coolDownDuration.
+	hotCallDelay     = 40 * time.Millisecond
+	coolDownDuration = time.Second
+	// delayWindow is the number of calls per core over which the delay is averaged.
+	delayWindow = 128
 )
 
 // loadMeter decides whether the node's replica of one cell is hot. It is safe for concurrent use.
@@ -22,11 +24,13 @@ type loadMeter struct {
 	coreCount int
 	// hotEndTime is nil unless the replica has been hot.
 	hotEndTime atomic.Pointer[time.Time]
+	// meanDelay may lose concurrent samples.
+	meanDelay atomic.Int64
 
-	mutex           sync.Mutex
-	windowStartTime time.Time
-	callCount, cost int
-	totalDelay      time.Duration
+	mutex sync.Mutex
+	// excessCost is the level of a leaky bucket at arrivalTime.
+	excessCost  float64
+	arrivalTime time.Time
 }
 
 func (m *loadMeter) isHot(now time.Time) bool {
@@ -34,22 +38,20 @@ func (m *loadMeter) isHot(now time.Time) bool {
 	return endTime != nil && now.Before(*endTime)
 }
 
-// recordCall counts a call that has spent delay on the node.
-func (m *loadMeter) recordCall(cost int, delay time.Duration, now time.Time) {
+// recordArrival counts calls of the given total cost.
+func (m *loadMeter) recordArrival(cost int, now time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.callCount++
-	m.cost += cost
-	m.totalDelay += delay
-	elapsed := now.Sub(m.windowStartTime)
-	if elapsed < loadWindow {
-		return
-	}
-	costPerCore := float64(m.cost) / elapsed.Seconds() / float64(m.coreCount)
-	meanDelay := m.totalDelay / time.Duration(m.callCount)
-	if costPerCore > hotCostPerCore && (meanDelay > hotCallDelay || m.isHot(now)) ||
-		costPerCore > hotCostPerCore/2 && meanDelay > 2*hotCallDelay {
+	leakedCost := hotCostPerCore * now.Sub(m.arrivalTime).Seconds()
+	m.excessCost = min(max(m.excessCost-leakedCost, 0)+float64(cost)/float64(m.coreCount), maxBurstPerCore)
+	m.arrivalTime = now
+	if m.excessCost == maxBurstPerCore && (time.Duration(m.meanDelay.Load()) > hotCallDelay || m.isHot(now)) {
 		m.hotEndTime.Store(new(now.Add(coolDownDuration)))
 	}
-	m.windowStartTime, m.callCount, m.cost, m.totalDelay = now, 0, 0, 0
+}
+
+// recordDelay takes the time from the arrival of a call to its reply.
+func (m *loadMeter) recordDelay(delay time.Duration) {
+	mean := m.meanDelay.Load()
+	m.meanDelay.Store(mean + (int64(delay)-mean)/int64(delayWindow*m.coreCount))
 }

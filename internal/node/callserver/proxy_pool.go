@@ -20,7 +20,7 @@ const (
 	// A node uses one proxy per connectionsPerProxy connections at most, or no proxy would merge frames.
 	connectionsPerProxy = 12
 	pollInterval        = 250 * time.Millisecond
-	// offerLifetime covers a few polls, so only a proxy that has stopped answering is dropped.
+	// After offerLifetime, a silent proxy is dropped, and a node that has declined can be asked again.
 	offerLifetime = 6 * pollInterval
 )
 
@@ -39,6 +39,8 @@ type proxyPool struct {
 	// requiredRate is the rate of calls that wanted a proxy before pollTime. callCount counts those since.
 	requiredRate, callCount int
 	pollTime                time.Time
+	// rotation gives other clients a turn at each poll, if there are too few offers for all.
+	rotation uint32
 }
 
 type proxyOffer struct {
@@ -55,37 +57,46 @@ func newProxyPool(dialer transport.Dialer, address string) *proxyPool {
 	return p
 }
 
-// chooseProxy returns the address of a proxy for the sender of a direct call, or "".
-func (p *proxyPool) chooseProxy(routingMap *routing.Map, maxProxyCount int, now time.Time) (address string) {
+// chooseProxy returns the address of a proxy for the sender of a direct call, or "". It uses the fewest
+// offers that cover the rate of such calls. Each gets the share of the clients that its rate allows.
+func (p *proxyPool) chooseProxy(routingMap *routing.Map, clientID uint32, maxProxyCount int, now time.Time) string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.callCount++
 	if elapsed := now.Sub(p.pollTime); elapsed >= pollInterval {
 		p.requiredRate = int(float64(p.callCount) / elapsed.Seconds())
-		p.pollTime, p.callCount = now, 0
+		p.pollTime, p.callCount, p.rotation = now, 0, rand.Uint32()
 		p.pollNodesLocked(routingMap, now)
 	}
-	// Choose among the fewest offers that cover the rate, in proportion to their size.
-	requiredRate := max(p.requiredRate, int(float64(p.callCount)/max(now.Sub(p.pollTime), loadWindow).Seconds()))
-	for i, offeredRate := 0, 0; offeredRate <= requiredRate && i < maxProxyCount; i++ {
+	requiredRate := max(p.requiredRate, int(float64(p.callCount)/max(now.Sub(p.pollTime), pollInterval/4).Seconds()))
+	offeredRate := 0
+	for i, proxyCount := 0, 0; offeredRate <= requiredRate && proxyCount < maxProxyCount; i++ {
 		if i == len(p.offers) && !p.addCandidateLocked(now) {
 			break
 		}
 		offeredRate += p.offers[i].spareRate
-		if p.offers[i].spareRate > 0 && rand.N(offeredRate) < p.offers[i].spareRate {
-			address = p.offers[i].address
-		}
+		proxyCount += min(p.offers[i].spareRate, 1)
 	}
-	return address
+	position := int(uint64(clientID+p.rotation) * uint64(max(offeredRate, requiredRate)) >> 32)
+	if position >= offeredRate {
+		return ""
+	}
+	index := 0
+	for ; position >= p.offers[index].spareRate; index++ {
+		position -= p.offers[index].spareRate
+	}
+	return p.offers[index].address
 }
 
-// pollNodesLocked forgets the nodes that accept no further client, and asks the others again.
+// pollNodesLocked asks the nodes that accept further clients again.
 func (p *proxyPool) pollNodesLocked(routingMap *routing.Map, now time.Time) {
 	p.offers = slices.DeleteFunc(p.offers, func(offer proxyOffer) bool {
-		return offer.spareRate == 0 || now.Sub(offer.answerTime) > offerLifetime
+		return now.Sub(offer.answerTime) > offerLifetime
 	})
 	for _, offer := range p.offers {
-		p.requestOffer(offer.address)
+		if offer.spareRate > 0 {
+			p.requestOffer(offer.address)
+		}
 	}
 	if len(p.offers) > 0 && len(p.candidates) > 0 {
 		return

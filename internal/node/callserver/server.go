@@ -7,6 +7,7 @@ package callserver
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,7 +100,7 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 		return nil, err
 	}
 	s.connectionCount.Add(1)
-	return &connection{server: s, stream: stream, caller: newCaller(identity)}, nil
+	return &connection{server: s, stream: stream, caller: newCaller(identity), randomID: rand.Uint32()}, nil
 }
 
 // Do serves a unary gRPC call for a bucket of any cell. It authorizes the

@@ -14,10 +14,19 @@ type liveness struct {
 	unansweredTime time.Time
 	// silentIntervals counts the timer's expirations since the last bytes arrived.
 	silentIntervals int
+	hasAnswered     bool
 }
 
 func (l *liveness) recordAnswer() {
 	l.unansweredTime, l.silentIntervals = time.Time{}, 0
+	l.hasAnswered = true
+}
+
+// HasAnswered reports whether the peer has sent anything on the stream.
+func (s *Stream) HasAnswered() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.liveness.hasAnswered
 }
 
 // MaxPingDelay is the longest SilentDuration before a stream pings its peer.
