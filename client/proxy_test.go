@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ func useProxy(t *testing.T, region *fakeRegion) (c *Client, account string, prox
 	leader, proxy := region.cells[1].nodes[0], region.cells[2].nodes[1]
 	region.updateState(func() { leader.hot, leader.proxyAddress = true, proxy.address })
 	requirePut(t, c, account, 2)
+	synctest.Wait() // The proxy answers a ping.
 	requirePut(t, c, account, 3)
 	require.EqualValues(t, 1, c.Stats().ProxiedCalls)
 	return c, account, proxy
@@ -38,5 +40,17 @@ func TestClient_WritesOnceWhenItsProxyDiesBeforeTheReply(t *testing.T) {
 		proxy.server.Stop()
 		require.NoError(t, <-results)
 		requireGet(t, c, account, 4)
+	})
+}
+
+func TestClient_SendsNoCallToAProxyThatHasNeverAnswered(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{CallTimeout: silenceTimeout})
+		leader, proxy := region.cells[1].nodes[0], region.cells[2].nodes[1]
+		region.updateState(func() { leader.hot, leader.proxyAddress, proxy.silent = true, proxy.address, true })
+		for expected := 2; expected < 5; expected++ {
+			requirePut(t, c, account, expected)
+			synctest.Wait()
+		}
 	})
 }

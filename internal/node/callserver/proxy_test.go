@@ -201,3 +201,15 @@ func TestProxyForwardsOnlyAuthorizedCallsToNodesOfTheMap(t *testing.T) {
 	require.Equal(t, cellindexv1.Error_PERMISSION_DENIED, forwardCall("other", node.address).Error.GetReason())
 	require.ErrorContains(t, forwardCall("acme", "unlisted").Error, "no node of the routing map")
 }
+
+func TestLoadMeter_IgnoresTheBurstAfterAStall(t *testing.T) {
+	meter, now := &loadMeter{coreCount: 1}, time.Now()
+	for range maxBurstPerCore - 1 {
+		meter.recordDelay(time.Second)
+		meter.recordArrival(1, now)
+	}
+	require.False(t, meter.isHot(now))
+	meter.recordArrival(1, now)
+	require.True(t, meter.isHot(now))
+	require.False(t, meter.isHot(now.Add(coolDownDuration)))
+}
