@@ -4,7 +4,7 @@ import "go.etcd.io/raft/v3/raftpb"
 
 // followerApplySize is the size of committed entries at which a follower applies
 // them without waiting for the next tick. Nobody waits for a follower's store,
-// so it saves a goroutine wake-up and a store commit for most entries.
+// so it saves a store commit for most entries.
 const followerApplySize = 64 << 10
 
 // maxUnsyncedSize is the log backlog at which a leader waits for its own disk.

@@ -60,7 +60,7 @@
 //	applyQueue         committed entries that wait
 //	applier            from committed entries to the store
 //	machineTerm        the leader-only state of the StateMachine
-//	machineWorker      the order of applies, restores and evaluations
+//	machineWorker      the order of applies and evaluations
 //
 // # Concurrency
 //

@@ -57,7 +57,10 @@ func (w *machineWorker) takeTaskLocked() func() error {
 	case w.proposer.canEvaluateLocked():
 		lead := w.role.leading
 		commands := lead.proposals.takeBatch()
-		return func() error { return w.proposer.evaluateBatch(lead, commands) }
+		return func() error {
+			w.proposer.evaluateBatch(lead, commands)
+			return nil
+		}
 	}
 	return nil
 }

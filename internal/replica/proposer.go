@@ -102,7 +102,7 @@ func (p *proposer) canEvaluateLocked() bool {
 
 // evaluateBatch is the task that turns commands into one log entry. Commands that do not
 // fit in the entry return to the front of the queue.
-func (p *proposer) evaluateBatch(lead *leadership, commands []Command) error {
+func (p *proposer) evaluateBatch(lead *leadership, commands []Command) {
 	effects, count := p.evaluateOrFail(commands)
 	accepted := false
 	p.executor.runEvent(func() {
@@ -115,7 +115,6 @@ func (p *proposer) evaluateBatch(lead *leadership, commands []Command) error {
 	if !accepted {
 		completeCommands(commands, p.local.newNotLeaderError())
 	}
-	return p.executor.getStopCause()
 }
 
 // evaluateOrFail returns the effects of the first count commands, or fails the replica.

@@ -54,7 +54,7 @@ func NewLoop() *Loop {
 	return l
 }
 
-// Post queues task. It does not block, and never runs task on the calling goroutine before it returns.
+// Post queues task. It neither blocks nor calls task, so the caller may hold locks.
 func (l *Loop) Post(task func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

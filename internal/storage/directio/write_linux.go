@@ -83,7 +83,8 @@ func NewQueue(loop *scheduling.Loop) (*Queue, error) {
 	}
 	q := &Queue{loop: loop, eventFD: eventFD, pending: make(map[uint64]*pendingWrite)}
 	q.watch = loop.NewWatch(eventFD, q.collectResults)
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.contextID)), 0); errno != 0 {
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.contextID)), 0)
+	if errno != 0 {
 		return nil, errors.Join(os.NewSyscallError("io_setup", errno), unix.Close(eventFD))
 	}
 	if err := q.watch.Start(); err != nil {
