@@ -22,7 +22,7 @@ type leaderParts struct {
 type proposeFunc func(evaluate func(kv.Transaction, *entry) error) *Proposal
 
 func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Duration) leaderParts {
-	retention := &Retention{cell: l.cell.config.ID, supportsProtocol: l.SupportsProtocol, proposeEntry: l.proposeEntry}
+	retention := &Retention{cell: l.cell.config.ID, proposeEntry: l.proposeEntry}
 	retention.initialize(settings, loggedTime)
 	store := l.cell.config.Store
 	contents := &ContentScanner{store: store, getOwnership: l.applied.Load, readClock: l.readClock}

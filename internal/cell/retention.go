@@ -29,9 +29,8 @@ var ErrRetentionChanged = errors.New("another command has changed the retention 
 
 // Retention decides how long a leader withholds garbage. It is safe for concurrent use.
 type Retention struct {
-	cell             routing.CellID
-	supportsProtocol func(version uint32) bool
-	proposeEntry     proposeFunc
+	cell         routing.CellID
+	proposeEntry proposeFunc
 
 	// settings holds committed settings only. updateMutex serializes their changes.
 	settings    atomic.Pointer[peerpb.CellSettings]

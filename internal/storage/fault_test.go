@@ -1,7 +1,12 @@
 package storage
 
 import (
+	"bytes"
+	"crypto/rand"
 	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -161,6 +166,30 @@ func TestFlushOnFullDiskFailsAndIsRetriedWithoutSpinning(t *testing.T) {
 		disk.SetFull(false)
 		time.Sleep(2 * backgroundRetryDelay)
 		require.EqualValues(t, 1, store.FlushedIndex())
+	})
+}
+
+// Pebble reads the range deletions of each table for its statistics, and repeats that after an error.
+func TestDamagedBlockIsNotReadAgainWithoutAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, deleted := vfs.NewMem(), kv.PrefixRange([]byte("k"+rand.Text()))
+		store, err := newEngine(t, disk).Open(storeDirectory)
+		require.NoError(t, err)
+		applyNext(t, store, func(effects *kv.Batch) { effects.DeleteRange(deleted) })
+		require.NoError(t, errors.Join(store.Flush(), store.Close()))
+		names, err := disk.List(storeDirectory)
+		require.NoError(t, err)
+		path := disk.PathJoin(storeDirectory, names[slices.IndexFunc(names, isTablePath)])
+		table, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		content, err := io.ReadAll(table)
+		require.NoError(t, err)
+		_, err = table.WriteAt([]byte("damage"), int64(bytes.Index(content, deleted.Start)))
+		require.NoError(t, errors.Join(err, table.Close()))
+
+		store = openStore(t, disk)
+		time.Sleep(time.Minute) // The simulated clock stops while a goroutine spins.
+		require.ErrorIs(t, store.Apply(100, 1), kv.ErrCorruption)
 	})
 }
 

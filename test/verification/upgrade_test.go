@@ -45,9 +45,11 @@ type upgrade struct {
 }
 
 func startUpgrade(t *testing.T, binary string) *upgrade {
+	backupURL := "file://" + t.TempDir()
 	config := devcluster.Config{Binary: binary, TLS: true, Layout: devcluster.Layout{NodeCount: 6, CellCount: 4}}
 	u := &upgrade{Region: devtest.Start(t, config), t: t, historyPath: filepath.Join(t.TempDir(), "history")}
 	u.RequireCLI("bench", "preload", "--objects=200000")
+	u.RequireCLI("backup", "enable", backupURL)
 	u.previousLoad = u.NewCommand(t.Context(), "verify", "record", u.historyPath, "--duration=1h", "--rate=500")
 	u.previousLoad.Stderr = t.Output()
 	require.NoError(t, u.previousLoad.Start())
@@ -71,6 +73,14 @@ func (u *upgrade) rebuildNode(name string) {
 	node.Kill()
 	require.NoError(u.t, errors.Join(os.RemoveAll(node.DataDirectory), node.Start()))
 	u.WaitUntil(devcluster.IsFullyReplicated)
+}
+
+// verifyBackup runs the current binary, and reads what both releases have written.
+func (u *upgrade) verifyBackup() {
+	command := u.NewCommand(u.t.Context(), "backup", "verify")
+	command.Path = devtest.GetBinary(u.t)
+	output, err := command.CombinedOutput()
+	require.NoError(u.t, err, "%s", output)
 }
 
 func (u *upgrade) requireValidHistories() {
@@ -110,6 +120,7 @@ func TestRollingUpgradeFailsNoCall(t *testing.T) {
 			u.RequireCLI("bench", "audit", "--objects=200000")
 			u.RequireCLI("bucket", "move", u.load.Buckets()[0])
 			u.requireValidHistories()
+			u.verifyBackup()
 			u.load.RequireEqualReplicas()
 		})
 	}

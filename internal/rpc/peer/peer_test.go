@@ -85,3 +85,8 @@ func TestCallAllOmitsFailedAndSilentNodes(t *testing.T) {
 		require.Equal(t, map[string]string{"a": "a"}, actual)
 	})
 }
+
+func TestCellWithoutNodesIsAWrongCell(t *testing.T) {
+	_, err := CallLeader[struct{}](t.Context(), NewCaller(nil), Target{Cell: 7}, nil)
+	require.ErrorIs(t, err, cellindexv1.Error_WRONG_CELL)
+}

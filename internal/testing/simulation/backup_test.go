@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -24,7 +28,9 @@ func TestBucketRestoresAreExactUnderRandomFaults(t *testing.T) {
 	runSeeds(t, regionShapes, func(t *testing.T, region *Region) {
 		run := startBackupRun(region, true)
 		run.omitFaultKinds("clock jump")
+		stopMonitor := run.monitorContinuity()
 		run.injectFaultsAndStopTenants()
+		stopMonitor()
 		ctx, cancel := context.WithTimeout(t.Context(), RecoveryTimeout)
 		defer cancel()
 		for _, tenant := range run.tenants {
@@ -164,6 +170,28 @@ func (r *backupRun) waitForBackup() {
 		status, _ = service.GetBackupStatus(r.t.Context(), &cellindexv1.GetBackupStatusRequest{})
 		return len(status.GetCells()) > 0 && status.RoutingMapProblem == "" &&
 			!slices.ContainsFunc(status.Cells, isIncomplete)
+	})
+}
+
+// monitorContinuity fails the test if a time inside the restore window ceases to be restorable, as after a gap.
+func (r *backupRun) monitorContinuity() (stop func()) {
+	var mutex sync.Mutex
+	firstTimes := map[string]time.Time{}
+	return r.repeatOnEveryNode(func(ctx context.Context, connection *grpc.ClientConn) {
+		report, _ := peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, replica := range report.GetReplicas() {
+			cell, status := routing.CellID(replica.CellId).String(), replica.Cell.GetBackup()
+			if status.GetRestorableFrom() == nil || r.t.Failed() {
+				continue
+			}
+			from, until := status.RestorableFrom.AsTime(), status.RestorableUntil.AsTime()
+			firstTimes[cell] = cmp.Or(firstTimes[cell], from)
+			if from.After(firstTimes[cell]) && until.Sub(from) < restoreWindow {
+				r.t.Errorf("the backup of %s has a gap: it is restorable only from %v until %v", cell, from, until)
+			}
+		}
 	})
 }
 

@@ -3,3 +3,17 @@ UncommittedEntriesAreShipped:
   original: lastIndex = min(r.log.appliedIndex, r.log.lastIndex)
   replacement: lastIndex = r.log.lastIndex
   tests: TestReadEffectsOmitsUncommittedEntries
+
+GarbageIgnoresTheRestoreWindow:
+  package: internal/cell
+  original: max(cellTime-backupTime, 0) + settings.RestoreWindow.AsDuration()
+  replacement: max(cellTime-backupTime, 0) + settings.RestoreWindow.AsDuration()*7/8
+  tests: TestRegionRestoreIsExactAfterRandomFaults
+  test_package: internal/testing/simulation
+
+LogIsNotRetainedForTheBackup:
+  package: internal/replica
+  original: func (r *Replica) RetainLog(firstIndex uint64) {
+  replacement: func (r *Replica) RetainLog(firstIndex uint64) { firstIndex = 0
+  tests: TestBucketRestoresAreExactUnderRandomFaults
+  test_package: internal/testing/simulation

@@ -130,7 +130,7 @@ FailedCutoverStaysFenced:
 
 DegradedCellReceivesSpan:
   package: internal/cell/move
-  original: cmp.Or(result, r.leader.CheckCanReceiveSpans())
+  original: cmp.Or(result, r.leader.Stager.CheckCanReceiveSpans())
   replacement: cmp.Or(result)
   tests: TestMoveWaitsForADegradedDestination
 
