@@ -94,6 +94,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [history-checking](history-checking.md) | Checking the histories of real processes | |
 | [promise-check](promise-check.md) | An independent check of the promises, and a review of changed fault tests | |
 | [simulation](simulation.md) | Simulating a whole region | |
+| [backup-simulation](backup-simulation.md) | Checking backups, restores and imports under random faults | |
 | [mutation-tests](mutation-tests.md) | Testing the tests with planted bugs | |
 | [ci-time](ci-time.md) | Compiler flags for CI on two cores | **Entirely:** CI sets no compiler flags |
 

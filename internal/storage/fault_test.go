@@ -175,11 +175,17 @@ func TestDamagedBlockIsNotReadAgainWithoutAPause(t *testing.T) {
 		disk, deleted := vfs.NewMem(), kv.PrefixRange([]byte("k"+rand.Text()))
 		store, err := newEngine(t, disk).Open(storeDirectory)
 		require.NoError(t, err)
+		applyNext(t, store, func(effects *kv.Batch) {
+			effects.Set([]byte("a"), nil)
+			effects.Set([]byte("z"), nil)
+		})
+		require.NoError(t, store.Flush()) // A flush omits a deletion that overlaps no table.
 		applyNext(t, store, func(effects *kv.Batch) { effects.DeleteRange(deleted) })
 		require.NoError(t, errors.Join(store.Flush(), store.Close()))
 		names, err := disk.List(storeDirectory)
 		require.NoError(t, err)
-		path := disk.PathJoin(storeDirectory, names[slices.IndexFunc(names, isTablePath)])
+		tableNames := slices.DeleteFunc(names, func(name string) bool { return !isTablePath(name) })
+		path := disk.PathJoin(storeDirectory, slices.Max(tableNames))
 		table, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		content, err := io.ReadAll(table)

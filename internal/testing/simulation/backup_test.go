@@ -84,7 +84,9 @@ func TestRegionRestoreIsExactAfterRandomFaults(t *testing.T) {
 		}
 		region.StartAll()
 
-		request := &cellindexv1.InitializeRegionRequest{Addresses: region.listAddresses(), BackupUrl: run.store.getURL()}
+		request := &cellindexv1.InitializeRegionRequest{
+			Addresses: region.listAddresses(), BackupUrl: run.store.getURL(),
+		}
 		region.pool = region.newPool(region.newEndpoint("operator")) // Its connections have gone silent.
 		bootstrapService := cellindexv1.NewBootstrapServiceClient(region.Connect(region.Machines[0]))
 		restored, err := bootstrapService.InitializeRegion(t.Context(), request)
@@ -121,7 +123,9 @@ type backupRun struct {
 func enableBackup(region *Region) *backupRun {
 	r := &backupRun{injector: newInjector(region, nil), store: newBackupStore(region.t)}
 	_, err := cellindexv1.NewBackupServiceClient(region.ConnectToControl()).UpdateRetention(region.t.Context(),
-		&cellindexv1.UpdateRetentionRequest{BackupUrl: new(r.store.getURL()), RestoreWindow: durationpb.New(restoreWindow)})
+		&cellindexv1.UpdateRetentionRequest{
+			BackupUrl: new(r.store.getURL()), RestoreWindow: durationpb.New(restoreWindow),
+		})
 	require.NoError(region.t, err)
 	r.waitForBackup()
 	return r

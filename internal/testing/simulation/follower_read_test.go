@@ -12,7 +12,8 @@ import (
 
 func TestFollowerReadsAreLinearizableAndSurviveMinorityFailures(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
-		reader := region.connectClient(region.newEndpoint("reader"), client.Config{Endpoints: region.listAddresses(), FollowerReads: true})
+		reader := region.connectClient(region.newEndpoint("reader"),
+			client.Config{Endpoints: region.listAddresses(), FollowerReads: true})
 		recorder, err := load.Start(t.Context(), load.Config{Clients: []*client.Client{reader}, CallsPerSecond: 200})
 		require.NoError(t, err)
 		t.Cleanup(recorder.Stop)

@@ -25,7 +25,8 @@ func startLeaseReader(t *testing.T, region *Region, leader *Machine) leaseReader
 			region.Partition(ListHosts(machine), []string{"reader"})
 		}
 	}
-	reader := leaseReader{region.connectClient(region.newEndpoint("reader"), client.Config{Endpoints: []string{leader.getAddress()}}), t}
+	reader := leaseReader{region.connectClient(region.newEndpoint("reader"),
+		client.Config{Endpoints: []string{leader.getAddress()}}), t}
 	_, err := reader.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 	require.NoError(t, err)
 	requirePut(t, reader.Client, "old")

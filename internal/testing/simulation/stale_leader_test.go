@@ -16,7 +16,8 @@ func TestReadSentToADeposedLeaderReturnsTheNewerWrite(t *testing.T) {
 		deposed, successor := voters[0], voters[1]
 		// The reader must not hear of the change from the successor itself.
 		reconnectSuccessor := region.Partition(ListHosts(successor), []string{"reader"})
-		reader := region.connectClient(region.newEndpoint("reader"), client.Config{Endpoints: []string{deposed.getAddress()}})
+		reader := region.connectClient(region.newEndpoint("reader"),
+			client.Config{Endpoints: []string{deposed.getAddress()}})
 		_, err := reader.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 		require.NoError(t, err)
 

@@ -175,7 +175,9 @@ func (t *tenant) importBucket(ctx context.Context) error {
 
 func (t *tenant) restoreBucket(ctx context.Context, bucket *bucketHistory) error {
 	target := chooseRandomElement(t.random, bucket.listStatesSince(time.Now().Add(-restoreWindow*3/4)))
-	request := &cellindexv1.RestoreBucketRequest{Account: account, Bucket: bucket.name, Time: timestamppb.New(target.time)}
+	request := &cellindexv1.RestoreBucketRequest{
+		Account: account, Bucket: bucket.name, Time: timestamppb.New(target.time),
+	}
 	t.region.logger.Info("TENANT restores", "bucket", bucket.name, "target_time", target.time)
 	err := t.requestRestore(ctx, request)
 	if errors.Is(err, errWindowPassed) {

@@ -50,7 +50,8 @@ func TestWriteWhoseReplyTheProxyLosesHasAnUnknownOutcome(t *testing.T) {
 		voters := region.WaitForVoters(faultedCell)
 		leader, proxy := voters[0], voters[1]
 		region.Partition(ListHosts(leader, voters[2]), []string{"proxied"})
-		proxied := region.connectClient(region.newEndpoint("proxied"), client.Config{Endpoints: []string{proxy.getAddress()}})
+		proxied := region.connectClient(region.newEndpoint("proxied"),
+			client.Config{Endpoints: []string{proxy.getAddress()}})
 		_, err := proxied.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 		require.NoError(t, err)
 
