@@ -42,13 +42,22 @@ func (b backoff[Key]) recordAction(key Key) {
 // conditionTimer holds the time since which a condition has been true for each key.
 type conditionTimer[Key comparable] struct{ startTimes map[Key]time.Time }
 
-// filterSustained records the keys for which the condition is true now, and returns
-// those for which it has been true in every call for period.
-func (t *conditionTimer[Key]) filterSustained(keys []Key, period time.Duration) []Key {
+// recordKeys records the keys for which the condition is true now.
+func (t *conditionTimer[Key]) recordKeys(keys []Key) {
 	previous := t.startTimes
 	t.startTimes = make(map[Key]time.Time, len(keys))
 	for _, key := range keys {
 		t.startTimes[key] = cmp.Or(previous[key], time.Now())
 	}
-	return slices.DeleteFunc(keys, func(key Key) bool { return time.Since(t.startTimes[key]) < period })
+}
+
+// getDuration requires a key of the last recordKeys.
+func (t *conditionTimer[Key]) getDuration(key Key) time.Duration {
+	return time.Since(t.startTimes[key])
+}
+
+// filterSustained calls recordKeys, and returns the keys that every call for period has had.
+func (t *conditionTimer[Key]) filterSustained(keys []Key, period time.Duration) []Key {
+	t.recordKeys(keys)
+	return slices.DeleteFunc(keys, func(key Key) bool { return t.getDuration(key) < period })
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
-// hotCellPeriod keeps a burst from causing a copy, and lets other cells' leaders leave first.
-const hotCellPeriod = 4 * time.Second
+// hotCellPeriod spans two reports of a cell's load, and lets other cells' leaders leave first.
+const hotCellPeriod = 2500 * time.Millisecond
 
 // relieveHotCells moves the replicas of hotCells to nodes with more headroom. Earlier cells
 // get the best nodes and the copy budget. It returns the cells whose move runs or waits.

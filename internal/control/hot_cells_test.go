@@ -89,6 +89,20 @@ func checkHotCellRelief(t *testing.T, r *testRegion) {
 	r.requireNoOscillation()
 }
 
+func TestStrongNodeLeadsAHotCellAsSoonAsItVotes(t *testing.T) {
+	runInRegion(t, mixedTopology, func(t *testing.T, r *testRegion) {
+		cells, strong := r.listCellsOnWeakNodes(), r.listStrongNodes()
+		r.SetMachine(controltest.Machine{CoreCount: 4, CoreSpeed: 1, DeclinesLeadership: true}, strong...)
+		r.setCallRates(1000, cells, 13_000)
+		r.waitUntil("a strong node votes", func() bool {
+			r.ReelectLeaders()
+			return len(subtract(listVoterNodes(r.ListCells()[cells[0]]), strong)) < r.replicaCount
+		})
+		time.Sleep(minHotLeadershipAge + 2*minRoundInterval)
+		require.Contains(t, strong, r.ListCells()[cells[0]].Leader)
+	})
+}
+
 func TestHotCellReplacesItsLaggingVoterFirst(t *testing.T) {
 	runInRegion(t, mixedTopology, func(t *testing.T, r *testRegion) {
 		cells, lagging := r.listCellsOnWeakNodes(), smallMachine

@@ -26,6 +26,8 @@ const (
 	minLeaderUptime = 10 * time.Second
 	// minLeadershipAge lets clients find a new leader, and that leader work off its backlog and report its load.
 	minLeadershipAge = 10 * time.Second
+	// minHotLeadershipAge replaces it for a hot cell that has a stronger voter.
+	minHotLeadershipAge = 2 * time.Second
 	// A round transfers one leader per nodesPerTransfer nodes, and at least minTransferLimit.
 	nodesPerTransfer = 4
 	minTransferLimit = 8
@@ -88,11 +90,11 @@ func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
 
 // spreadLeaders evens out the load of the nodes.
 func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
-	isSettled := b.recordTerms()
+	b.recordTerms()
 	if b.isPaused() {
 		return nil
 	}
-	transfers := placement.PlanLeaderTransfers(b.describeLeaderships(isSettled), b.costs.GetNodeCost)
+	transfers := placement.PlanLeaderTransfers(b.describeLeaderships(), b.costs.GetNodeCost)
 	transfers = transfers[:min(len(transfers), max(minTransferLimit, len(b.reports)/nodesPerTransfer))]
 	for _, transfer := range transfers {
 		b.formerLeaders.recordAction(cellNode{transfer.Cell, transfer.From})
@@ -101,20 +103,15 @@ func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
 	return nil
 }
 
-// recordTerms returns the cells whose term has lasted for minLeadershipAge.
-func (b *leaderBalancer) recordTerms() (isSettled map[routing.CellID]bool) {
+func (b *leaderBalancer) recordTerms() {
 	var terms []cellTerm
 	for _, cell := range b.listDataCells() {
 		terms = append(terms, cellTerm{cell.ID, cell.Status.Term})
 	}
-	isSettled = map[routing.CellID]bool{}
-	for _, term := range b.terms.filterSustained(terms, minLeadershipAge) {
-		isSettled[term.cell] = true
-	}
-	return isSettled
+	b.terms.recordKeys(terms)
 }
 
-func (b *leaderBalancer) describeLeaderships(isSettled map[routing.CellID]bool) (cells []placement.CellLeadership) {
+func (b *leaderBalancer) describeLeaderships() (cells []placement.CellLeadership) {
 	reserved, incomingWork := b.listReservations(), b.sumIncomingWork()
 	hotCells := b.costs.ListHotCells(b.listDataCells())
 	for _, cell := range b.listDataCells() {
@@ -135,11 +132,16 @@ func (b *leaderBalancer) describeLeaderships(isSettled map[routing.CellID]bool) 
 				next.Voters = append(next.Voters, member.Node)
 			}
 		}
-		if isSettled[cell.ID] && (isHot || cell.Descriptor.Replacement == nil) && !hasMoves(cell) {
-			hasLeft := func(node string) bool { return b.formerLeaders.isDelayed(cellNode{cell.ID, node}) }
-			next.Candidates = slices.DeleteFunc(b.listCandidates(cell, reserved, minLeaderUptime), hasLeft)
-			next.Candidates = subtract(next.Candidates, []string{findLeavingNode(cell)})
+		age := b.terms.getDuration(cellTerm{cell.ID, cell.Status.Term})
+		if isHot && age >= minHotLeadershipAge {
+			next.Candidates = b.listStrongerVoters(cell, reserved)
 		}
+		if len(next.Candidates) == 0 && age >= minLeadershipAge && isStable(cell) {
+			next.Candidates = b.listCandidates(cell, reserved, minLeaderUptime)
+		}
+		next.Candidates = slices.DeleteFunc(next.Candidates, func(node string) bool {
+			return b.formerLeaders.isDelayed(cellNode{cell.ID, node})
+		})
 		cells = append(cells, next)
 	}
 	return cells
@@ -200,6 +202,20 @@ func (b *leaderBalancer) listCandidates(
 		isAvailable := member.Voter && reserved.explainUnavailable(member) == ""
 		isSlow := cell.FindProgress(member.Id).GetSlow() || declinesLeadership(b.reports[member.Node])
 		if isAvailable && !isSlow && uptime >= minUptime && !b.refusedNodes.isDelayed(member.Node) {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return subtract(nodes, b.state.ExcludedNodes)
+}
+
+// listStrongerVoters returns the voters with more cores than the leader. Unlike listCandidates it ignores
+// other cells' refusals, with which one slow second would keep the hot cell on a weak leader for 30 s.
+func (b *leaderBalancer) listStrongerVoters(cell *status.CellView, reserved reservations) (nodes []string) {
+	for _, member := range cell.Status.Replicas {
+		isAvailable := member.Voter && reserved.explainUnavailable(member) == "" && member.Node != findLeavingNode(cell)
+		isSlow := cell.FindProgress(member.Id).GetSlow() ||
+			cell.Replicas[member.Node].GetStatus().GetDeclinesLeadership()
+		if isAvailable && !isSlow && b.costs.GetCoreCount(member.Node) > b.costs.GetCoreCount(cell.Status.Leader) {
 			nodes = append(nodes, member.Node)
 		}
 	}

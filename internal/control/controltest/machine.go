@@ -29,7 +29,8 @@ type Machine struct {
 	// IsLagging makes the followers on the node unhealthy.
 	IsLagging bool
 	// IsRefusedAsLeader makes every cell refuse a transfer to the node.
-	IsRefusedAsLeader  bool
+	IsRefusedAsLeader bool
+	// DeclinesLeadership applies to the replicas that the node has had since their cell was created.
 	DeclinesLeadership bool
 }
 

@@ -63,7 +63,8 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 	report.Disk.Full, report.Machine = n.machine.IsDiskFull, n.reportMachineLocked()
 	for _, id := range slices.Sorted(maps.Keys(n.cells)) {
 		if replica := n.cells[id].reportReplicaLocked(n.self.Name); replica != nil {
-			replica.Status.DeclinesLeadership = n.machine.DeclinesLeadership
+			replica.Status.DeclinesLeadership = n.machine.DeclinesLeadership &&
+				replica.ReplicaId < n.cells[id].firstCopyID
 			report.Replicas = append(report.Replicas, replica)
 		}
 	}

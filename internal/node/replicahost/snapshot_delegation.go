@@ -106,7 +106,6 @@ func (i *instance) sendForLeader(
 	if err := checkDelegatedHeader(header, ordered); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	i.logger.Info("sending a snapshot for the leader", "recipient", header.To)
 	return i.sendCheckpoint(ctx, request.RecipientAddress, header, checkpoint, reportProgress)
 }
 

@@ -58,7 +58,9 @@ func (i *instance) receiveFiles(
 	for _, file := range source.Files {
 		names = append(names, file.Name)
 	}
-	i.snapshots.sourceID.Store(source.SourceId)
+	if previousID := i.snapshots.sourceID.Swap(source.SourceId); previousID != source.SourceId {
+		i.logger.Info("receiving a snapshot", "source", source.Address)
+	}
 	var incoming *storage.IncomingCheckpoint
 	err := context.Canceled
 	i.useStore(func(store *storage.Store) {
