@@ -49,6 +49,9 @@ func TestDelayedRequestDoesNotRepeatARestore(t *testing.T) {
 	require.True(t, expected.EqualVT(actual), "the result is %v, expected %v", actual, expected)
 	_, err = backups.RestoreBucket(t.Context(), abandoned)
 	require.ErrorContains(t, err, "superseded")
+	request.RestoreId = 0
+	_, err = backups.RestoreBucket(t.Context(), request)
+	require.ErrorContains(t, err, "restore_id is 0")
 	require.Equal(t, []string{"later-1", "later-2"}, f.listKeys(bucket))
 }
 

@@ -64,6 +64,11 @@ type restoreAttempt struct {
 func (s *Service) RestoreBucket(
 	ctx context.Context, request *peerpb.RestoreBucketInCellRequest,
 ) (*cellindexv1.BucketRestorePlan, error) {
+	// The leader checks this, because a node of an earlier release drops the ID of a request that it forwards.
+	if request.RestoreId == 0 && !request.DryRun {
+		return nil, status.Error(codes.FailedPrecondition, "restore_id is 0, expected a result of AllocateRestoreID; "+
+			"upgrade the command and the node that it calls")
+	}
 	t, key, err := s.acquireBucketTerm(request)
 	if err != nil {
 		return nil, err
