@@ -172,7 +172,7 @@ func printBackupStatus(env *environment, status *cellindexv1.BackupStatus) error
 		sections = append(sections, rows)
 	}
 	if status.RoutingMapProblem != "" {
-		sections = append(sections, table{{"The routing map is not backed up: " + status.RoutingMapProblem}})
+		sections = append(sections, table{{"The region's backup fails: " + status.RoutingMapProblem}})
 	}
 	return printResult(env, status, func(output io.Writer) error { return printSections(output, sections) })
 }

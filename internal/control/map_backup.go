@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,7 @@ type MapBackup struct {
 	failure atomic.Pointer[string]
 }
 
-// DescribeFailure returns why the backup may lack the current map, or "".
+// DescribeFailure returns why the backup may lack the current map or refuse a restore of the region, or "".
 func (b *MapBackup) DescribeFailure() string {
 	if failure := b.failure.Load(); failure != nil {
 		return *failure
@@ -103,6 +104,9 @@ func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map, backu
 	}
 	defer stored.Close()
 	if err := stored.WriteMap(ctx, routingMap, b.WallClock()); err != nil {
+		return fmt.Errorf("the routing map is not backed up: %w", err)
+	}
+	if err := stored.CheckActive(ctx, state.Retention); err != nil {
 		return err
 	}
 	now := slices.MinFunc([]time.Time{backupEnd, b.WallClock()}, time.Time.Compare)

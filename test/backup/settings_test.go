@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
@@ -177,4 +178,23 @@ func TestRestoredRegionKeepsItsSettings(t *testing.T) {
 	require.Len(t, restored.WaitForCell(lostCell).Voters, 5)
 	require.Contains(t, restored.RequireCLI("backup", "enable", store.url), "restore window of 72h")
 	require.Equal(t, 3*time.Hour, restored.fetchBackupStatus().Settings.GarbageGracePeriod.AsDuration())
+}
+
+func TestRetirementOfARunningBackupIsAProblemUntilItIsEnabledAgain(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	f.RequireCLI("backup", "enable", store.url)
+	stored, err := backup.OpenRegion(store.url, f.fetchBackupStatus().RegionId)
+	require.NoError(t, err)
+	defer stored.Close()
+	// A "backup disable" leaves this if it reaches no cell, on a node whose clock is ahead.
+	unapplied := &cellindexv1.RetentionSettings{Revision: uint64(time.Now().Add(time.Hour).UnixMicro())}
+	require.NoError(t, stored.RecordRetirement(t.Context(), unapplied))
+	f.RequireCLI("limit", "set", "acme", "5000") // A new routing map ends the check interval.
+	f.WaitUntil(hasProblem("backup_failing"))
+	require.Contains(t, f.RunCLI("backup", "status").Stdout, "marked as retired")
+
+	f.RequireCLI("backup", "enable", store.url)
+	f.RequireCLI("backup", "verify")
+	f.waitUntil(func() bool { return f.fetchBackupStatus().RoutingMapProblem == "" })
 }

@@ -418,7 +418,7 @@ type BackupStatus struct {
 	Settings *RetentionSettings     `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Empty if backup is disabled.
 	Cells []*CellBackupStatus `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
-	// Why the backup may lack the current routing map.
+	// Why the backup may lack the current routing map, or refuse a restore of the region.
 	RoutingMapProblem string `protobuf:"bytes,40,opt,name=routing_map_problem,json=routingMapProblem,proto3" json:"routing_map_problem,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -39,7 +39,16 @@ func (r *Region) RecordRetirement(ctx context.Context, settings *cellindexv1.Ret
 	return r.writeRevision(ctx, retirementsDirectory, settings)
 }
 
+// writeRevision raises settings.Revision above any higher one in the store. A failed update or
+// another region can have left that, and it would prevail.
 func (r *Region) writeRevision(ctx context.Context, kind string, settings *cellindexv1.RetentionSettings) error {
+	activation, retirement, err := r.findNewestRevisions(ctx)
+	if err != nil {
+		return err
+	}
+	if newest := uint64(max(activation, retirement)); newest > settings.Revision {
+		settings.Revision = newest + 1
+	}
 	name := revisionName(settings.Revision).String()
 	return r.root.openSubdirectory(kind).writeMessage(ctx, name, RedactSettings(settings))
 }
@@ -53,12 +62,27 @@ func (r *Region) findNewestRevision(ctx context.Context, kind string) (revisionN
 	return names[len(names)-1], err
 }
 
+func (r *Region) findNewestRevisions(ctx context.Context) (activation, retirement revisionName, _ error) {
+	retirement, retirementErr := r.findNewestRevision(ctx, retirementsDirectory)
+	activation, activationErr := r.findNewestRevision(ctx, activationsDirectory)
+	return activation, retirement, errors.Join(retirementErr, activationErr)
+}
+
+// CheckActive fails if a restore of the region would refuse the states that cells with settings write.
+func (r *Region) CheckActive(ctx context.Context, settings *cellindexv1.RetentionSettings) error {
+	activation, retirement, err := r.findNewestRevisions(ctx)
+	if err == nil && min(activation, revisionName(settings.Revision)) < retirement {
+		return errors.New("the backup is marked as retired, by a command that then failed or by another region; " +
+			"repeat that command, or run 'cellindex backup enable URL' if no other region has collected garbage")
+	}
+	return err
+}
+
 // FindFirstRestorableRevision returns the lowest revision of the settings that a restored state of a
 // cell may have. It returns an error that wraps ErrRetired if no state may be restored.
 func (r *Region) FindFirstRestorableRevision(ctx context.Context) (uint64, error) {
-	retirement, retirementErr := r.findNewestRevision(ctx, retirementsDirectory)
-	activation, activationErr := r.findNewestRevision(ctx, activationsDirectory)
-	if err := errors.Join(retirementErr, activationErr); err != nil {
+	activation, retirement, err := r.findNewestRevisions(ctx)
+	if err != nil {
 		return 0, err
 	}
 	// The revisions are equal after a change between two URLs of one store.

@@ -39,7 +39,7 @@ func findBackupProblems(cells []*CellView, reports Reports) (problems []*cellind
 	}
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		if failure := reports[node].MapBackupFailure; failure != "" {
-			addProblem("backup_failing", node, "it cannot back up the routing map: "+failure)
+			addProblem("backup_failing", node, "the region's backup fails: "+failure)
 		}
 	}
 	return problems
