@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
@@ -135,10 +136,8 @@ func TestLostCellIsRestorableAfterALongerWindowButNotAfterARetirement(t *testing
 	f.RequireCLI("cell", "restore", "cell-001", "--confirm", "--accept-freed-locations")
 }
 
-func TestCellThatMissedALongerWindowRestoresNoFreedLocation(t *testing.T) {
-	t.Parallel()
-	store, f := newDirectoryStore(t), startSeparateCells(t)
-	bucket := f.createBucketIn(lostCell, "photos")
+// missLongerWindow stops the control cell, and leaves lostCell with a shorter window than the other cell.
+func (f fixture) missLongerWindow(store backupStore) {
 	f.RequireCLI("backup", "enable", store.url, "--restore-window", "5s")
 	var voters []*devcluster.Process
 	for _, name := range f.WaitForCell(lostCell).Voters {
@@ -146,19 +145,57 @@ func TestCellThatMissedALongerWindowRestoresNoFreedLocation(t *testing.T) {
 	}
 	devcluster.KillAll(append(voters, f.Nodes[6:]...)...) // The control cell would repeat the change.
 	f.enableWithoutLostCell(store.url, "--restore-window", "1h")
-	require.NoError(t, devcluster.StartAll(voters...))
+	require.NoError(f.t, devcluster.StartAll(voters...))
 	f.WaitForCell(lostCell)
+}
+
+// freeLocation has a location delivered that bucket references at instant, but not at safeInstant.
+func (f fixture) freeLocation(bucket string) (instant, safeInstant string) {
+	f.waitForBackup()
 	f.putObject(bucket, "key", "freed")
-	instant := formatNow()
+	instant = formatNow()
 	f.putObject(bucket, "key", "current")
 	f.waitUntil(func() bool {
 		f.putObject(bucket, "tick", "") // The end of the backup follows the last entry.
 		return len(f.fetchGarbage()) > 0
 	})
+	backupEnd := f.fetchBackupStatus().Cells[0].RestorableUntil.AsTime()
+	return instant, backupEnd.Add(-time.Millisecond).Format(time.RFC3339Nano)
+}
+
+func TestCellThatMissedALongerWindowRestoresNoFreedLocation(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), startSeparateCells(t)
+	bucket := f.createBucketIn(lostCell, "photos")
+	f.missLongerWindow(store)
+	instant, _ := f.freeLocation(bucket)
 
 	f.RequireCLI("backup", "enable", store.url)
 	f.requireFailure(3, "can reference freed locations",
 		"bucket", "restore", account+"/"+bucket, "--time", instant, "--confirm")
+}
+
+func TestCellThatLostItsLastDeliveriesRestoresNoFreedLocation(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), startSeparateCells(t)
+	bucket := f.createBucketIn(lostCell, "photos")
+	f.missLongerWindow(store)
+	instant, safeInstant := f.freeLocation(bucket)
+	voters := f.WaitForCell(lostCell).Voters
+	for _, name := range voters {
+		f.FindNode(name).Kill()
+	}
+	require.NoError(t, devcluster.StartAll(f.Nodes[6:]...))
+	f.destroyDisks(voters...)
+	f.WaitForCell(routing.ControlCell)
+	f.restoreCell(lostCell)
+	f.RequireCLI("backup", "enable", store.url)
+
+	restore := []string{"bucket", "restore", account + "/" + bucket, "--confirm", "--time"}
+	f.requireFailure(3, "cell-001 had a restore window of 5s", append(restore, instant)...)
+	f.RequireCLI("bucket", "move", account+"/"+bucket, "--to", otherCell.String())
+	f.requireFailure(3, "cell-001 had a restore window of 5s", append(restore, instant)...)
+	f.RequireCLI(append(restore, safeInstant)...)
 }
 
 func TestRestoredRegionKeepsItsSettings(t *testing.T) {

@@ -131,6 +131,9 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	if _, err := a.findOwnChain(ctx, region.openCell(a.cell)); err != nil {
 		return nil, err
 	}
+	if err := a.checkLostDeliveries(ctx, region); err != nil {
+		return nil, err
+	}
 	earlier, err := a.readBucket(ctx, region, a.order.Key, instant)
 	if err != nil {
 		return nil, err

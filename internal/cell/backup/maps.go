@@ -110,8 +110,17 @@ func (r *Region) readMapAt(ctx context.Context, instant wallTime) (_ *routing.Ma
 	if len(names) == 0 {
 		return nil, nil, fmt.Errorf("%s holds no routing map of region %s", redact.URL(r.url), r.id)
 	}
+	return r.readLastIntactMap(ctx, names[:findMapIndex(names, instant)+1])
+}
+
+// findMapIndex returns the index of the last name before instant, or else 0.
+func findMapIndex(names []mapName, instant wallTime) int {
 	laterIndex, _ := slices.BinarySearch(names, mapName(instant))
-	for index := max(laterIndex-1, 0); ; index-- {
+	return max(laterIndex-1, 0)
+}
+
+func (r *Region) readLastIntactMap(ctx context.Context, names []mapName) (_ *routing.Map, earlier []mapName, _ error) {
+	for index := len(names) - 1; ; index-- {
 		if routingMap, err := r.readMap(ctx, names[index]); index == 0 || !errors.Is(err, ErrDamaged) {
 			return routingMap, names[:index], err
 		}
