@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -81,6 +82,21 @@ func TestRegionIsRestoredUpToATruncatedLastSegmentAndNamesTheLoss(t *testing.T) 
 
 	f.requireFailure(1, "is restored and serves, but cell-001 loses its writes", "init", "--from-backup", store.url)
 	require.Equal(t, []string{"before"}, newFixture(t, f.Region).listKeys(bucket))
+}
+
+func TestRegionRestoreNamesACellWhoseBackupEndsBeforeTheOthers(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	f.RequireCLI("backup", "enable", store.url)
+	keptCount := len(listBlobs(t, store, "segments/*"))
+	time.Sleep(20 * time.Second) // The ends of working backups differ by less.
+	f.waitForBackup()
+	f.wipeRegion()
+	for _, path := range listBlobs(t, store, "segments/*")[keptCount:] {
+		require.NoError(t, os.Remove(path))
+	}
+	failure := f.requireFailure(1, "cell-001 loses any writes after", "init", "--from-backup", store.url)
+	require.NotContains(t, failure.Stderr, "cell-002 loses")
 }
 
 // The release with protocol version 2 wrote this backup. Its log has a delete, an import and a move.

@@ -40,8 +40,9 @@ type chain struct {
 
 func (c chain) getEnd() position { return position{c.snapshot.incarnation, c.lastIndex} }
 
-// isBroken reports whether the backup has entries that the chain does not reach.
-func (c chain) isBroken() bool { return c.lastListed.isAfter(c.getEnd()) }
+// isBroken reports whether the backup has had entries that the chain does not reach. A leader
+// writes a snapshot only after a segment that follows it.
+func (c chain) isBroken() bool { return c.lastListed.isAfter(c.getEnd()) || len(c.segments) == 0 }
 
 // describeBreak returns why the chain ends earlier than expected.
 func (c chain) describeBreak() error {

@@ -93,6 +93,17 @@ func TestDeletedVolumeIsAGap(t *testing.T) {
 	require.True(t, found.findLoss().IsGap)
 }
 
+func TestSnapshotWithoutAnyLogIsAGap(t *testing.T) {
+	for _, volume := range []volumeName{newVolume(1, 0, 0), newVolume(1, 1, 1)} {
+		b := newTestBackup(t)
+		b.addSnapshot(volume, 1)
+		found, err := b.findLastChain(t.Context())
+		require.NoError(t, err)
+		_, err = CheckLosses(nil, found.findLoss())
+		require.ErrorContains(t, err, "--accept-loss cell-001:1")
+	}
+}
+
 func TestRestoreReplaysTheLogAcrossADamagedSnapshot(t *testing.T) {
 	for name, damage := range filedamage.ByName {
 		t.Run(name, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // Loss is the entries at the end of a cell's backup that a restore cannot reach.
@@ -14,7 +15,7 @@ type Loss struct {
 	// Name is CELL:INDEX, with the last entry that is restored. Accepting it accepts no larger loss.
 	Name        string
 	Description string
-	// IsGap is false if only the last segment is lost, as if its upload had not finished.
+	// IsGap is false if only the end is lost, as if its upload had not finished.
 	IsGap    bool
 	duration time.Duration
 }
@@ -24,12 +25,39 @@ func (c chain) findLoss() *Loss {
 	if !c.isBroken() {
 		return nil
 	}
+	endTime := "an unknown time"
+	if c.lastListed.time > c.lastTime {
+		endTime = formatTime(c.lastListed.time.toTime())
+	}
 	return &Loss{
-		Name: fmt.Sprintf("%v:%d", c.cell, c.lastIndex),
-		Description: fmt.Sprintf("%v loses its writes from %s to %s: %v", c.cell, formatTime(c.lastTime.toTime()),
-			formatTime(max(c.lastListed.time, c.lastTime).toTime()), c.describeBreak()),
+		Name: formatLossName(c.cell, c.lastIndex),
+		Description: fmt.Sprintf("%v loses its writes from %s to %s: %v",
+			c.cell, formatTime(c.lastTime.toTime()), endTime, c.describeBreak()),
 		IsGap:    position{c.lastListed.incarnation, c.lastListed.firstIndex} != c.getEnd().next(),
 		duration: time.Duration(c.lastListed.time - c.lastTime),
+	}
+}
+
+func formatLossName(id routing.CellID, lastIndex uint64) string {
+	return fmt.Sprintf("%v:%d", id, lastIndex)
+}
+
+// AddEarlyEndLosses sets the Loss of each cell whose backup ends well before the median of ends. Its uploads
+// had failed or its last segments are deleted, which its own backup cannot show. A running
+// region has advanced by searchDuration between the first and the last of ends.
+func AddEarlyEndLosses(ends []*End, settings *cellindexv1.RetentionSettings, searchDuration time.Duration) {
+	slices.SortFunc(ends, func(a, b *End) int { return a.lastTime.Compare(b.lastTime) })
+	maxSpread := getUploadInterval(settings) + maxShippingDelay + searchDuration
+	for _, end := range ends {
+		id, medianTime := routing.CellID(end.Point.CellId), ends[len(ends)/2].lastTime
+		if end.Loss == nil && medianTime.Sub(end.lastTime) > maxSpread {
+			end.Loss = &Loss{
+				Name: formatLossName(id, end.Point.LastIndex),
+				Description: fmt.Sprintf(
+					"%v loses any writes after %s, where its backup ends, while other cells reach %s",
+					id, formatTime(end.lastTime), formatTime(medianTime)),
+			}
+		}
 	}
 }
 

@@ -94,6 +94,8 @@ type End struct {
 	Point *peerpb.RestorePoint
 	// Loss is nil if the backup has no later entry.
 	Loss *Loss
+
+	lastTime time.Time
 }
 
 // FindEnd relies on listings, so staging its result can still meet damage.
@@ -114,7 +116,7 @@ func (r *Region) AvoidDamage(
 }
 
 func (r *Region) describeEnd(c chain) End {
-	return End{Loss: c.findLoss(), Point: &peerpb.RestorePoint{
+	return End{Loss: c.findLoss(), lastTime: c.lastTime.toTime(), Point: &peerpb.RestorePoint{
 		BackupUrl:   r.url,
 		RegionId:    r.id,
 		CellId:      uint32(c.cell),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -21,10 +22,9 @@ import (
 // restoredCell is a data cell of a backup.
 type restoredCell struct {
 	routing.Cell
-	// point is nil if the cell has no snapshot.
-	point *peerpb.RestorePoint
-	loss  *backup.Loss
-	// state reproduces cell.OwnershipKeyspaces as of point.
+	// End is zero if the cell has no snapshot.
+	backup.End
+	// state reproduces cell.OwnershipKeyspaces as of Point.
 	state kv.Batch
 }
 
@@ -75,7 +75,7 @@ func planRestoredRegion(
 	for _, restored := range cells {
 		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
 			if order.Cell.CellId == uint32(restored.ID) {
-				order.StagedStore = restored.point
+				order.StagedStore = restored.Point
 			}
 		}
 	}
@@ -105,10 +105,21 @@ func findRestorePoints(
 			cells[i].state, err = cell.InitialEffects(cells[i].ID, 0)
 			return err
 		}
-		cells[i].point, cells[i].loss = end.Point, end.Loss
+		cells[i].End = end
 		return err
 	}
-	return sourceMap, cells, concurrent.ForEach(ctx, maxConcurrentNodes, cells, findPoint)
+	startTime := time.Now()
+	if err := concurrent.ForEach(ctx, maxConcurrentNodes, cells, findPoint); err != nil {
+		return nil, nil, err
+	}
+	var ends []*backup.End
+	for i := range cells {
+		if cells[i].Point != nil {
+			ends = append(ends, &cells[i].End)
+		}
+	}
+	backup.AddEarlyEndLosses(ends, peerpb.ReadSettings(sourceMap.ControlBackup()).Retention, time.Since(startTime))
+	return sourceMap, cells, nil
 }
 
 func newRestoredMap(
@@ -118,7 +129,7 @@ func newRestoredMap(
 	request = request.CloneVT()
 	request.CellCount, request.ShardsPerAccount = uint32(len(cells)), uint32(source.Hasher().ShardsPerAccount())
 	for _, restored := range cells {
-		request.BackupUrl += fmt.Sprintln(restored.point.GetSnapshot(), restored.point.GetLastIndex())
+		request.BackupUrl += fmt.Sprintln(restored.Point.GetSnapshot(), restored.Point.GetLastIndex())
 	}
 	placed, err := newRoutingMap(request, nodes)
 	if err != nil {
@@ -143,7 +154,7 @@ func newRestoredEffects(
 ) (map[routing.CellID]kv.Batch, error) {
 	var states []ownership.ReplicaState
 	for _, restored := range cells {
-		incarnation := ownership.Incarnation(restored.point.GetIncarnation())
+		incarnation := ownership.Incarnation(restored.Point.GetIncarnation())
 		state, err := cell.ParseReplicaState(restored.state, incarnation)
 		if err != nil {
 			return nil, err

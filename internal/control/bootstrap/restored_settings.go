@@ -56,11 +56,11 @@ func checkNotRetired(ctx context.Context, backupURL string, source *routing.Map,
 		if err != nil {
 			return err
 		}
-		if err := restored.loss.CheckWindow(settings.Retention); err != nil {
+		if err := restored.Loss.CheckWindow(settings.Retention); err != nil {
 			return err
 		}
 		isRetired := settings.Retention.GetRevision() < firstRevision || settings.Retention.GetBackupUrl() == ""
-		if restored.point != nil && isRetired {
+		if restored.Point != nil && isRetired {
 			return fmt.Errorf("the backup of %v ends where it was disabled, and %w", restored.ID, backup.ErrRetired)
 		}
 	}

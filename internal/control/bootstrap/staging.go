@@ -50,11 +50,11 @@ func stageRegion(
 			return routingMap, err
 		}
 		failed := &cells[failure.cellIndex]
-		end, hasChanged := stored.AvoidDamage(ctx, failed.ID, failed.point)
+		end, hasChanged := stored.AvoidDamage(ctx, failed.ID, failed.Point)
 		if !hasChanged {
 			return nil, err
 		}
-		failed.point, failed.loss = end.Point, end.Loss
+		failed.End = end
 	}
 }
 
@@ -62,10 +62,10 @@ func stageRegion(
 func stageStores(ctx context.Context, node initialNode, cells []restoredCell) error {
 	for i := range cells {
 		restored := &cells[i]
-		if restored.point == nil || !slices.Contains(restored.Nodes, node.report.Name) {
+		if restored.Point == nil || !slices.Contains(restored.Nodes, node.report.Name) {
 			continue
 		}
-		staged, err := peerpb.NewCellBackupServiceClient(node.connection).StageRestore(ctx, restored.point)
+		staged, err := peerpb.NewCellBackupServiceClient(node.connection).StageRestore(ctx, restored.Point)
 		if err != nil {
 			err = fmt.Errorf("restore %v on %s: %s", restored.ID, node.report.Name, status.Convert(err).Message())
 			return stagingError{err, i}
@@ -81,7 +81,7 @@ func stageStores(ctx context.Context, node initialNode, cells []restoredCell) er
 func checkLosses(request *cellindexv1.InitializeRegionRequest, cells []restoredCell) (unaccepted []string, _ error) {
 	var losses []*backup.Loss
 	for _, restored := range cells {
-		losses = append(losses, restored.loss)
+		losses = append(losses, restored.Loss)
 	}
 	return backup.CheckLosses(request.AcceptedLosses, losses...)
 }
