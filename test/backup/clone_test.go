@@ -87,6 +87,8 @@ func TestCloneDoesNotWriteTheBackupOfAStoppedOriginal(t *testing.T) {
 		f.putObject(bucket, "clone", "clone")
 		f.WaitUntil(hasProblem("backup_diverged"))
 		require.Contains(t, f.RequireCLI("backup", "status"), "runs on copies of the data directories")
+		f.requireFailure(1, "runs on copies of the data directories",
+			"backup", "enable", store.url, "--restore-window", "1h", "--confirm", "--wait-timeout", "10s")
 	})
 	f.waitForBackup()
 }

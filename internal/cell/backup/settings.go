@@ -48,9 +48,6 @@ func UpdateSettings(
 	// The clock lets an update prevail over one that only unreachable cells have.
 	next.Revision = max(previous.Revision+1, uint64(now.UnixMicro()))
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
-	if request.Confirmed && request.GetBackupUrl() != "" {
-		next.ConfirmedRevision = next.Revision
-	}
 	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
 	next.BackupEnableTime = GetEnableTime(previous)
@@ -63,6 +60,10 @@ func UpdateSettings(
 		next.EarliestRestoreTime, next.BackupEnableTime = timestamppb.New(now), timestamppb.New(now)
 	case next.RestoreWindow.AsDuration() > previousWindow && windowStart.After(previous.EarliestRestoreTime.AsTime()):
 		next.EarliestRestoreTime = timestamppb.New(windowStart)
+	}
+	// The confirmation of a plan covers only its losses, and not the takeover of the backup by a copy.
+	if request.Confirmed && request.GetBackupUrl() != "" && len(ListLosses(previous, next, now)) == 0 {
+		next.ConfirmedRevision = next.Revision
 	}
 	if request.GarbagePaused == nil {
 		return next, nil
