@@ -59,7 +59,8 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | Entry | Subject | Superseded |
 |---|---|---|
 | [table-shipping](table-shipping.md) | Shipping tables outside the log | |
-| [snapshot-files](snapshot-files.md) | Snapshots as the files of a checkpoint | |
+| [snapshot-files](snapshot-files.md) | Snapshots as the files of a checkpoint | The sender and the pacing, by [copy-pacing](copy-pacing.md) |
+| [copy-pacing](copy-pacing.md) | The source and the rate of a copy | |
 | [import](import.md) | Importing buckets as tables | |
 | [moves](moves.md) | The journal and the handoff of a move | Copying through the memtable, by [table-shipping](table-shipping.md) |
 | [move-tables](move-tables.md) | Encoding and verifying a span as tables | Sending tables through the log, by [table-shipping](table-shipping.md) |
@@ -83,7 +84,8 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 |---|---|---|
 | [control-cell](control-cell.md) | Operations that survive their coordinator | |
 | [placement](placement.md) | Limiting the overlap of cells | |
-| [load-balancing](load-balancing.md) | Balancing by cost and headroom | |
+| [load-balancing](load-balancing.md) | Balancing by cost and headroom | Predicted utilization and copies for load, by [hot-cell-balancing](hot-cell-balancing.md) |
+| [hot-cell-balancing](hot-cell-balancing.md) | Relieving hot cells, cheapest remedy first | |
 | [operator-limits](operator-limits.md) | Bounding what one command or setting can do | |
 | [client-view](client-view.md) | Showing what clients experience, and rate limits | |
 

@@ -1,5 +1,7 @@
 # Balancing by cost and headroom
 
+> **Superseded in part:** predicted utilization and copies for load, by [hot-cell-balancing](hot-cell-balancing.md).
+
 **Problem.** Leaders were spread by calls per second, replicas by count, and buckets left a cell above 30,000 calls/s.
 Machines differ by 2x and have 1 to 4 cores, and 3,600 large listings per second overload a cell.
 

@@ -1,5 +1,7 @@
 # Snapshots as files
 
+> **Superseded in part:** the sender and the pacing, by [copy-pacing](copy-pacing.md).
+
 A snapshot decoded every key on the leader, encoded it again on the receiver, and started from zero after any interruption.
 
 | Question | Options | Choice |

@@ -117,9 +117,10 @@ func TestHotCellReplacesItsLaggingVoterFirst(t *testing.T) {
 }
 
 func (r *testRegion) listCellsForBucketMoves() []routing.CellID {
-	cells, err := runCommand(r.t.Context(), r.controller, func(_ context.Context, l *leader) (*[]routing.CellID, error) {
+	listCells := func(_ context.Context, l *leader) (*[]routing.CellID, error) {
 		return new(l.buckets.listOverloadedCells()), nil
-	})
+	}
+	cells, err := runCommand(r.t.Context(), r.controller, listCells)
 	require.NoError(r.t, err)
 	return *cells
 }
