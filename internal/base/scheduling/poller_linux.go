@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,8 +16,6 @@ const (
 	// maxWaitMilliseconds bounds the delay of a garbage collection if GODEBUG has turned off
 	// the signals with which the runtime interrupts a wait.
 	maxWaitMilliseconds = 50
-	// minWakeInterval lets input accumulate between two wake-ups.
-	minWakeInterval = 500 * time.Microsecond
 )
 
 // poller is an epoll instance. One goroutine at a time may call poll.
@@ -31,7 +28,6 @@ type poller struct {
 	events                          [256]unix.EpollEvent
 	handlers                        []func()
 	runnableCount                   [1]metrics.Sample
-	wakeTime                        time.Time
 
 	mutex   sync.Mutex
 	watches map[int32]*Watch
@@ -80,17 +76,12 @@ func (p *poller) poll(mayWait bool) []func() {
 	if mayWait {
 		timeoutMilliseconds = maxWaitMilliseconds
 		p.yieldToRunnableGoroutines()
-		if remaining := minWakeInterval - time.Since(p.wakeTime); remaining > 0 {
-			duration := unix.NsecToTimespec(int64(remaining))
-			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)
-		}
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
 		uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), timeoutMilliseconds, 0, 0)
 	if errno != 0 {
 		return nil // With valid arguments, the only error is EINTR.
 	}
-	p.wakeTime = time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.handlers = p.handlers[:0]
