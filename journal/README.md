@@ -8,11 +8,12 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [event-loops](event-loops.md) | One event loop per node instead of goroutines per connection and cell | |
 | [request-path](request-path.md) | One read protocol for hundreds of clients, and what each mechanism gains | |
 | [slow-leaders](slow-leaders.md) | Leaving a slow leader, and calling an unreachable one | |
 | [read-lease](read-lease.md) | A lease that two clocks check, and why it is off by default | |
-| [transport](transport.md) | Records on TCP instead of gRPC streams | The limit of one frame in flight, by [request-path](request-path.md) |
-| [admission](admission.md) | Fair queues and overload | Inline execution, by [request-path](request-path.md) |
+| [transport](transport.md) | Records on TCP instead of gRPC streams | The limit of one frame in flight, by [request-path](request-path.md); direct writes, by [event-loops](event-loops.md) |
+| [admission](admission.md) | Fair queues and overload | Inline execution, by [request-path](request-path.md); workers, by [event-loops](event-loops.md) |
 | [follower-reads](follower-reads.md) | Reading on the followers of a busy leader | The trigger, by [request-path](request-path.md) |
 | [routing](routing.md) | Routing keys and the map | |
 | [cell-isolation](cell-isolation.md) | What a lost cell costs the others | |

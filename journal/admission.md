@@ -1,6 +1,7 @@
 # Admission and overload
 
-> **Superseded in part:** inline execution, by [request-path](request-path.md).
+> **Superseded in part:** inline execution, by [request-path](request-path.md);
+> workers, by [event-loops](event-loops.md).
 
 **Problem.** A call is cheapest on the goroutine that read it from the socket. But that goroutine serves all cells of the node,
 so a stalled or flooded cell must not keep it. Overload must cost the flooding account only, and must not lower goodput.

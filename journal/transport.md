@@ -1,6 +1,7 @@
 # Transport for calls and Raft messages
 
-> **Superseded in part:** the limit of one frame in flight, by [request-path](request-path.md).
+> **Superseded in part:** the limit of one frame in flight, by [request-path](request-path.md);
+> the rule for direct writes, by [event-loops](event-loops.md).
 
 **Problem.** At the target load a node gets 6,250 calls/s from dozens of clients, so almost no call shares a frame. An unbatched
 exchange cost more CPU than the lookup that it carried, and most of that was threads sleeping and waking.
