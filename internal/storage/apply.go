@@ -17,6 +17,9 @@ import (
 // fragments them all again.
 const rangeDeletionCost = 64 << 10
 
+// Applying longTaskEffectsSize bytes delays the event loop by about a millisecond.
+const longTaskEffectsSize = 64 << 10
+
 const compactionPollInterval = 10 * time.Millisecond
 
 // appliedKey holds the position of the last applied entry.
@@ -54,6 +57,9 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 	size := len(appliedKey) + positionSize
 	for _, batch := range effects {
 		size += len(batch)
+	}
+	if size >= longTaskEffectsSize {
+		s.engine.config.Loop.PrepareToBlock()
 	}
 	err := s.limitUnflushedSize(size)
 	if err == nil {

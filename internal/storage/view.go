@@ -12,6 +12,9 @@ import (
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
+// longTaskLookupCount lookups, as in a DeleteObjects, delay the event loop by about a millisecond.
+const longTaskLookupCount = 256
+
 var errViewClosed = errors.New("the view is closed")
 
 // View is a kv.Reader of the state at the time of its creation. It pins memtables
@@ -24,8 +27,9 @@ type View struct {
 	// err is returned by every read if the view could not be created.
 	err error
 	// pacer is nil unless the view is for background work.
-	pacer  *scheduling.Pacer
-	budget scanBudget
+	pacer       *scheduling.Pacer
+	budget      scanBudget
+	lookupCount int
 	// appliedIndex is the version of the view in caches, unless that is zero.
 	caches       cachePartitions
 	appliedIndex uint64
@@ -93,6 +97,10 @@ func (s *Store) newUncachedView(options *pebble.IterOptions) *View {
 
 // Get implements kv.Reader.
 func (v *View) Get(key []byte) ([]byte, bool, error) {
+	v.lookupCount++
+	if v.lookupCount == longTaskLookupCount {
+		v.store.engine.config.Loop.PrepareToBlock()
+	}
 	if v.caches.rows == nil || v.err != nil {
 		return v.getUncached(key)
 	}
