@@ -25,10 +25,12 @@ func makeColdKey(number int) []byte {
 // are for absent keys. A node of the deep layout makes about one per table and second. Use -benchtime 1x.
 func BenchmarkColdLookups(b *testing.B) {
 	directory := b.TempDir()
-	engine := NewEngine(EngineConfig{CacheSize: 256 << 20})
+	engine := NewEngine(EngineConfig{CacheSize: 448 << 20})
 	b.Cleanup(engine.Close)
 	createColdStore(b, engine, directory)
 	store, finishedCount := openStoreIn(b, engine, directory), 0
+	store.MeasureStats()
+	store.refills.Wait()
 	for _, lookupsPerTable := range []int{5, 30, 150, 600} {
 		b.Run(fmt.Sprint("until-", lookupsPerTable, "-per-table"), func(b *testing.B) {
 			lookupCount := lookupsPerTable*coldTableCount - finishedCount

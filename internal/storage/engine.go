@@ -52,15 +52,16 @@ type EngineConfig struct {
 
 // Engine holds what the stores of one node share. It is safe for concurrent use.
 type Engine struct {
-	config      EngineConfig
-	rows        *rowcache.Cache
-	ranges      *rangecache.Cache
-	blocks      *pebble.Cache
-	files       *pebble.FileCache
-	compactions *compactionPool
-	idle        scheduling.IdleWaiter
-	warmup      *warmup
-	storeCount  atomic.Int64
+	config       EngineConfig
+	rows         *rowcache.Cache
+	ranges       *rangecache.Cache
+	blocks       *pebble.Cache
+	files        *pebble.FileCache
+	compactions  *compactionPool
+	idle         scheduling.IdleWaiter
+	warmup       *warmup
+	storeCount   atomic.Int64
+	blockReserve blockReserve
 }
 
 // NewEngine returns an Engine without stores.

@@ -164,8 +164,8 @@ func (t *Transaction) findWrite(hash uint64, key []byte) (last kv.Operation) {
 		return write
 	}
 	// Another key has the same hash.
-	for write := range t.effects.All() {
-		if coversKey(write, key) {
+	for _, offset := range t.offsets {
+		if write := t.decodeWrite(offset); coversKey(write, key) {
 			last = write
 		}
 	}

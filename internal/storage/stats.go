@@ -11,7 +11,7 @@ type Stats struct {
 // LatestStats returns the last result of MeasureStats, or nil. It never waits.
 func (s *Store) LatestStats() *Stats { return s.latestStats.Load() }
 
-// MeasureStats waits while the store writes its metadata.
+// MeasureStats waits while the store writes its metadata. The result also sizes the engine's blockReserve.
 func (s *Store) MeasureStats() *Stats {
 	metrics := s.db.Metrics()
 	stats := &Stats{
@@ -22,6 +22,15 @@ func (s *Store) MeasureStats() *Stats {
 		FlushCount:          metrics.Flush.Count,
 		CompactionCount:     metrics.Compact.Count,
 	}
-	s.latestStats.Store(stats)
+	s.publishStats(stats)
+	s.refills.Go(func() { s.engine.refillBlockReserve(s.health.closing) })
 	return stats
+}
+
+func (s *Store) publishStats(stats *Stats) {
+	s.engine.blockReserve.diskSize.Add(int64(stats.DiskBytes))
+	previous := s.latestStats.Swap(stats)
+	if previous != nil {
+		s.engine.blockReserve.diskSize.Add(-int64(previous.DiskBytes))
+	}
 }

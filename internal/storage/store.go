@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,6 +50,7 @@ type Store struct {
 	// diskReadCount is the number of goroutines that may be waiting for a read of the disk.
 	diskReadCount atomic.Int32
 	latestStats   atomic.Pointer[Stats]
+	refills       sync.WaitGroup
 }
 
 // storeState describes the contents of the database. It is immutable, and is
@@ -136,6 +138,8 @@ func (s *Store) readApplied(options *pebble.IterOptions) (position, error) {
 func (s *Store) Close() error {
 	defer s.engine.storeCount.Add(-1)
 	s.health.beginClose()
+	s.publishStats(&Stats{})
+	s.refills.Wait()
 	s.sweeper.wait()
 	s.reclaimer.wait()
 	s.tables.removals.Wait()
