@@ -46,9 +46,11 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | Entry | Subject | Superseded |
 |---|---|---|
 | [storage](storage.md) | Pebble's settings and the row cache | |
-| [storage-mechanisms](storage-mechanisms.md) | Which optimizations stay, by the gain of each | |
+| [storage-mechanisms](storage-mechanisms.md) | Which optimizations stay, by the gain of each | The removal of the range cache, by [range-cache](range-cache.md) |
+| [range-cache](range-cache.md) | Cached listings, and batch deletions | |
+| [storage-cpu](storage-cpu.md) | Views, memtable sizes, cold stores and panics in Pebble | |
 | [write-path](write-path.md) | CPU per write, and its roofline | The use of huge pages, by [storage-mechanisms](storage-mechanisms.md) |
-| [listing-cost](listing-cost.md) | CPU per listing, and tombstones | The range cache, by [storage-mechanisms](storage-mechanisms.md) |
+| [listing-cost](listing-cost.md) | CPU per listing, and tombstones | The range cache, by [range-cache](range-cache.md) |
 | [tail-latency](tail-latency.md) | Background work that delayed calls | The use of huge pages, by [storage-mechanisms](storage-mechanisms.md) |
 | [memory-budget](memory-budget.md) | One memory budget per node | |
 | [garbage-collector](garbage-collector.md) | Sizing the Go heap | The limit of the heap, by [memory-budget](memory-budget.md) |

@@ -1,6 +1,6 @@
 # The cost of a listing
 
-> **Superseded in part:** the range cache, by [storage-mechanisms](storage-mechanisms.md).
+> **Superseded in part:** the range cache, by [range-cache](range-cache.md).
 
 A page of 100 cost 145 to 166 µs of server CPU, and 22% of a leader under `standard`. In the store, half of that was seeks: one in the
 memtable and one in each level, and the same again for every common prefix. A miss in the CPU's caches costs about 250 ns on this
