@@ -64,9 +64,21 @@ bounds causes it too.
 On a tmpfs with 130 MiB free and a reserve of 64 MiB, the plan for a bucket of 300,000 versions with 600-byte locations
 failed after 0.13 s. It left no file, and no node reported a full disk.
 
-## Left open
+## Deliveries that a recovery forgets
 
-- `cell recover` and `cell restore` can lose the record of the last deliveries. That matters only if the cell had also
-  missed a longer window.
-- If a command marks the store and then fails, the backup counts as retired until `backup enable` is repeated.
-  `backup verify` reports that.
+`cell recover`, `cell restore` and `cell recreate` can lose the record of the last deliveries. A cell that had missed a
+longer window then restored a freed location, and the command exited 0.
+
+| Option | Result |
+|---|---|
+| Raise the region's earliest restore time at the recovery | Not built. It shortens the history of every other cell, and `cell recover` runs without the control cell |
+| Mark all deliverable garbage as delivered at the recovery | Not built. A recreated cell has no garbage records |
+| Read the window at the end of each lost incarnation's backup | Chosen. No leader delivers past that end minus its window, so it needs no new state. A bisection of the stored routing maps finds the bucket's earlier cells |
+
+If the lost incarnation's last segments are deleted as well, the bound is too early by their duration.
+
+## A mark without its command
+
+A command that marks the store and then fails cannot remove the mark, because a cell may have committed its settings.
+The region must not remove it either: a restored copy can have written it before it freed locations. So the control cell
+reports it, and the operator decides.
