@@ -41,8 +41,7 @@ func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
 	maxLimit := debug.SetMemoryLimit(-1) // A negative argument only reads the limit.
 	headroomBytes := min(GetMemoryBytes()/headroomDivisor, int64(scheduling.GetCoreCount())*headroomBytesPerCore)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	// A quarter is left for the program's code and the C allocator's overhead.
-	targetBytes := b.HeapBytes / 4 * 3
+	targetBytes := b.HeapBytes - b.HeapBytes/reserveDivisor
 	for currentPercent, currentLimit := 0, int64(0); ctx.Err() == nil; concurrent.Sleep(ctx, tuningInterval) {
 		metrics.Read(liveHeap)
 		liveBytes := int64(liveHeap[0].Value.Uint64())

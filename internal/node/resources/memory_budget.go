@@ -13,6 +13,11 @@ const (
 	// The heap gets heapEighths eighths of a budget, and at least minHeapBytes.
 	heapEighths  = 3
 	minHeapBytes = 48 << 20
+	// The Go runtime leaves 1/reserveDivisor of HeapBytes for codeBytes, the resident part of
+	// the executable, and for the C allocator, which adds 1/allocatorOverheadDivisor to the caches.
+	reserveDivisor           = 4
+	codeBytes                = 48 << 20
+	allocatorOverheadDivisor = 8
 )
 
 // MemoryBudget divides the memory of a node's process.
@@ -34,7 +39,8 @@ func divideMemory(memoryBytes, totalBytes, cacheBytes int64) (MemoryBudget, erro
 	if totalBytes != 0 && cacheBytes != 0 {
 		heapBytes = totalBytes - cacheBytes
 	}
-	budget := MemoryBudget{CacheBytes: cmp.Or(cacheBytes, budgetBytes-heapBytes), HeapBytes: heapBytes}
+	budget := MemoryBudget{CacheBytes: budgetBytes - heapBytes, HeapBytes: heapBytes}
+	budget.CacheBytes = cmp.Or(cacheBytes, budget.CacheBytes-budget.computeUnreservedOverhead())
 	switch {
 	case budget.CacheBytes <= 0 || heapBytes < minHeapBytes:
 		return MemoryBudget{}, fmt.Errorf("memory budget is %s, expected more than %s",
@@ -45,6 +51,12 @@ func divideMemory(memoryBytes, totalBytes, cacheBytes int64) (MemoryBudget, erro
 			formatBytes(budget.CacheBytes), formatBytes(heapBytes), formatBytes(memoryBytes))
 	}
 	return budget, nil
+}
+
+// computeUnreservedOverhead returns the overhead that exceeds the heap's reserve, up to half of CacheBytes.
+func (b MemoryBudget) computeUnreservedOverhead() int64 {
+	overheadBytes := codeBytes + b.CacheBytes/allocatorOverheadDivisor
+	return max(min(overheadBytes-b.HeapBytes/reserveDivisor, b.CacheBytes/2), 0)
 }
 
 func formatBytes(size int64) string { return humanize.IBytes(uint64(size)) }

@@ -12,8 +12,9 @@ func TestDivideMemory(t *testing.T) {
 		expected               MemoryBudget
 		expectedError          string
 	}{
-		"default":          {expected: MemoryBudget{1280 << 20, 768 << 20}},
-		"total":            {totalBytes: 1 << 30, expected: MemoryBudget{640 << 20, 384 << 20}},
+		"default":          {expected: MemoryBudget{1264 << 20, 768 << 20}},
+		"total":            {totalBytes: 1 << 30, expected: MemoryBudget{608 << 20, 384 << 20}},
+		"small total":      {totalBytes: 256 << 20, expected: MemoryBudget{116 << 20, 96 << 20}},
 		"cache":            {cacheBytes: 64 << 20, expected: MemoryBudget{64 << 20, 768 << 20}},
 		"both":             {totalBytes: 3 << 30, cacheBytes: 1 << 30, expected: MemoryBudget{1 << 30, 2 << 30}},
 		"tiny total":       {totalBytes: 2 << 20, expectedError: "is 2.0 MiB, expected more than 48 MiB"},
