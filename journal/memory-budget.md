@@ -34,3 +34,16 @@ The first version set the runtime's memory limit to the budget minus the residen
 collapse above, wrongly. We removed it anyway: near its limit the runtime spends half of the CPU collecting, which turns a full queue into an outage.
 With only the `GOGC` tuner shrinking its headroom, a node with 25 replicas then peaked at 534 MiB of a budget of 512 under large PUTs: the tuner runs every 2 s, and
 left nothing for the program's code. The limit is therefore back, at three quarters of the heap's share but always twice the live heap or more.
+
+## Full caches
+
+On `deep`, a node's memory still rose by 10 MiB a minute at the end. To find its limit, three nodes with one processor, 20 replicas and 1 GB of tables each ran
+on one loaded machine, with a garbage collector. In each run the memory rose for about four minutes and then nearly stopped, but above the budget. The quarter
+of the heap's share that Go leaves must cover 40 MiB of resident code, and the allocator, which held about 450 MiB for 400 MiB of caches. The caches now give up
+the difference, which is 16 MiB of a budget of 2 GiB.
+
+| Budget, load | Peak resident MiB of the three nodes |
+|---|---|
+| 640 MiB, 9,000 calls/s with uniform keys, before | 609, 662, 662; still rising by up to 3 MiB a minute after 8 minutes |
+| 256 MiB, 5,000 calls/s of `standard`, before | 285, 295, 285; 148 calls failed |
+| The same, after | 225, 227, 227, constant for the last four minutes |

@@ -28,3 +28,9 @@ left 34 of 3,318 cells serving. Removing 5 of 6 cells was accepted as healthy. `
 | Repair after many losses | Piled every replica on the survivors | Stops at each node's replica limit |
 | `maintenance plan` | The canary could be a control-only node | The node with the most data replicas |
 | `--rack` changed everywhere, `repair-delay 1s`, `control recover` repeated, commands in a loop | Bounded by the registration check, the copy budget, the majority check and the leader's queue | Unchanged |
+
+## Ending a maintenance without its ID
+
+`maintenance end` without `--id` released another operator's named reservation, and the guard then approved a second rack. Requiring an ID always would break
+every script that uses none, so only a reservation with a generated ID can end without one. The server recognizes such an ID by its form. A field in the
+operation was rejected: earlier commands do not send it, and `control recover` rebuilds a reservation from its ID and nodes alone.

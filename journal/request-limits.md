@@ -39,3 +39,20 @@ Peak resident memory of one process in a region of three nodes, in this order. S
 
 The last row exceeds the budget of 256 MiB. The budget counts neither uncollected garbage nor what gRPC buffers inside a
 stream's flow-control window before the handler reads it.
+
+## Memory outside the budget
+
+200 concurrent callers sent five requests of 4 MiB each. The budget refused over 90% of those by gRPC, and the memory still grew. gRPC buffers a stream's
+whole window, then 4 MiB, before its handler runs. A router's garbage collector had no limit below the machine's memory. A node had 256 MiB for requests
+whatever its heap. Peak resident MiB with 4 processors, one run each; the nodes have a budget of 512 MiB and empty caches:
+
+| | Before | Budget fitted to the heap; router aims at 512 MiB | … and a window of 512 KiB |
+|---|---|---|---|
+| Node, gRPC, one connection | 397 | 202 | 185 |
+| Node, gRPC, 200 connections | 588 | 387 | 187 |
+| Node, 200 Go clients | 639 | 272 | 262 |
+| Router, gRPC, one connection | 1,034 | 512 | 419 |
+| Router, gRPC, 200 connections | 2,060 | 698 | 425 |
+| Router, JSON | 1,351 | 432 | 453 |
+
+A window of 64 KiB was not tried: it would limit an import to one message per round trip.
