@@ -41,7 +41,7 @@ Without --id, a reservation that was begun with --id is refused (exit code 3).`,
 		Example: "  cellindex maintenance end --rack rack-7 --id OPS-1234",
 	}
 	options.addFlags(command.Flags())
-	command.Flags().StringVar(&request.OperationId, "id", "", "`ID` of the reservation; required if it was begun with one")
+	command.Flags().StringVar(&request.OperationId, "id", "", "`ID` of the reservation, if it was begun with one")
 	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
 		request.Selector = selector
 		released, err := releaseNodes(ctx, env, request)
