@@ -1,6 +1,8 @@
 package requestpath
 
 import (
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -40,23 +42,39 @@ func BenchmarkGetWithPausedLeader(b *testing.B) {
 	b.ReportMetric(slowest.Seconds()*1000, "slowest-get-ms")
 }
 
-// BenchmarkClientDuringOutage compares the CPU time of clients at 400 calls/s each, before and after all nodes die.
+// BenchmarkClientDuringOutage reports the CPU time of clients at 400 calls/s each, while all nodes
+// serve, are paused, and are dead.
 func BenchmarkClientDuringOutage(b *testing.B) {
-	const clientCount, duration = 4, 20 * time.Second
+	const clientCount, duration = 4, 15 * time.Second
 	layout := devcluster.Layout{NodeCount: 84, RackCount: 12, CellCount: 2048}
 	region := benchtest.Start(b, devcluster.Config{Layout: layout})
+	// Small buckets reach every cell with few objects.
+	workloadPath := filepath.Join(b.TempDir(), "workload.yaml")
+	require.NoError(b, os.WriteFile(workloadPath, []byte("objects_per_bucket: 20\n"), 0o600))
 	load := benchtest.Load{
-		Dataset:        benchtest.Dataset{ObjectCount: 20_000_000},
+		Dataset:        benchtest.Dataset{WorkloadFile: workloadPath, ObjectCount: 400_000},
 		GeneratorCount: 1,
 		ClientCount:    clientCount,
 		Rate:           400 * clientCount,
 		Duration:       duration,
 	}
 	region.Preload(load.Dataset)
-	serving := region.StartLoad(load).WaitForResult()
-	b.ReportMetric(serving.Summarize(0).GeneratorCPUMicrosecondsPerCall, "serving-µs/call")
-	run := region.StartLoad(load)
-	run.SleepUntilOffset(0)
-	devcluster.KillAll(region.Nodes...)
-	b.ReportMetric(run.WaitForResult().Summarize(0).GeneratorCPUMicrosecondsPerCall, "outage-µs/call")
+	measurePhase := func(phase string, injectFault func()) {
+		run := region.StartLoad(load)
+		run.SleepUntilOffset(0)
+		injectFault()
+		summary := run.WaitForResult().Summarize(0)
+		b.ReportMetric(summary.GeneratorCPUMicrosecondsPerCall, phase+"-µs/call")
+		b.ReportMetric(float64(summary.SendLag.P99), phase+"-send-lag-p99-ms")
+	}
+	signalNodes := func(signal syscall.Signal) {
+		for _, node := range region.Nodes {
+			require.NoError(b, node.Signal(signal))
+		}
+	}
+	measurePhase("serving", func() {})
+	measurePhase("paused", func() { signalNodes(syscall.SIGSTOP) })
+	signalNodes(syscall.SIGCONT)
+	region.WaitUntil(devcluster.IsFullyReplicated)
+	measurePhase("dead", func() { devcluster.KillAll(region.Nodes...) })
 }
