@@ -32,7 +32,8 @@ func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) erro
 		}
 	}
 	for batch := range slices.Chunk(small, maxReplyBatchSize) {
-		if err := r.receiveBatch(stream, batch); err != nil {
+		var replies [maxReplyBatchSize]callpb.Reply
+		if err := r.receiveBatch(stream, batch, replies[:len(batch)]); err != nil {
 			return err
 		}
 	}
@@ -42,20 +43,20 @@ func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) erro
 // receiveConcurrently keeps a page of a listing from delaying the replies behind it.
 func (r replyReceiver) receiveConcurrently(stream *transport.Stream, message []byte) {
 	r.client.decoders.Go(func() {
-		if err := r.receiveBatch(stream, [][]byte{message}); err != nil {
+		if err := r.receiveBatch(stream, [][]byte{message}, make([]callpb.Reply, 1)); err != nil {
 			stream.Close()
 		}
 	})
 }
 
-func (r replyReceiver) receiveBatch(stream *transport.Stream, messages [][]byte) error {
-	var replies [maxReplyBatchSize]callpb.Reply
+// receiveBatch decodes messages into replies. A local array would grow the stack of each new goroutine.
+func (r replyReceiver) receiveBatch(stream *transport.Stream, messages [][]byte, replies []callpb.Reply) error {
 	for i, message := range messages {
 		if err := replies[i].UnmarshalVT(message); err != nil {
 			return fmt.Errorf("decode reply: %w", err)
 		}
 	}
-	r.dispatchReplies(stream, replies[:len(messages)])
+	r.dispatchReplies(stream, replies)
 	return nil
 }
 
