@@ -15,8 +15,6 @@ const (
 	// by probeIntervalDivisor, which bounds the share that the client adds to it.
 	probeIntervalDivisor = 16
 	maxProbeInterval     = 250 * time.Millisecond
-	// probeIntervalPerSession raises that maximum, so that a client makes at most 1,000 rounds per second.
-	probeIntervalPerSession = time.Millisecond
 	// After probeTimeout an unanswered probe is repeated. A stream to a machine that has
 	// lost power can stay open until something more is sent on it.
 	probeTimeout = callpb.MaxProbeHoldDuration + maxProbeInterval
@@ -91,8 +89,8 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 	if now < l.nextProbeTime {
 		return
 	}
-	maxInterval := max(maxProbeInterval, time.Duration(l.client.monitor.activeCount.Load())*probeIntervalPerSession)
-	l.nextProbeTime = now + min(max(outageDuration/probeIntervalDivisor, tickInterval/2), maxInterval)
+	interval := min(max(outageDuration/probeIntervalDivisor, tickInterval/2), maxProbeInterval)
+	l.nextProbeTime = now + max(interval, l.client.monitor.getMinInterval(outageDuration))
 
 	for _, m := range l.members {
 		if m.stream != nil && m.stream.Err() != nil && !l.isLeader(m) {

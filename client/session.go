@@ -22,6 +22,8 @@ type session struct {
 	submissions submissionStack
 	// dueTime is the result of getDueTimeLocked when the mutex was last released.
 	dueTime atomic.Int64
+	// isStalled is true if calls had waited for refreshInterval at the latest tick. Only the monitor uses it.
+	isStalled bool
 
 	// mutex guards the fields below. Release it with dispatchAndUnlock.
 	mutex sync.Mutex

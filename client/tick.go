@@ -22,6 +22,7 @@ func (s *session) tick() bool {
 		s.checkCallLocked(c)
 	}
 	s.monitored = s.calls.len() > 0
+	s.isStalled = s.monitored && s.progress.getWaitDuration(s.now) >= refreshInterval
 	return s.monitored
 }
 
@@ -65,7 +66,8 @@ func (s *session) checkCallLocked(c *call) {
 
 // scheduleCheckLocked must follow each change that makes c.getStateDeadline earlier.
 func (s *session) scheduleCheckLocked(c *call) {
-	interval := max(rerouteTimeout, time.Duration(s.calls.len())*checkIntervalPerCall)
+	interval := max(rerouteTimeout, time.Duration(s.calls.len())*checkIntervalPerCall,
+		s.client.monitor.getMinInterval(s.progress.getWaitDuration(s.now)))
 	s.calls.setDueTime(c, min(c.expiryTime, c.getStateDeadline(), s.now+interval))
 }
 
