@@ -5,7 +5,6 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -42,8 +41,6 @@ type Call struct {
 	lookahead *lookahead
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
 	garbagePage *index.GarbagePage
-	// readSet holds what a read outside of a leadership depends on.
-	readSet *kv.ReadSet
 	// next links the reads that share a confirmation.
 	next *Call
 }

@@ -28,76 +28,118 @@ func (c *Cell) submitAsFollower(calls []*Call) {
 		return
 	}
 	c.counters.reads.Add(uint64(len(reads)))
-	evaluated, start := c.evaluateFollowerReads(reads)
-	if evaluated == nil {
+	batch := &followerReads{cell: c, running: c.replica.Load(), calls: reads}
+	var start replica.ReadStart
+	if batch.tryLockStore() {
+		start.AppliedIndex, _ = c.config.Store.Applied()
+		c.storeUsers.RUnlock()
+	}
+	if start.AppliedIndex == 0 {
 		c.failAsFollower(reads)
 		return
 	}
-	c.replica.Load().ConfirmRead(start, evaluated.completeList)
+	batch.running.ConfirmRead(start, batch.handleBarrier)
 }
 
-// repeatReadsAfter evaluates and completes reads once the store includes barrier. It does not block.
-func (c *Cell) repeatReadsAfter(barrier *replica.ReadBarrier, reads []*Call) {
-	c.replica.Load().AwaitBarrier(barrier, func(err error) {
-		if err != nil {
-			failCalls(reads, ConvertError(err))
-			return
-		}
-		// The reads are active in the node's admission control, which bounds these goroutines.
-		go func() {
-			evaluated, _ := c.evaluateFollowerReads(reads)
-			if evaluated == nil {
-				c.failAsFollower(reads)
-				return
-			}
-			evaluated.completeList(nil, nil)
-		}()
-	})
+// followerReads are the unanswered reads that share a barrier.
+type followerReads struct {
+	cell    *Cell
+	running *replica.Replica
+	calls   []*Call
+	// barrier holds the entries that the store may lack.
+	barrier *replica.ReadBarrier
 }
 
-// evaluateFollowerReads sets the result of each read from one view, and returns the reads as a
-// linked list. It returns nil if the replica is empty or does not run.
-func (c *Cell) evaluateFollowerReads(reads []*Call) (*Call, replica.ReadStart) {
-	var start replica.ReadStart
-	running := c.replica.Load()
-	isStoreLocked := running != nil && running.Err() == nil && c.storeUsers.TryRLock()
-	if !isStoreLocked {
-		return nil, start
+func (r *followerReads) tryLockStore() bool {
+	return r.running != nil && r.running.Err() == nil && r.cell.storeUsers.TryRLock()
+}
+
+func (r *followerReads) handleBarrier(barrier *replica.ReadBarrier, err error) {
+	r.barrier = barrier
+	if barrier.IsCommitted() {
+		// This wait needs no other member, and saves evaluating the affected reads twice.
+		r.awaitBarrier()
+	} else {
+		r.postAnswers(err)
 	}
-	defer c.storeUsers.RUnlock()
-	defer running.ContainPanic()
-	start.AppliedIndex, _ = c.config.Store.Applied()
-	if start.AppliedIndex == 0 {
-		return nil, start
-	}
-	view := c.config.Store.NewView()
-	defer view.Close()
-	state, err := c.readCachedOwnership(view)
+}
+
+func (r *followerReads) awaitBarrier() {
+	barrier := r.barrier
+	r.barrier = nil
+	r.running.AwaitBarrier(barrier, r.postAnswers)
+}
+
+func (r *followerReads) postAnswers(err error) {
 	if err != nil {
-		running.Fail(err)
-		return nil, start
+		failCalls(r.calls, ConvertError(err))
+		return
 	}
-	var evaluated *Call
-	for _, call := range reads {
-		call.cell, call.next, evaluated = c, evaluated, call
-		if err := c.evaluateFollowerRead(view, state, call); err != nil {
-			running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
-			return nil, start
-		}
-	}
-	return evaluated, start
+	r.running.PostTask(r.answerReads)
 }
 
-func (c *Cell) evaluateFollowerRead(view *storage.View, state *ownership.State, call *Call) error {
-	call.result, call.readSet = Result{}, kv.NewReadSet(view)
-	call.readSet.AddKey(ownershipKey)
+// answerReads completes the reads, except that it repeats those which the barrier affects.
+func (r *followerReads) answerReads() {
+	final, affected, succeeded := r.evaluateReads()
+	if !succeeded {
+		r.cell.failAsFollower(r.calls)
+		return
+	}
+	for _, call := range final {
+		call.complete()
+	}
+	if len(affected) > 0 {
+		r.calls = affected
+		r.awaitBarrier()
+	}
+}
+
+// evaluateReads sets the results from one view. It fails if the replica does not run.
+func (r *followerReads) evaluateReads() (final, affected []*Call, succeeded bool) {
+	if !r.tryLockStore() {
+		return nil, nil, false
+	}
+	defer r.cell.storeUsers.RUnlock()
+	defer r.running.ContainPanic()
+	view := r.cell.config.Store.NewView()
+	defer view.Close()
+	state, err := r.cell.readCachedOwnership(view)
+	if err != nil {
+		r.running.Fail(err)
+		return nil, nil, false
+	}
+	var reader kv.Reader = view
+	readSet := kv.NewReadSet(view)
+	if r.barrier != nil {
+		reader = readSet
+	}
+	final = make([]*Call, 0, len(r.calls))
+	for _, call := range r.calls {
+		readSet.Clear()
+		readSet.AddKey(ownershipKey)
+		if err := r.cell.evaluateFollowerRead(view, reader, state, call); err != nil {
+			r.running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
+			return nil, nil, false
+		}
+		if r.barrier.Affects(readSet) {
+			index.RecycleResponse(call.result.Response)
+			affected = append(affected, call)
+		} else {
+			final = append(final, call)
+		}
+	}
+	return final, affected, true
+}
+
+func (c *Cell) evaluateFollowerRead(view *storage.View, reader kv.Reader, state *ownership.State, call *Call) error {
+	call.result = Result{}
 	record := state.FindOwned(call.Key)
 	if record == nil {
 		call.result = c.newRedirect(state, call.Key)
 		return nil
 	}
 	scope := index.Scope{Key: call.Key, Span: record.Span}
-	return call.result.setOutcome(c.readInForeground(view, call.readSet, scope, call.Request))
+	return call.result.setOutcome(c.readInForeground(view, reader, scope, call.Request))
 }
 
 // parsedOwnership is a state with the stored value from which it was parsed.

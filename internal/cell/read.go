@@ -147,24 +147,16 @@ func (c *Cell) readInForeground(
 	return response, err
 }
 
-// completeList completes the linked reads with the outcome of their confirmation, except
-// that it repeats those which barrier affects.
-func (call *Call) completeList(barrier *replica.ReadBarrier, err error) {
-	var affected []*Call
+// completeList completes the linked reads with the outcome of their confirmation.
+func (call *Call) completeList(_ *replica.ReadBarrier, err error) {
 	for call != nil {
 		// Completion returns the call to its owner, who may reuse it.
 		next := call.next
-		switch {
-		case err != nil:
+		if err != nil {
 			call.fail(ConvertError(err))
-		case barrier.Affects(call.readSet):
-			affected = append(affected, call)
-		default:
+		} else {
 			call.complete()
 		}
 		call = next
-	}
-	if len(affected) > 0 {
-		affected[0].cell.repeatReadsAfter(barrier, affected)
 	}
 }

@@ -35,10 +35,10 @@ func (r *Replica) StageTables(ctx context.Context, tables ...kv.Table) error {
 }
 
 // ConfirmRead makes a read linearizable on any replica, by one exchange with a majority. The
-// caller records start, opens a view of the store, reads, and then calls ConfirmRead. Each
+// caller records start, and then reads from a new view, before or after the exchange. Each
 // result that the barrier does not affect is valid. For the others, see AwaitBarrier.
 //
-// With start.LeaderTerm, the barrier is nil, and the end of that term is a *NotLeaderError.
+// With start.LeaderTerm, it must read before. The barrier is nil, and the end of that term is a *NotLeaderError.
 // complete runs on any goroutine and must not block.
 func (r *Replica) ConfirmRead(start ReadStart, complete func(*ReadBarrier, error)) {
 	isQueued := r.executor.runEvent(func() { r.reads.addRead(start, complete) })
@@ -72,6 +72,9 @@ func (r *Replica) AwaitBarrier(barrier *ReadBarrier, complete func(error)) {
 		complete(r.local.newNotLeaderError())
 	}
 }
+
+// PostTask runs task on the node's loop, for a callback that must not read the store itself.
+func (r *Replica) PostTask(task func()) { r.executor.loop.Post(task) }
 
 // HasLeaseAfter reports whether the replica leads in term, and a majority promised at some
 // instant after earliestStart to elect no other leader for LeaseDuration. The caller

@@ -25,8 +25,9 @@ type ReadBarrier struct {
 	position   logPosition
 	descriptor *peerpb.CellDescriptor
 	// affectsAll is true if an entry is not in memory, or can change the membership.
-	affectsAll bool
-	writeSets  []lazyWriteSet
+	affectsAll  bool
+	writeSets   []lazyWriteSet
+	isCommitted bool
 }
 
 // lazyWriteSet indexes an entry at its first use, which is outside of executor.mu.
@@ -37,6 +38,9 @@ func (b *ReadBarrier) Affects(reads *kv.ReadSet) bool {
 	isAffectedBy := func(getWriteSet lazyWriteSet) bool { return getWriteSet().Affects(reads) }
 	return b != nil && (b.affectsAll || slices.ContainsFunc(b.writeSets, isAffectedBy))
 }
+
+// IsCommitted reports whether b has entries, and the replica can apply them without a further message.
+func (b *ReadBarrier) IsCommitted() bool { return b != nil && b.isCommitted }
 
 // writeSetCache lets consecutive barriers share the index of an entry.
 type writeSetCache map[*raftpb.Entry]lazyWriteSet

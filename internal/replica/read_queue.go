@@ -161,7 +161,10 @@ func (q *readQueue) tryConfirm(read *pendingRead) (*ReadBarrier, bool) {
 		// The log has an entry of a later term, and so every committed entry up to the barrier.
 		read.barrier = q.log.getLastPosition()
 	}
-	return q.writeSets.newBarrier(read, q.log), true
+	q.learnCommit()
+	barrier := q.writeSets.newBarrier(read, q.log)
+	barrier.isCommitted = read.barrier.index <= q.raft.commitIndex()
+	return barrier, true
 }
 
 // learnCommit uses the leader's latest answer as a commit notice.

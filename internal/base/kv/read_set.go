@@ -13,6 +13,9 @@ func NewReadSet(reader Reader) *ReadSet {
 	return &ReadSet{reader: reader, ranges: make([]Range, 0, 4), keys: make([]byte, 0, 256)}
 }
 
+// Clear empties the set. All of its iterators must be closed.
+func (s *ReadSet) Clear() { s.ranges, s.keys = s.ranges[:0], s.keys[:0] }
+
 // AddKey records a key that was read from the same state by other means.
 func (s *ReadSet) AddKey(key []byte) {
 	successor := s.copySuccessor(key)

@@ -16,8 +16,8 @@ FollowerSkipsConfirmation:
 
 FollowerIgnoresBarrier:
   package: internal/cell
-  original: 'case barrier.Affects(call.readSet):'
-  replacement: 'case false:'
+  original: 'if r.barrier.Affects(readSet) {'
+  replacement: 'if false {'
   tests: TestFollowerReadIncludesEveryAcknowledgedWrite
 
 ConfirmationIgnoresTerm:
