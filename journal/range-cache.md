@@ -37,6 +37,9 @@ the event loop and quorum reads. The benchmarks are `Interfaces` and `EmptyingBu
 Without the request path's changes, the cache took the first LIST p99 from 48, 32 and 46 to 8.8, 8.0 and 8.3, and added about 0.8 ms to each DeleteObjects.
 Its gain for `standard` is in [storage-cpu](storage-cpu.md).
 
+At c01a263 each batch held the event loop. Leaving the loop after 256 lookups, or before applying 64 KiB, took the other account's PUT p50 from 9 to 5 ms.
+Its p99 became 16, 14 and 13 ms for objects and 22, 19 and 17 for versions; 556257d had 10, 7 and 7, and 23, 23 and 24, in the same runs.
+
 ## Batch deletions
 
 The guess was that the index of releases had doubled the time. For versions, reads mattered more.
@@ -56,4 +59,4 @@ to 9 to 13 ms over its six shapes, in single runs on a busy machine.
 | Checking for long scans only during the prefetch | Two pipelined deletions could then cross a million tombstones inside the evaluation |
 | Sorting large batches before applying them | Skip-list insertion fell from 1.82 to 0.59 s of a profile, and the sort took 0.98 s: 2% of `BenchmarkPurge` |
 
-Deleting objects without versions still takes 1.7 times as long as at 556257d, because each also writes a key to the index of releases.
+Deleting objects without versions still takes 1.8 times as long as at 556257d, probably because each also writes a key to the index of releases.

@@ -18,6 +18,9 @@ One profiled run each of `benchmarks/cpu-per-call` on a busy Xeon VM, in µs per
 | Listings | 7 | 7 |
 | All | 131 | 175 |
 
+With the event loop, quorum reads and the changes below, alternating runs gave 140, 126 and 128 µs, against 233, 227 and 220 for b5bbf82.
+The p50 was 1.4 to 1.6 ms against 0.7 to 0.8, and the p99 6.1 to 7.3 against 4.4 to 6.0.
+
 Most of the rise was the request path's. Lookups probably rose because the preload now imports tables, and so leaves the caches cold.
 
 ## Views without iterators
@@ -70,6 +73,7 @@ still took 16% of a real one-core node whose cell had just become hot, so a node
 | To 150 | 9.4; 1.8 | 13; 2.5 | 14; 2.9 | 13; 0.05 |
 | To 600 | 8.4; 1.7 | 9.1; 1.8 | 9.0; 1.8 | 9.2; 1.2 |
 
+From 5 to 30 lookups per table, the populated heap took a lookup from 189, 187 and 164 µs of CPU to 131, 125 and 104.
 A PUT makes the same lookup. A listing uses no filters, and gains only from the heap. Small index blocks cost a warm store CPU ([listing-cost](listing-cost.md)).
 
 ## Panics on Pebble's goroutines
