@@ -44,6 +44,13 @@ rate. Both had a run with failed calls there, and the latencies showed only nois
 
 The newer build of the move also has unrelated changes to the request path.
 
+## A hot cell on real machines
+
+The first version let the leader send unless a follower's call delay was 5 ms lower. On `skewed`, a 1-core leader sent for 12 s, and its
+calls waited 2.3 s for admission instead of 25 ms. The call delay omits that wait, and a copy costs far more there than on loopback. A
+follower now sends whenever one can, and the rate falls with the wait. Neither change was measured for this entry, and the second
+will slow a repair on `deep`.
+
 ## Saturated nodes
 
 The rig did not reproduce the 6 MB/s, because its run queue is short. `BenchmarkFetchOnSaturatedNode` makes a pass of the queue take

@@ -272,11 +272,6 @@ func (n *Node) openHost() (err error) {
 		Logger:            n.config.Logger,
 	})
 	n.runOnExit(n.engine.Close)
-	n.shipping = shipping.NewService(shipping.Config{
-		FS: n.config.FS, Dialer: n.dialer, BytesPerSecond: n.config.SnapshotBytesPerSecond,
-		GetMachine: n.config.Load.Report,
-	})
-	n.runOnExit(n.shipping.Close)
 	peers := gossip.NewPeerTable()
 	processDelay := &n.delay
 	n.runInBackground(processDelay.Run)
@@ -284,6 +279,11 @@ func (n *Node) openHost() (err error) {
 		GetMap: n.maps.Current, ProcessDelay: processDelay, Logger: n.config.Logger,
 	})
 	n.runInBackground(n.callStats.LogSlowCalls)
+	n.shipping = shipping.NewService(shipping.Config{
+		FS: n.config.FS, Dialer: n.dialer, BytesPerSecond: n.config.SnapshotBytesPerSecond,
+		GetMachine: n.config.Load.Report, GetQueueDelay: n.callStats.QueueDelay,
+	})
+	n.runOnExit(n.shipping.Close)
 	shared := replica.NodeConfig{
 		Loop:           n.loop,
 		Ticker:         replica.NewTicker(n.loop),

@@ -72,7 +72,7 @@ func (r *testRegion) requireRebuildDespite(interrupt func()) {
 
 func TestSnapshotResumesAfterEachInterruption(t *testing.T) {
 	runInRegion(t, 1, func(_ *testing.T, r *testRegion) {
-		r.requireRebuildDespite(func() { r.network.ResetConnections("b", []string{"a"}) })
+		r.requireRebuildDespite(func() { r.network.ResetConnections("b", []string{"a", "c"}) })
 	})
 }
 
@@ -93,20 +93,9 @@ func (r *testRegion) requireDamagedSenderIsSuspect(sender *testMachine) {
 func TestSnapshotDoesNotSpreadADamagedTable(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		startSlowRebuild(t, r)
+		r.setBlocked("c", "b", true)
 		r.requireDamagedSenderIsSuspect(r.a)
 	})
-}
-
-// startDelegatedRebuild is startSlowRebuild with a leader, a, that is slower than c but keeps its leadership.
-func startDelegatedRebuild(t *testing.T, r *testRegion) {
-	startSlowRebuild(t, r)
-	r.a.disk.fault.Store(&writeFault{"/log/", func() error {
-		time.Sleep(5 * time.Millisecond)
-		return nil
-	}})
-	for range 5 {
-		require.NoError(t, r.putObject(testCell, "measures-log-sync"))
-	}
 }
 
 // waitForSnapshotSource returns the node from which b receives files.
@@ -121,9 +110,9 @@ func (r *testRegion) waitForSnapshotSource() string {
 	return r.findLeader(testCell).Descriptor().FindMember(sourceID).Node
 }
 
-func TestFollowerSendsTheSnapshotOfABusyLeader(t *testing.T) {
+func TestFollowerSendsTheSnapshot(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		startDelegatedRebuild(t, r)
+		startSlowRebuild(t, r)
 		require.Equal(t, "c", r.waitForSnapshotSource())
 		require.NoError(t, r.putObject(testCell, "concurrent"))
 		r.waitForRebuild(r.b, testCell)
@@ -133,7 +122,7 @@ func TestFollowerSendsTheSnapshotOfABusyLeader(t *testing.T) {
 
 func TestDelegatedSnapshotDoesNotSpreadADamagedTable(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		startDelegatedRebuild(t, r)
+		startSlowRebuild(t, r)
 		r.requireDamagedSenderIsSuspect(r.c)
 		require.Equal(t, peerpb.ReplicaReport_RUNNING, r.a.findReplica(testCell).State)
 	})
@@ -141,7 +130,7 @@ func TestDelegatedSnapshotDoesNotSpreadADamagedTable(t *testing.T) {
 
 func TestLeaderSendsTheSnapshotIfItsFollowerCannot(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		startDelegatedRebuild(t, r)
+		startSlowRebuild(t, r)
 		r.setBlocked("c", "b", true)
 		require.Equal(t, "a", r.waitForSnapshotSource())
 		r.setBlocked("c", "b", false)

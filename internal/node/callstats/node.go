@@ -29,9 +29,10 @@ type Config struct {
 
 // NodeStats holds the statistics of one node.
 type NodeStats struct {
-	config    Config
-	cells     concurrent.Map[routing.CellID, *CellStats]
-	slowCalls slowCallLog
+	config     Config
+	cells      concurrent.Map[routing.CellID, *CellStats]
+	slowCalls  slowCallLog
+	queueDelay queueDelay
 
 	// mutex guards unreachableNodes and serializes additions to cells.
 	mutex sync.Mutex

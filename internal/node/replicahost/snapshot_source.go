@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,13 +17,8 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 )
 
-const (
-	// A follower sends a snapshot if its call delay is delegationMargin below the leader's.
-	// The leader's delay alone always includes a round trip.
-	delegationMargin = 5 * time.Millisecond
-	// minDelegationInterval limits the flushes that a failing recipient causes on a follower.
-	minDelegationInterval = 5 * time.Second
-)
+// minDelegationInterval limits the flushes that a failing recipient causes on a follower.
+const minDelegationInterval = 5 * time.Second
 
 // snapshotState belongs to one run of a replica.
 type snapshotState struct {
@@ -63,7 +59,8 @@ func (n replicaNetwork) SendSnapshot(
 	return err
 }
 
-// listSnapshotSources returns replica IDs: the source of an interrupted copy, and then by call delay.
+// listSnapshotSources returns replica IDs: the source of an interrupted copy, the followers by call
+// delay, and the leader. Calls can avoid a follower that a copy slows, but writes cannot avoid the leader.
 func (i *instance) listSnapshotSources(
 	ctx context.Context, address string, header *peerpb.SnapshotHeader,
 ) (sources []uint64, err error) {
@@ -78,13 +75,12 @@ func (i *instance) listSnapshotSources(
 	for _, progress := range i.replica.Status().Members {
 		id := progress.ReplicaId
 		delays[id] = time.Duration(progress.CallDelayNanoseconds)
-		canSend := progress.Healthy || (progress.Active && id == previousID)
-		if canSend && id != header.From && id != header.To && header.Cell.FindMember(id).IsVoter() {
+		if progress.Active && id != header.From && id != header.To && header.Cell.FindMember(id).IsVoter() {
 			sources = append(sources, id)
 		}
 	}
-	delays[header.From] -= delegationMargin
-	delays[previousID] = -2 * delegationMargin
+	delays[header.From] = math.MaxInt64
+	delays[previousID] = -1
 	slices.SortStableFunc(sources, func(a, b uint64) int { return cmp.Compare(delays[a], delays[b]) })
 	return sources, nil
 }

@@ -1,7 +1,9 @@
 package shipping
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -10,11 +12,15 @@ import (
 
 // See journal/copy-pacing.md.
 const (
-	// minBytesPerCore is the rate of a busy machine. It takes about a tenth of each core.
+	// minBytesPerCore is the rate of a busy machine.
 	minBytesPerCore = 32 << 20
 	// Each core that is idle below busyUtilization adds bytesPerIdleCore.
 	bytesPerIdleCore = 256 << 20
 	busyUtilization  = 0.7
+	// The rate falls in proportion to a queue delay above toleratedQueueDelay, by up to maxBackoffFactor.
+	// Utilization cannot show this overload, and much of a copy's cost is outside the process.
+	toleratedQueueDelay = 100 * time.Millisecond
+	maxBackoffFactor    = 8
 	// burstSize lets a copy make up for the time in which it waited for a processor.
 	burstSize = 4 * chunkSize
 )
@@ -24,11 +30,13 @@ type bandwidth struct {
 	limiter           *rate.Limiter
 	maxBytesPerSecond float64
 	getMachine        func() *peerpb.MachineReport
+	getQueueDelay     func() time.Duration
 }
 
-func newBandwidth(maxBytesPerSecond int64, getMachine func() *peerpb.MachineReport) *bandwidth {
-	burst := min(burstSize, max(chunkSize, int(maxBytesPerSecond)))
-	return &bandwidth{rate.NewLimiter(rate.Limit(maxBytesPerSecond), burst), float64(maxBytesPerSecond), getMachine}
+func newBandwidth(config Config) *bandwidth {
+	limit := cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond)
+	limiter := rate.NewLimiter(rate.Limit(limit), min(burstSize, max(chunkSize, int(limit))))
+	return &bandwidth{limiter, float64(limit), config.GetMachine, config.GetQueueDelay}
 }
 
 func (b *bandwidth) waitForBytes(ctx context.Context, size int) error {
@@ -42,5 +50,6 @@ func (b *bandwidth) getBytesPerSecond() float64 {
 		return b.maxBytesPerSecond
 	}
 	idleShare := max(0, busyUtilization-machine.Utilization)
-	return min(b.maxBytesPerSecond, machine.CoreCount*(minBytesPerCore+idleShare*bytesPerIdleCore))
+	backoffFactor := min(max(1, float64(b.getQueueDelay())/float64(toleratedQueueDelay)), maxBackoffFactor)
+	return min(b.maxBytesPerSecond, machine.CoreCount*(minBytesPerCore+idleShare*bytesPerIdleCore)/backoffFactor)
 }

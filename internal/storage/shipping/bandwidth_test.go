@@ -10,19 +10,25 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-func TestBandwidthFollowsIdleCores(t *testing.T) {
+func TestBandwidthFollowsIdleCoresAndQueueDelay(t *testing.T) {
 	for name, test := range map[string]struct {
 		machine              *peerpb.MachineReport
+		queueDelay           time.Duration
 		expectedMiBPerSecond float64
 	}{
-		"unknown":            {nil, 256},
-		"one saturated core": {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 32},
-		"one half-idle core": {&peerpb.MachineReport{CoreCount: 1, Utilization: 0.45}, 96},
-		"four busy cores":    {&peerpb.MachineReport{CoreCount: 4, Utilization: 0.8}, 128},
-		"four idle cores":    {&peerpb.MachineReport{CoreCount: 4}, 256},
+		"unknown":            {nil, 0, 256},
+		"one saturated core": {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 0, 32},
+		"one half-idle core": {&peerpb.MachineReport{CoreCount: 1, Utilization: 0.45}, 0, 96},
+		"four busy cores":    {&peerpb.MachineReport{CoreCount: 4, Utilization: 0.8}, 0, 128},
+		"four idle cores":    {&peerpb.MachineReport{CoreCount: 4}, 0, 256},
+		"calls queue":        {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 200 * time.Millisecond, 16},
+		"calls time out":     {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 5 * time.Second, 4},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			limit := newBandwidth(DefaultBytesPerSecond, func() *peerpb.MachineReport { return test.machine })
+			limit := newBandwidth(Config{
+				GetMachine:    func() *peerpb.MachineReport { return test.machine },
+				GetQueueDelay: func() time.Duration { return test.queueDelay },
+			})
 			startTime := time.Now()
 			for range (1 << 30) / chunkSize {
 				require.NoError(t, limit.waitForBytes(t.Context(), chunkSize))

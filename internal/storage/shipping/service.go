@@ -10,8 +10,8 @@
 package shipping
 
 import (
-	"cmp"
 	"hash/crc32"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -55,6 +55,8 @@ type Config struct {
 	BytesPerSecond int64
 	// GetMachine returns the current load, which can lower that limit, or nil.
 	GetMachine func() *peerpb.MachineReport
+	// GetQueueDelay returns how long the calls of the node wait, which also lowers it.
+	GetQueueDelay func() time.Duration
 }
 
 // Service is both ends of the copies of one node. It is safe for concurrent use.
@@ -71,12 +73,11 @@ type Service struct {
 
 // NewService returns a Service that the caller must register with its gRPC server, and close.
 func NewService(config Config) *Service {
-	limit := cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond)
 	return &Service{
 		fs:                config.FS,
 		pool:              transport.NewPool(config.Dialer),
-		incomingBandwidth: newBandwidth(limit, config.GetMachine),
-		outgoingBandwidth: newBandwidth(limit, config.GetMachine),
+		incomingBandwidth: newBandwidth(config),
+		outgoingBandwidth: newBandwidth(config),
 		fetchSlots:        semaphore.NewWeighted(maxConcurrentFetchCount),
 		readSlots:         semaphore.NewWeighted(maxConcurrentReadCount),
 	}
