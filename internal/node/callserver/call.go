@@ -24,6 +24,8 @@ type call struct {
 	ticket   ticket
 	cellCall cell.Call
 	reply    callpb.Reply
+	// proxyCandidate is the connection of a call that arrived directly, and shared its frame with few others.
+	proxyCandidate *connection
 	// startTime is when the call left the admission queue.
 	startTime time.Time
 }
@@ -82,7 +84,12 @@ func (c *call) prepare(executor *executor, hasher routing.Hasher, size int, now 
 func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.queue.Release(&c.ticket)
 	c.executor.statistics.RecordCall(c.message.Request, c.ticket.ArrivalTime, c.startTime)
-	c.executor.load.recordDelay(time.Since(c.ticket.ArrivalTime))
+	now := time.Now()
+	c.executor.load.recordDelay(now.Sub(c.ticket.ArrivalTime))
+	c.reply.Hot = c.executor.load.isHot(now)
+	if c.reply.Hot && c.proxyCandidate != nil {
+		c.reply.ProxyAddress = c.proxyCandidate.chooseProxy(now)
+	}
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()

@@ -82,10 +82,8 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 		c.server.forwardToLeader(received, hosted, address)
 		return nil
 	}
-	received.reply.Hot = executor.load.isHot(now)
-	if received.reply.Hot && !received.message.Forwarded && c.frameCallCount < minBatchedCallCount {
-		maxProxyCount := int(c.server.connectionCount.Load()) / connectionsPerProxy
-		received.reply.ProxyAddress = c.server.proxies.chooseProxy(routingMap, c.randomID, maxProxyCount, now)
+	if !received.message.Forwarded && c.frameCallCount < minBatchedCallCount {
+		received.proxyCandidate = c
 	}
 	executor.statistics.Clients.AddReport(&received.message, now)
 	refusal := c.server.limits.AdmitCall(routingMap, &received.message)
@@ -123,4 +121,10 @@ func (c *connection) startCalls() {
 		first.executor.queue.Enqueue(c.batch)
 	}
 	c.admitted = c.admitted[:0]
+}
+
+// chooseProxy returns the address of a proxy for the client, or "". It is safe for concurrent use.
+func (c *connection) chooseProxy(now time.Time) string {
+	maxProxyCount := int(c.server.connectionCount.Load()) / connectionsPerProxy
+	return c.server.proxies.chooseProxy(c.server.config.Maps.Current(), c.randomID, maxProxyCount, now)
 }
