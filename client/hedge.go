@@ -49,9 +49,8 @@ func (s *session) hedgeLocked(c *call) {
 		s.bypassQueueLocked(c)
 		return
 	}
-	// The budget protects slow replicas. It must not leave a read with one that has failed.
-	isStuck := c.deliveries[0].stream.SilentDuration() > s.client.latency.getSilenceTimeout() ||
-		waitDuration > (c.expiryTime-c.startTime)/4
+	// The budget protects an overloaded region. It must not leave a read with a follower until it fails.
+	isStuck := !c.deliveries[0].isLeader && waitDuration > (c.expiryTime-c.startTime)/3
 	isAffordable := isStuck || s.client.hedges.hasBudget()
 	if c.deliveryCount == maxDeliveryCount || !isAffordable || s.throttle.isThrottled(c.account) {
 		return

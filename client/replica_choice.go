@@ -75,7 +75,7 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 	if !isSpread && !s.isSilentLocked(leader) {
 		return leader
 	}
-	if drawn := s.drawReplicaLocked(c); drawn != nil {
+	if drawn := s.drawReplicaLocked(c); drawn != nil && (isSpread || !s.isSilentLocked(drawn)) {
 		return drawn
 	}
 	return leader
