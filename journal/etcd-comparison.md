@@ -88,6 +88,48 @@ Three runs each, shortly before 74fda8d, on the idle VM: `go test ./test/request
 No neighbour's call failed. A flood still raises the p99 of the cells that share all of its nodes ninefold. In `SilentCell` the
 caches are still warming, which favours the later window of each pair, so a small rise would not show.
 
+## With quorum reads and the event loop
+
+The saturated cell became slower. Three alternating runs of 4 s with 200,000 objects, on the idle VM, shortly before 5bd273f:
+
+| Benchmark | 4b33124 | Quorum reads and the event loop |
+|---|---|---|
+| One cell, thousand calls/s | 166, 167, 166 | 145, 143, 156 |
+| Batched etcd | 59, 69, 68 | 66, 66, 69 |
+| Ratio of the medians | 2.43 | **2.18** |
+| `Saturation` (8 cells), thousand calls/s | 288, 300, 305 | 308, 305, 324 |
+| … µs of CPU per call | 39.7, 38.5, 37.9 | 35.0, 34.9, 34.4 |
+
+A follower spent 7–9% of its CPU on repeating affected reads, and 4–5% on finding them. The following changes ran as three
+clusters at once on a shared machine, with rotating cores.
+
+| Change | Calls/s, in % | CPU per call, in % | Kept |
+|---|---|---|---|
+| Evaluate after the exchange, and first apply a committed barrier | +3.1, −0.8, −0.9 | −7.6, −3.9, −5.1 | Yes |
+| Always apply the barrier first, which needs a leader | −11, −14, −10 | −5.1, −6.0, −5.6 | No |
+| The loop adds a goroutine after 100 µs instead of 1 ms | +0.9, +2.8, −0.5 | +0.6, +1.4, +2.1 | No |
+| A pool of read sets; creating them took 1.6% of a follower | Not measured alone | | No: one set now serves a batch |
+| A small stack for decoding pages; stack growth took 5.7% of the generator | Not measured alone | | Yes |
+
+With the kept changes, the cell served 97, 104 and 107 thousand calls/s there, and 4b33124 104, 112 and 116. **It is still 7% slower.**
+The guess that the followers' CPU limits it was wrong: the nodes use 1.4 to 1.6 of their two cores, against 1.6 to 1.9 before.
+`Store.Apply`, which is serial, rose from 17% to 23% of their CPU.
+
+`Overload` served 92% of its peak, and 4b33124 93%. In `FloodedNeighbor`, the other cells' p99 during the flood was
+**77 ms, against 21**. These are single pairs. A second pair, void for its send lag, gave 164 and 53 ms. The cause is unknown.
+
+### A client while all cells are down
+
+`BenchmarkClientDuringOutage` has 2,048 cells. Session ticks took 40–52% of the CPU. The limit of 1,000 probe rounds per second
+only raised the longest interval, and did not cover the checks of waiting calls. It is now a minimum interval for both.
+
+| µs of CPU per call, one run each | Serving | Nodes paused | Nodes dead |
+|---|---|---|---|
+| Before | 137 | 228 | 363 |
+| After | 156 | 187 | 280 |
+
+The target, no more than while serving, is missed. With dead nodes, a quarter of the rest is dialing. Fewer dials would delay recovery.
+
 ## Superseded: one RPC per call
 
 Every ratio from here on is against unbatched etcd, and overstates the difference.
