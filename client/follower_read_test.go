@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -127,5 +128,22 @@ func TestClient_AvoidsFollowersOfAnEarlierIncarnation(t *testing.T) {
 		})
 		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
 		measureGets(t, c, account, 100)
+	})
+}
+
+// The draw starts a probe round, which disconnects a member before the session has handled its closed stream.
+func TestClient_DrawsNoReplicaThatItHasDisconnected(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, _ := connectAndWrite(t, region, Config{})
+		time.Sleep(2 * refreshInterval)
+		s := c.getSession(1)
+		s.lock()
+		defer s.dispatchAndUnlock()
+		followers := slices.DeleteFunc(slices.Clone(s.search.members), s.search.isLeader)
+		followers[0].state = nil
+		followers[1].stream.Close()
+		hedged := &call{attempt: attempt{deliveryCount: 1}}
+		hedged.deliveries[0].member = s.search.leader.member
+		require.Nil(t, s.drawReplicaLocked(hedged))
 	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -89,11 +90,13 @@ func (s *session) isSilentLocked(m *member) bool {
 // drawReplicaLocked returns a replica that does not have the read c yet, or nil. The probability of each
 // is inverse to its expected wait. If all clients took the best one, they would overload each in turn.
 func (s *session) drawReplicaLocked(c *call) (drawn *member) {
-	totalWeight, lacksReplica := 0.0, false
+	// The refresh precedes the draw, because it can disconnect a member.
+	if slices.ContainsFunc(s.search.members, func(m *member) bool { return !s.search.mayRead(m) }) {
+		s.search.refreshMembers(s.now)
+	}
+	totalWeight := 0.0
 	for _, m := range s.search.members {
-		isUsable := s.search.mayRead(m)
-		lacksReplica = lacksReplica || !isUsable
-		if !isUsable || c.wasSentTo(m) {
+		if !s.search.mayRead(m) || c.wasSentTo(m) {
 			continue
 		}
 		latency := max(m.load.getLatency(s.client.hedges.readLatency.getMean(), s.now), time.Microsecond)
@@ -105,9 +108,6 @@ func (s *session) drawReplicaLocked(c *call) (drawn *member) {
 		if rand.Float64()*totalWeight <= weight {
 			drawn = m
 		}
-	}
-	if lacksReplica {
-		s.search.refreshMembers(s.now)
 	}
 	return drawn
 }
