@@ -56,8 +56,11 @@ Each cell counts separately: a bucket is in one cell, and an account in those th
 
 func setRateLimit(ctx context.Context, env *environment, scope string, callsPerSecond uint32) error {
 	account, bucket, hasBucket := strings.Cut(scope, "/")
-	if account == "" || (hasBucket && index.ValidateBucketName(account, bucket) != nil) {
+	if account == "" || (hasBucket && bucket == "") || strings.Contains(bucket, "/") {
 		return newUsageError("the argument", scope, "ACCOUNT or ACCOUNT/BUCKET")
+	}
+	if err := index.ValidateBucketName(account, bucket); hasBucket && err != nil {
+		return withExitCode(exitUsage, err)
 	}
 	return env.withControl(ctx, func(control *controlConnection) error {
 		limit := &cellindexv1.RateLimit{Account: account, Bucket: bucket, CallsPerSecond: callsPerSecond}
