@@ -9,8 +9,8 @@ LeaderSkipsConfirmation:
 
 FollowerSkipsConfirmation:
   package: internal/cell
-  original: 'c.replica.Load().ConfirmRead(start, evaluated.completeList)'
-  replacement: '_ = start; evaluated.completeList(nil, nil)'
+  original: 'batch.running.ConfirmRead(start, batch.handleBarrier)'
+  replacement: 'batch.handleBarrier(nil, nil)'
   verify: --faults=kill
   violation: linearizability
 
