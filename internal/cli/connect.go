@@ -12,7 +12,7 @@ import (
 )
 
 // clientConfig returns the client settings that the global flags imply.
-// clientConfig declines the read lease, because a command may share the machine and the clock of a node.
+// It declines the read lease, because a command may share the machine and the clock of a node.
 func (e *environment) clientConfig() client.Config {
 	return client.Config{
 		Endpoints:        e.endpoints,

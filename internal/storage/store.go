@@ -16,7 +16,7 @@ import (
 // ErrCrashed is the result of the first attempt to open a store after it has ended the process.
 var ErrCrashed = errors.New("a panic in its flush or compaction ended the previous process")
 
-// Store is the applied state of one replica. Apply and Ingest must not overlap;
+// Store is the applied state of one replica. Calls of Apply must not overlap;
 // the other methods are safe for concurrent use.
 type Store struct {
 	engine    *Engine
