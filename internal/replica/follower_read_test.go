@@ -298,3 +298,19 @@ func TestLaterRoundDoesNotGetTheBarrierOfAnEarlierOne(t *testing.T) {
 		}
 	})
 }
+
+// The follower has no round trip of the new voter, from which it would derive the interval between rounds.
+func TestFollowerRepeatsALostRoundAfterAVoterIsReplaced(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		follower, replaced := g.Nodes()[1], g.Nodes()[2]
+		g.SetFilter(func(from, _ *node, sent *message) deliveryRule {
+			return deliveryRule{Drop: from == follower && isReadMessage(sent)}
+		})
+		requireNoAnswer(t, follower, "key")
+		g.SetFilter(nil)
+		startReplacement(t, leader, replaced.ReplicaID(), g.AddNode())
+		waitForMembers(g, 1, 2, 4)
+		time.Sleep(time.Second)
+		requireValue(t, follower, "key", "")
+	})
+}

@@ -122,8 +122,9 @@ func (q *readQuorum) sendChecksIfDue(leaderTerm uint64, now time.Time) {
 	if leaderTerm != 0 {
 		roundCount = leaderRoundsInFlight
 	}
-	interval := min(q.otherVoters[0].estimateRoundTrip(now)/time.Duration(roundCount), tickInterval)
-	isSpaced := interval > 0 && now.Sub(q.roundStartTime) >= interval
+	// The round trip of a new voter is 0, and a lost round must be repeated nevertheless.
+	interval := cmp.Or(q.otherVoters[0].estimateRoundTrip(now)/time.Duration(roundCount), tickInterval)
+	isSpaced := now.Sub(q.roundStartTime) >= min(interval, tickInterval)
 	if !isSpaced && q.sentRound-q.confirmedRound >= uint64(roundCount) {
 		return
 	}
