@@ -46,6 +46,10 @@ func (f *follower) answerReadCheck(check *peerpb.RaftMessage, own readAnswer) {
 	if isFromLeader {
 		f.lease.renewPromise()
 	}
+	if check.Term > own.term && own.basis == peerpb.RaftMessage_LEADER {
+		// The response has the term of check, whose barrier a deposed leader does not know.
+		own = readAnswer{}
+	}
 	f.outbox.message = peerpb.RaftMessage{
 		Type:        peerpb.RaftMessage_READ_CHECK_RESPONSE,
 		To:          check.From,

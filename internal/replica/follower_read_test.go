@@ -172,6 +172,17 @@ func TestVoterOfALaterTermRejectsTheBarrierOfAnEarlierLeader(t *testing.T) {
 	})
 }
 
+// The answer has the term of the check, so its recipient would take the barrier for one of that term.
+func TestDeposedLeaderGivesALaterLeaderNoBarrier(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		deposed := isolateReplica(g, leader)
+		deposed.deliverMessage(&message{
+			Type: peerpb.RaftMessage_READ_CHECK, From: g.ListOthers(leader)[0].ReplicaID(), Term: getTerm(leader) + 2,
+		})
+		require.Equal(t, peerpb.RaftMessage_NONE, deposed.takeSent(peerpb.RaftMessage_READ_CHECK_RESPONSE)[0].Basis)
+	})
+}
+
 func newLeaderAnswer(check *message, leader *node, term uint64) *message {
 	return &message{
 		Type: peerpb.RaftMessage_READ_CHECK_RESPONSE, From: leader.ReplicaID(), ReadRound: check.ReadRound,
@@ -260,6 +271,7 @@ func TestFollowerWaitsForTheEntryThatItsLeaderIsApplying(t *testing.T) {
 // The new leader applies the first write, and does not know that the second is committed.
 func TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second)
 		putValues(t, leader, "key", 2)
 		g.SetFilter(func(_, _ *node, sent *message) deliveryRule {
 			return deliveryRule{Drop: sent.GetType() == peerpb.RaftMessage_APPEND_RESPONSE}
@@ -269,6 +281,7 @@ func TestNoReadSucceedsBeforeTheLeaderHasCommittedInItsTerm(t *testing.T) {
 		for _, survivor := range g.ListOthers(leader) {
 			require.NotNil(t, survivor.Replica().TermState().Leader)
 			require.True(t, isNotLeader(survivor.Replica().ConfirmLeadership(newContext(t))))
+			require.True(t, isNotLeader(<-startRead(survivor.Replica())))
 			requireNoAnswer(t, survivor, "key1")
 		}
 	})

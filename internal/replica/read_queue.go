@@ -131,7 +131,7 @@ func (q *readQueue) queueCompletion(complete func(*ReadBarrier, error), barrier 
 // checkRead returns why read must fail, or nil.
 func (q *readQueue) checkRead(read *pendingRead) error {
 	switch {
-	case read.LeaderTerm != 0 && !q.role.leadsInTermLocked(read.LeaderTerm):
+	case read.LeaderTerm != 0 && !q.role.servesInTermLocked(read.LeaderTerm):
 		return q.local.newNotLeaderError()
 	case read.LeaderTerm != 0:
 		return nil

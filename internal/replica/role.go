@@ -37,6 +37,10 @@ func (r *role) matchRaftLocked() {
 
 func (r *role) leadsInTermLocked(term uint64) bool { return r.leading != nil && r.leading.term == term }
 
+func (r *role) servesInTermLocked(term uint64) bool {
+	return r.leadsInTermLocked(term) && r.leading.serving
+}
+
 // getLeaderTermLocked returns 0 unless the replica leads.
 func (r *role) getLeaderTermLocked() uint64 {
 	if r.leading == nil {

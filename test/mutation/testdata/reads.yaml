@@ -22,7 +22,7 @@ FollowerIgnoresBarrier:
 
 ConfirmationIgnoresTerm:
   package: internal/replica
-  original: 'read.LeaderTerm != 0 && !q.role.leadsInTermLocked(read.LeaderTerm)'
+  original: 'read.LeaderTerm != 0 && !q.role.servesInTermLocked(read.LeaderTerm)'
   replacement: 'read.LeaderTerm != 0 && q.role.leading == nil'
   tests: TestReadOfEarlierTermIsNotConfirmed
 
