@@ -1,0 +1,31 @@
+# Proxies for hot cells
+
+**Problem.** A hot cell on 1-core machines is limited by packets: 384 clients each send one call per packet. `skewed`
+failed 15,296 calls without any fault.
+
+**Decision.** A hot replica names a proxy in its replies. The client sends that replica's calls to the proxy, which
+batches them on one connection. This is the existing forwarding through a follower with an explicit address, so
+authorization, limits, deadlines and retry IDs stay with the cell. The control cell takes no part.
+
+| Version, on `skewed` from cold caches | Failed calls |
+|---|---|
+| Offers polled from other nodes; batches formed by the frame window | 2,154, of which 2,112 in the warm-up |
+| Proxies named before their offer arrives; paced frames; the hot node sheds other leaderships | 0, at 789 µs per call |
+| With the event loop | 0, at 503 µs, but the hot leader happened to be on a 4-core node |
+| The same with the hot leader on a 1-core node | 847 |
+| Longer batches on a saturated loop; a follower sends the copy; the copy backs off | 0, 0, 729 |
+
+## Failures and their causes
+
+- **A 50 ms window for "hot".** One pause made a replica hot, proxies added delay, and the delay kept it hot: GET p99 of
+  104 ms on `quarter`, and 339 proxied calls in a region without a hot bucket. A leaky bucket ignores bursts: 28 to
+  39 ms, and 0 proxied calls.
+- **The loop read calls without executing them.** With 384 ready connections, a 500 µs batch got one turn in 385.
+- **The leader sent the relief copy.** Its queue rose from 25 ms to 2.3 s for 12 s. Most of a copy's cost is in the
+  kernel, so a share of the process's time does not bound it.
+- **Follower reads were evaluated outside admission.** In the run with 729 failures, one follower held reads for up to
+  9 s while its admission queue was short.
+- **A bucket of 13,000 calls/s** failed 33,572, 49,844 and 119,219 calls. In the first two runs they fell in the first
+  15 to 20 s, when listings took 27% and page faults 16% of the hot node's CPU. Proxies remove packets, not that work.
+- **One bucket at 100,000 calls/s from 384 clients** on `quarter` failed 76,071 calls with proxies over their budget,
+  and 253,275 within it. Nine other nodes offer too little.

@@ -1,0 +1,29 @@
+# Runs on real machines after the request path's redesign
+
+[Performance](../docs/performance.md) has the current figures. These are the earlier and the failed runs.
+
+## `quarter`, alternating with 4b33124, 20 s each
+
+| Build | GET p50, ms | GET p99, ms | PUT p99, ms | µs per call |
+|---|---|---|---|---|
+| 4b33124 | 8.7 to 11.3 | 46, 47, 47, 64 | 53 to 82 | 169 to 185 |
+| Quorum reads, proxies, event loop | 9.2 to 13.8 | 31, 39, 28 | 35 to 42 | 136 to 148 |
+| Floor | 2.9 | 22 | 35 | 95 |
+
+## `deep`
+
+The nodes are still short of CPU. One busy node spent 25% in user code, 36% in the kernel, 10% in interrupts and 11% as
+steal time, with 325 disk flushes per second. Slow leaders transferred 728 leaderships in the first seven minutes, each
+to a colder cache. Whether those transfers help or harm here was not tested.
+
+The restart of all nodes was measured with too short a load, which ended before every cell had answered a probe. The
+next load, of a failover, started before the caches had recovered, and failed calls before its fault.
+
+## `dense`: the backup host's disk filled
+
+The S3 server had 24 GiB, which filled during the import of 50 million objects. For 14 minutes no upload succeeded. No
+call failed, and `status` reported `backup_lagging` and `backup_failing`. The import took 566 s. The move copied its
+records and then waited for the backup, as designed, until the backup was disabled after 502 s. So neither duration
+says anything about speed, and the audit of that bucket did not run. Once the store had space again, three or more
+cells reported `backup_damaged` for the missing interval, and the two that were examined had a new restorable interval.
+Give that host 64 GiB.
