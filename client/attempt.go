@@ -85,7 +85,7 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 	sent.isProxied = sent.stream != nil
 	if !sent.isProxied {
 		sent.stream = recipient.stream
-		if err := sent.stream.Send(message); err != nil {
+		if err := s.sendMessageLocked(sent.stream, message); err != nil {
 			return err
 		}
 	}
@@ -93,6 +93,15 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 	c.deliveries[c.deliveryCount] = sent
 	c.deliveryCount++
 	return nil
+}
+
+// sendMessageLocked keeps socket writes out of the mutex of a busy session, whose other calls and
+// replies would wait for them. See journal/etcd-comparison.md.
+func (s *session) sendMessageLocked(stream *transport.Stream, message *callpb.Call) error {
+	if s.isBusyLocked() {
+		return stream.SendAsync(message)
+	}
+	return stream.Send(message)
 }
 
 func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {

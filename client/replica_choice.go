@@ -64,6 +64,8 @@ func (c *call) mayUseFollower() bool {
 	return c.isObjectRead && c.followerFailureCount < maxFollowerFailureCount && c.handoffProof == nil
 }
 
+func (s *session) isBusyLocked() bool { return len(s.inFlight) > hotCallCount }
+
 // chooseReplicaLocked returns the first recipient of a call. The session must have a leader.
 func (s *session) chooseReplicaLocked(c *call) *member {
 	leader := s.search.leader.member
@@ -71,7 +73,7 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 		return leader
 	}
 	// The leader resolves any failure, and gets a sample of the reads for its load report and rate limits.
-	isHot := s.now < s.reads.spreadEndTime || len(s.inFlight) > hotCallCount || s.client.config.FollowerReads
+	isHot := s.now < s.reads.spreadEndTime || s.isBusyLocked() || s.client.config.FollowerReads
 	isSpread := isHot && c.attemptCount == 0 && s.reads.unreportedCount < callpb.MaxFollowerReadCount
 	if !isSpread && !s.isSilentLocked(leader) {
 		return leader

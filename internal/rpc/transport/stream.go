@@ -76,6 +76,8 @@ type Stream struct {
 	receiving bool
 	liveness  liveness
 	window    frameWindow
+	// hasAsyncMessage is true while queue holds a message of SendAsync.
+	hasAsyncMessage bool
 }
 
 // newStream returns a stream that queues messages until run is called.
@@ -142,11 +144,18 @@ func (s *Stream) failLocked(err error) {
 }
 
 // Send is Queue followed by Flush.
-func (s *Stream) Send(message Message) error {
+func (s *Stream) Send(message Message) error { return s.sendMessage(message, false) }
+
+// SendAsync is Send, except that a stream without a loop leaves the write to its writer goroutine.
+// That costs a wake-up, and suits a caller whose own time limits the rate of messages.
+func (s *Stream) SendAsync(message Message) error { return s.sendMessage(message, true) }
+
+func (s *Stream) sendMessage(message Message, isAsync bool) error {
 	size := message.SizeVT()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	err := s.queueLocked(message, size)
+	s.hasAsyncMessage = s.hasAsyncMessage || isAsync
 	s.flushLocked()
 	return err
 }
@@ -186,9 +195,12 @@ func (s *Stream) Flush() {
 }
 
 func (s *Stream) flushLocked() {
-	if s.loop == nil {
+	switch {
+	case s.loop == nil && s.hasAsyncMessage:
+		s.wakeWriterLocked()
+	case s.loop == nil:
 		s.tryWriteLocked()
-	} else if !s.isFlushPosted && s.needsWriterLocked() {
+	case !s.isFlushPosted && s.needsWriterLocked():
 		s.isFlushPosted = true
 		s.loop.Post(s.flushTask)
 	}
@@ -234,7 +246,7 @@ func (s *Stream) signalWriterLocked() {
 }
 
 func (s *Stream) beginWriteLocked() (frame []byte) {
-	s.writing = true
+	s.writing, s.hasAsyncMessage = true, false
 	frame, s.queue, s.spare = s.window.recordFrame(s.queue), s.spare, nil
 	return frame
 }

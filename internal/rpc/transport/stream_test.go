@@ -39,9 +39,12 @@ func TestStream_PreservesOrderOfConcurrentSenders(t *testing.T) {
 				senders.Go(func() {
 					for index := range messageCount {
 						message := textMessage(formatMessage(sender, index))
-						if sender == 0 {
+						switch sender {
+						case 0:
 							assert.NoError(t, stream.Send(message))
-						} else {
+						case 1:
+							assert.NoError(t, stream.SendAsync(message))
+						default:
 							assert.NoError(t, stream.Queue(message))
 							stream.Flush()
 						}
