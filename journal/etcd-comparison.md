@@ -111,12 +111,54 @@ clusters at once on a shared machine, with rotating cores.
 | A pool of read sets; creating them took 1.6% of a follower | Not measured alone | | No: one set now serves a batch |
 | A small stack for decoding pages; stack growth took 5.7% of the generator | Not measured alone | | Yes |
 
-With the kept changes, the cell served 97, 104 and 107 thousand calls/s there, and 4b33124 104, 112 and 116. **It is still 7% slower.**
+With the kept changes, the cell served 97, 104 and 107 thousand calls/s there, and 4b33124 104, 112 and 116. **It was still 7% slower.**
 The guess that the followers' CPU limits it was wrong: the nodes use 1.4 to 1.6 of their two cores, against 1.6 to 1.9 before.
 `Store.Apply`, which is serial, rose from 17% to 23% of their CPU.
 
 `Overload` served 92% of its peak, and 4b33124 93%. In `FloodedNeighbor`, the other cells' p99 during the flood was
 **77 ms, against 21**. These are single pairs. A second pair, void for its send lag, gave 164 and 53 ms. The cause is unknown.
+
+### Direct writes in the client
+
+The event loop's change had also deleted the duty cycle of direct writes. The client then wrote to its sockets under the session's
+mutex, for which every call and reply of the cell waits. Socket writes took a fifth of a core of the generator.
+
+One build switched between these variants at run time, in random order: three clusters on the idle VM, 2 s per variant and
+cluster. 4b33124 ran alternately, with a mean of 139 thousand calls/s and a range of 117 to 161.
+
+| Variant | Thousand calls/s | Cores used, least to most busy node |
+|---|---|---|
+| No change | 138, 136, 133, 136, 144, 151 | 1.36, 1.53, 1.83 |
+| **The client's writer goroutine writes every frame** | **159, 163, 160** | 1.40, 1.47, 1.67 |
+| No frame window | 130, 138, 141 | 1.39, 1.46, 1.64 |
+| A quarter of the weight for reads on the leader | 145, 156, 153 | 1.48, 1.57, 1.72 |
+| Two read rounds in flight on a follower | 140, 152, 163 | 1.41, 1.50, 1.73 |
+| A follower does not first apply a committed barrier | 149, 126, 155 | 1.47, 1.58, 1.76 |
+| Admission batches of 500 µs at most | 143, 146, 153 | 1.41, 1.55, 1.75 |
+| The loop adds a goroutine at once | 156, 139, 150 | 1.65, 1.70, 1.76 |
+| Flushes run before other tasks | 129, 143, 151 | 1.47, 1.57, 1.76 |
+| … and socket reads, with a poll every 100 µs | 143, 126, 155 | 1.57, 1.66, 1.84 |
+| … and replica tasks and log completions | 149, 136, 171 | 1.53, 1.65, 1.83 |
+| … and the loop adds a goroutine at once | 136, 150, 156 | 1.59, 1.68, 1.87 |
+
+Only the first change beat every unchanged run each time. It is kept for sessions with over 64 calls in flight, so sparse calls
+still save the wake-up. The other gains are within the noise of such short runs, and were not measured on top of it. On a busy
+machine, a single run showed no gain for any variant. **Wrong guess:** that the loop's scheduling limited the rate. Its variants
+used more of the cores without a clear gain. Overlapping evaluation with `Store.Apply` was not tried.
+
+The whole comparison then ran three times per commit, alternately, with three rounds each:
+`make bench-etcd ARGS='-objects 200000 -warmup 1s -duration 4s'`. These are medians and ranges of the nine rounds.
+
+| | 4b33124 | 02137f5 with the change of 41054fd |
+|---|---|---|
+| One cell, thousand calls/s | 163 (152–174) | 164 (144–181) |
+| … µs of CPU per call | 28.9 (27.4–33.5) | 28.3 (25.8–32.5) |
+| … p99 in ms | 16.8 (15.2–19.7) | 15.2 (13.5–19.4) |
+| Batched etcd, thousand calls/s | 67 (57–78) | 69 (58–76) |
+| Ratio of the medians | 2.42 | 2.38 |
+
+The rates are equal within the noise. In the run with the round of 144, the VM waited 3.4 s for its host's cores, and in the others
+at most 0.5 s.
 
 ### A client while all cells are down
 

@@ -109,7 +109,7 @@ single runs. The changes stay because they bound the delay of other cells.
 | Mechanism | Replacement |
 |---|---|
 | Admission workers, their slices, yields and adaptive number | Each cell posts one batch at a time. The loop decides how many run at once |
-| The duty cycle of direct writes, and the sparse-frame rule | A node posts one flush per stream. A client writes directly, and its frame window batches. A generator took 137 µs per call instead of 143, in single runs |
+| The duty cycle of direct writes, and the sparse-frame rule | A node posts one flush per stream. A client writes directly, and its frame window batches. A generator took 137 µs per call instead of 143, in single runs. It slowed a saturated cell, so a busy session [uses the writer goroutine](etcd-comparison.md#direct-writes-in-the-client) |
 | `machineLock`, with seven states | One task at a time per replica. Evaluation no longer overlaps a store write, which probably explains the 6% lost with only PUTs |
 | Three goroutines and a tick timer per replica, and a pool of AIO contexts | One `Ticker` and one `directio.Queue` per node |
 
