@@ -99,6 +99,24 @@ func TestClient_AvoidsSilentFollowers(t *testing.T) {
 	})
 }
 
+func TestClient_HedgesAThrottledReadThatASilentFollowerHolds(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
+		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
+		results := startPuts(c, account, 1)
+		time.Sleep(minPauseDuration)
+		region.updateState(func() { region.refuse = nil })
+		require.NoError(t, <-results)
+
+		nodes := region.cells[1].nodes
+		region.updateState(func() { nodes[1].silent, nodes[2].silent = true, true })
+		for range 100 {
+			requireGet(t, c, account, 2)
+		}
+		require.NotZero(t, c.Stats().Hedges)
+	})
+}
+
 func TestClient_ReadsFromFollowersAfterTheMapDropsOne(t *testing.T) {
 	for removedIndex := range replicaCount - 1 {
 		runWithRegion(t, func(t *testing.T, region *fakeRegion) {

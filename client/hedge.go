@@ -49,13 +49,17 @@ func (s *session) hedgeLocked(c *call) {
 		s.bypassQueueLocked(c)
 		return
 	}
-	// The budget protects an overloaded region. It must not leave a read with a follower until it fails.
+	// The budget and the throttle limit an overload. They must not leave a read with a follower until it fails.
 	isStuck := !c.deliveries[0].isLeader && waitDuration > (c.expiryTime-c.startTime)/3
-	isAffordable := isStuck || s.client.hedges.hasBudget()
-	if c.deliveryCount == maxDeliveryCount || !isAffordable || s.throttle.isThrottled(c.account) {
+	isAffordable := isStuck || s.client.hedges.hasBudget() && !s.throttle.isThrottled(c.account)
+	if c.deliveryCount == maxDeliveryCount || !isAffordable {
 		return
 	}
 	recipient := s.drawReplicaLocked(c)
+	if route := s.search.leader; isStuck && route != nil && !c.wasSentTo(route.member) &&
+		!s.isSilentLocked(route.member) {
+		recipient = route.member // The read may expire before its next hedge.
+	}
 	if recipient == nil {
 		return
 	}
