@@ -116,7 +116,8 @@ The guess that the followers' CPU limits it was wrong: the nodes use 1.4 to 1.6 
 `Store.Apply`, which is serial, rose from 17% to 23% of their CPU.
 
 `Overload` served 92% of its peak, and 4b33124 93%. In `FloodedNeighbor`, the other cells' p99 during the flood was
-**77 ms, against 21**. These are single pairs. A second pair, void for its send lag, gave 164 and 53 ms. The cause is unknown.
+**77 ms, against 21**. These are single pairs. A second pair, void for its send lag, gave 164 and 53 ms.
+[event-loops.md](event-loops.md) has the cause and the fix.
 
 ### Direct writes in the client
 

@@ -104,6 +104,31 @@ took 750 µs per call before the loop, 641 with it, and 666 with the first two c
 and 37 ms. That load exceeded what the 4-core nodes serve: 79,000, 73,000 and **93,000** of 180,000 calls failed, in
 single runs. The changes stay because they bound the delay of other cells.
 
+## A flooded cell's neighbours
+
+In `BenchmarkFloodedNeighbor`, the other cells' p99 had risen from 21 ms at 4b33124 to 77 ms. A call passes through the
+queue about five times, so it pays five times for everything that the flooded cell has queued. There were two causes.
+
+- A follower evaluated its reads outside the admission batch. Batches looked cheap and grew, and one barrier posted
+  several of them at once. They now go through a `TaskQueue` per replica, which has one time slice queued at a time.
+- A batch could last as long as its cell had waited, up to 4 ms, and the cell mostly waited for its own tasks. A slice
+  now lasts 25 µs per queued task, from 0.5 to 4 ms. Hundreds of ready connections still give the longest one.
+
+Each run had 16 cores of a separate machine, beside another run, and offered 300,000 calls/s. The peak is that of a
+closed loop of 2,048 on the same cell. Runs with an asterisk lost much time to the hypervisor, and were void for the flood's send lag.
+
+| Variant | Other cells' p99, ms | Other accounts in the cell, ms | Peak, thousand calls/s | The flood's successes, thousand/s |
+|---|---|---|---|---|
+| Before | 82\*, 70, 70 | 231\*, 140, 132 | 108\*, 160, 159 | 101\*, 159, 173 |
+| `TaskQueue` alone | 80\*, 42 | 227\*, 132 | 98\*, 158 | 99\*, 167 |
+| Slices by task count alone | 78, 68 | 146, 132 | 149, 152 | 145, 173 |
+| **Both (chosen)** | 34\*, 31, 26 | 122\*, 83, 124 | 140\*, 152, 161 | 94\*, **97, 132** |
+| Both, and one read of a client's socket per task instead of eight | 33\*, 23 | 66\*, 51 | 128\*, 141 | 91\*, 141 |
+
+The last variant had a peak 7 to 9% below that of the run beside it, and was dropped. The chosen one keeps the peak, but
+the flood has fewer successes. The spreading of reads was not varied. The hot cell on 1-core machines with hundreds of
+connections, for which the long slice exists, was not measured again.
+
 ## What was deleted
 
 | Mechanism | Replacement |

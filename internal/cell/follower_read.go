@@ -3,6 +3,7 @@ package cell
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -10,6 +11,10 @@ import (
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
+
+// maxFollowerReadsPerTask keeps a task within a time slice. The size of an admission
+// batch does not, because it reflects only the time to request the barrier.
+const maxFollowerReadsPerTask = 32
 
 // submitAsFollower answers the object reads that allow it, and refers other calls to the leader.
 func (c *Cell) submitAsFollower(calls []*Call) {
@@ -75,7 +80,11 @@ func (r *followerReads) postAnswers(err error) {
 		failCalls(r.calls, ConvertError(err))
 		return
 	}
-	r.running.PostTask(r.answerReads)
+	for calls := range slices.Chunk(r.calls, maxFollowerReadsPerTask) {
+		chunk := *r
+		chunk.calls = calls
+		r.running.PostTask(chunk.answerReads)
+	}
 }
 
 // answerReads completes the reads, except that it repeats those which the barrier affects.

@@ -74,7 +74,8 @@ func (r *Replica) AwaitBarrier(barrier *ReadBarrier, complete func(error)) {
 }
 
 // PostTask runs task on the node's loop, for a callback that must not read the store itself.
-func (r *Replica) PostTask(task func()) { r.executor.loop.Post(task) }
+// All such tasks of a replica share one time slice at a time.
+func (r *Replica) PostTask(task func()) { r.executor.readTasks.Post(task) }
 
 // HasLeaseAfter reports whether the replica leads in term, and a majority promised at some
 // instant after earliestStart to elect no other leader for LeaseDuration. The caller

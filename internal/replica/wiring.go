@@ -31,6 +31,7 @@ func (r *Replica) connectBase() {
 	r.executor = executor{
 		logger:       r.local.logger,
 		loop:         config.Node.Loop,
+		readTasks:    config.Node.Loop.NewTaskQueue(),
 		afterEvent:   r.advanceLocked,
 		afterFailure: r.failCallsLocked,
 	}

@@ -3,13 +3,7 @@ package admission
 import "time"
 
 const (
-	// A batch is sized to take batchDuration: long enough to amortize a storage
-	// view, and short enough for other cells not to notice it.
-	batchDuration = 500 * time.Microsecond
-	// A batch may also take as long as the cell has waited for it, up to maxBatchDuration. Otherwise
-	// a saturated loop would spend its time on reading calls that it does not execute.
-	maxBatchDuration = 4 * time.Millisecond
-	minUnitDuration  = 2 * time.Microsecond
+	minUnitDuration = 2 * time.Microsecond
 	// minBatchCost is a lower bound, because preemption inflates unitDuration under overload.
 	minBatchCost = 8
 
@@ -23,7 +17,7 @@ const (
 func (q *Queue[C]) postBatchLocked() {
 	isAllowed := q.stats.Batches < reservedBatches || q.controller.batchCount.Load() < maxBatches
 	if !q.isBatchPosted && isAllowed && q.canRunLocked() {
-		q.isBatchPosted, q.waitStartTime = true, time.Now()
+		q.isBatchPosted = true
 		q.countBatchesLocked(1)
 		q.controller.loop.Post(q.batchTask)
 	}
@@ -40,8 +34,7 @@ func (q *Queue[C]) countBatchesLocked(change int) {
 func (q *Queue[C]) runBatch() {
 	q.mutex.Lock()
 	startTime := time.Now()
-	duration := min(max(startTime.Sub(q.waitStartTime), batchDuration), maxBatchDuration)
-	costLimit := max(minBatchCost, int(duration/max(q.unitDuration, minUnitDuration)))
+	costLimit := max(minBatchCost, int(q.controller.loop.GetTimeSlice()/max(q.unitDuration, minUnitDuration)))
 	batch, cost := q.takeBatchLocked(q.spareBatch, costLimit, startTime)
 	q.isBatchPosted, q.spareBatch = false, nil
 	q.stats.ExecutedCalls += uint64(len(batch))
@@ -50,9 +43,8 @@ func (q *Queue[C]) runBatch() {
 		q.executor.Execute(batch)
 		clear(batch)
 		q.mutex.Lock()
-		q.waitStartTime = time.Now()
 		// The bound on a sample keeps one preemption from shrinking many batches.
-		sample := min(q.waitStartTime.Sub(startTime)/time.Duration(cost), 4*q.unitDuration+minUnitDuration)
+		sample := min(time.Since(startTime)/time.Duration(cost), 4*q.unitDuration+minUnitDuration)
 		q.unitDuration += (sample - q.unitDuration) / 4
 	}
 	q.spareBatch = batch[:0]

@@ -94,8 +94,6 @@ type Queue[C any] struct {
 
 	// unitDuration is the moving average of the execution time per unit of cost.
 	unitDuration time.Duration
-	// waitStartTime is when a batch was last posted or last ended.
-	waitStartTime time.Time
 	// isBatchPosted is true while batchTask waits in the loop.
 	isBatchPosted bool
 	spareBatch    []C
