@@ -8,19 +8,21 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [quorum-reads](quorum-reads.md) | Reading on any replica without a leader, and hedging | |
+| [proxies](proxies.md) | Batching a hot replica's calls on other nodes | |
 | [event-loops](event-loops.md) | One event loop per node instead of goroutines per connection and cell | |
-| [request-path](request-path.md) | One read protocol for hundreds of clients, and what each mechanism gains | |
-| [slow-leaders](slow-leaders.md) | Leaving a slow leader, and calling an unreachable one | |
+| [request-path](request-path.md) | One read protocol for hundreds of clients, and what each mechanism gains | The read protocol, by [quorum-reads](quorum-reads.md); the remedy for a hot cell, by [proxies](proxies.md); workers and direct writes, by [event-loops](event-loops.md) |
+| [slow-leaders](slow-leaders.md) | Leaving a slow leader, and calling an unreachable one | Forwarding through a follower, by [proxies](proxies.md) |
 | [read-lease](read-lease.md) | A lease that two clocks check, and why it is off by default | |
 | [transport](transport.md) | Records on TCP instead of gRPC streams | The limit of one frame in flight, by [request-path](request-path.md); direct writes, by [event-loops](event-loops.md) |
 | [admission](admission.md) | Fair queues and overload | Inline execution, by [request-path](request-path.md); workers, by [event-loops](event-loops.md) |
-| [follower-reads](follower-reads.md) | Reading on the followers of a busy leader | The trigger, by [request-path](request-path.md) |
+| [follower-reads](follower-reads.md) | Reading on the followers of a busy leader | The protocol, by [quorum-reads](quorum-reads.md); the trigger, by [proxies](proxies.md) |
 | [routing](routing.md) | Routing keys and the map | |
 | [cell-isolation](cell-isolation.md) | What a lost cell costs the others | |
 | [request-limits](request-limits.md) | Refusing a request before decoding it | |
 | [interfaces](interfaces.md) | The cost of every call through every interface | The gap of unbounded scans, by [long-scans](long-scans.md) |
-| [read-confirmation](read-confirmation.md) | Confirming reads from the client | **Entirely,** by [request-path](request-path.md) |
-| [congestion](congestion.md) | Pacing the frames to a congested node | **Entirely,** by [request-path](request-path.md) |
+| [read-confirmation](read-confirmation.md) | Confirming reads from the client | **Entirely,** by [request-path](request-path.md), and then by [quorum-reads](quorum-reads.md) |
+| [congestion](congestion.md) | Pacing the frames to a congested node | **Entirely,** by [request-path](request-path.md), and then by [proxies](proxies.md) |
 
 ## Data model
 
@@ -114,6 +116,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [etcd-comparison](etcd-comparison.md) | One cell against etcd | The ratios to unbatched etcd, by its first section |
 | [bulk-load-and-audit](bulk-load-and-audit.md) | Loading and auditing one large bucket | Preloading by PUT, by [import](import.md) |
 | [baseline](baseline.md) | The first complete build | |
+| [real-machine-runs](real-machine-runs.md) | The layouts on real machines, with quorum reads, proxies and the event loop | |
 | [real-machines](real-machines.md) | The first runs of the test region | Frame pacing, by [request-path](request-path.md); leader balancing by calls per second, by [load-balancing](load-balancing.md) |
-| [hot-cell](hot-cell.md) | The hottest cell on 1-core nodes | Frame pacing, by [request-path](request-path.md) |
-| [deep](deep.md) | A region with more data than memory, in which every node is saturated | |
+| [hot-cell](hot-cell.md) | The hottest cell on 1-core nodes | Frame pacing, by [request-path](request-path.md), and then by [proxies](proxies.md) |
+| [deep](deep.md) | A region with more data than memory, in which every node is saturated | The rule that defers appends and limits read rounds under congestion, by [quorum-reads](quorum-reads.md); the rate of copies, by [copy-pacing](copy-pacing.md) |

@@ -1,6 +1,6 @@
 # Pacing the clients of a congested node
 
-> **Superseded** by [request-path](request-path.md).
+> **Superseded** by [request-path](request-path.md), and then by [proxies](proxies.md).
 
 **Problem.** With 32 to 44 clients almost every call has its own packet each way, and a packet costs about 57 µs in the
 tunnel of the test machines. The first pacer ([real-machines.md](real-machines.md)) inferred congestion from TCP's queueing delay. That

@@ -1,5 +1,8 @@
 # Continuous backup
 
+> **Superseded in part:** retries of a restore, by [exact-restores](exact-restores.md); the layout, by
+> [backup-chain](backup-chain.md).
+
 **Problem.** A script deleted 2 million keys in 21 s. Nothing could bring them back or stop their bytes from being freed, and a cell
 that lost three disks could only restart empty. The goals: lose at most 5 s of writes, restore 50 million objects in 60 s, undo the
 deletion in 30 s, and cost at most 5% of the p99 and the CPU.

@@ -1,5 +1,8 @@
 # The `deep` layout: a region in which every node is saturated
 
+> **Superseded in part:** the rule that defers appends and limits read rounds under congestion, by
+> [quorum-reads](quorum-reads.md); the rate of copies, by [copy-pacing](copy-pacing.md).
+
 **Problem.** `deep` has 48 data nodes of 1 core and 4 GiB, with 20 replicas and 13 GB each, and 24,000 calls/s from 384 clients. Its
 first run collapsed: 87% of the calls failed. With fewer [probes](slow-leaders.md#unreachable-leaders), the nodes were still nearly
 saturated at a third of that rate, with a GET p50 / p99 of 56 / 1,078 ms.
@@ -28,8 +31,8 @@ The p99 of all calls fell from about 600 ms in the second minute to 330 ms after
 still grew by 10 MiB per minute at the end. **Neither run meets the target of 2.5 times the floor, and `standard` fails calls:**
 
 - 37,306 failed in the first 30 s. Cold caches took about a dozen nodes past their capacity until leaders had left them.
-- 1,984 failed in the eleventh minute. A handover passed the hottest cell to one of the slowest machines, which then gave away three
-  other cells before that one. A handover knows neither its cell's work nor the successor's capacity, and the call delay omits the
+- 1,984 failed in the eleventh minute. A transfer passed the hottest cell to one of the slowest machines, which then gave away three
+  other cells before that one. A transfer knows neither its cell's work nor the successor's capacity, and the call delay omits the
   wait in the admission queue. Leaving congested regions to the balancer, with that wait as its signal, is the next option to try.
 
 Killing the node with the most calls among those sampled, 950 per second, failed no call at the full rate. The region's p99 was 666
@@ -47,7 +50,7 @@ The bottleneck is packets, not the disk.
 | Hypervisor (steal) | 0 | 4 | 17 | 22 |
 | Packets/s, in and out | 500 | 2,600 | 4,000 | 4,800 |
 
-These runs had handovers and follower reads turned off. The process's share hardly grows, because rounds and entries are self-clocked
+These runs had transfers and follower reads turned off. The process's share hardly grows, because rounds and entries are self-clocked
 and batch as the latency rises. Outside the process, a packet costs about 0.1 ms. On an idle node, a synchronous write took 0.14 ms
 and a direct read 0.06 ms, so 375 syncs and 500 reads per second need under a tenth of the core. The third disk write per sync that
 the counters showed was not traced; a plain synchronous write counts as two.
@@ -73,16 +76,16 @@ Each mechanism for one slow node assumed that another node has headroom.
 
 | Cause | Evidence | Change |
 |---|---|---|
-| Handovers of slow leaders | 669 in a minute at 8,000 calls/s. With them and follower reads off, GET p50 / p99 fell from 27 / 514 to 10 / 90 ms, and one node's probes from 283 to 33 per second | The node's congestion discounts and paces them; see below |
+| Transfers of slow leaders | 669 in a minute at 8,000 calls/s. With them and follower reads off, GET p50 / p99 fell from 27 / 514 to 10 / 90 ms, and one node's probes from 283 to 33 per second | The node's congestion discounts and paces them; see below |
 | Two rounds of probes per client after each change of leader | The same 283 probes/s | One probe, to the node that `NOT_LEADER` names |
 | The balancer multiplied a node's cost by up to five between 90 and 100% utilization | 256 transfers in 150 s, then ten replica copies and a move of 24 million records | While the median is over 85%, only the call delay marks a node as saturated. About 0.4 transfers per second remain |
 | Polls of the routing map after 250 ms without a result | Up to 31 per node and second | After 1 s, if the leader's node answers. 3 to 6 remain |
 | Held probes were checked every 5 ms | 7% of the process's CPU time | They wait for the replica's next `TermState` |
-| `ConnectAll` visited the cells in one order, with a round every 10 ms | 122 handovers before the load began | Random order and one round. With the other changes, 51 |
+| `ConnectAll` visited the cells in one order, with a round every 10 ms | 122 transfers before the load began | Random order and one round. With the other changes, 51 |
 
-The options for handovers, at 24,000 calls/s:
+The options for transfers, at 24,000 calls/s:
 
-| Option | Handovers per second | Failed calls |
+| Option | Transfers per second | Failed calls |
 |---|---|---|
 | None, and the balancer paused | 0 | 2.2% of 40 s, in 17 cells, and lasting |
 | Compare with each follower's peak of the last 6 s | 7 | 0.9 to 5.2% of 30 s, in three runs |

@@ -14,7 +14,7 @@ three replicas: more than the object itself. That layout was estimated and not b
 | Key per request | 1 and a tombstone | storage lookup | cost |
 | Client sessions with sequence numbers | about 0 | memory | a JSON caller or a stateless router has no session |
 | Key ordered by deadline, loaded lazily per deadline | about 0 | memory | a caller that sends only an ID gets a new deadline each time |
-| **One page per log entry and expiry slot, hash table on the leader** | 1 per entry | memory | the table is rebuilt at takeover |
+| **One page per log entry and expiry slot, hash table on the leader** | 1 per entry | memory | each new leader rebuilds the table |
 
 ## Measurements
 
@@ -23,7 +23,7 @@ three replicas: more than the object itself. That layout was estimated and not b
 | Change | Result |
 |---|---|
 | Identify, look up and add one first attempt, with 600,000 results retained | 0.90 to 0.95 µs, no allocation except table growth |
-| Takeover with 600,000 results (100,000 writes/s, 5 s deadlines), inserting one by one | 262 ms |
+| Rebuilding the table with 600,000 results (100,000 writes/s, 5 s deadlines), inserting one by one | 262 ms |
 | The same, appending to the 256 shards first and then indexing one shard at a time | 75 ms |
 
 The guess for the first version was 30 ms. Each insert missed the cache, and each shard was rebuilt

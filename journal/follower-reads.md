@@ -1,6 +1,6 @@
 # Follower reads
 
-> **Superseded in part:** the trigger, by [request-path](request-path.md).
+> **Superseded in part:** the protocol, by [quorum-reads](quorum-reads.md); the trigger, by [proxies](proxies.md).
 
 **Problem.** A bucket lives in one cell, and the leader does all of its reads. When that leader is saturated, the followers only
 apply writes.

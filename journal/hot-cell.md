@@ -1,6 +1,6 @@
 # The hottest cell of `wide`
 
-> **Superseded in part:** frame pacing, by [request-path](request-path.md).
+> **Superseded in part:** frame pacing, by [request-path](request-path.md), and then by [proxies](proxies.md).
 
 **Problem.** On `wide`, two of five cell losses changed the other cells' p99, and two runs failed calls at their start
 ([real-machines.md](real-machines.md)). `wide` was not run again. The work below used rig B of [congestion.md](congestion.md): one cell on three 1-core

@@ -1,5 +1,7 @@
 # Importing buckets as tables
 
+> **Superseded in part:** files without a count, by [import-completeness](import-completeness.md).
+
 ## Problem
 
 PUTs loaded 7,000 objects/s per node core, so 2.4 billion objects on 48 cores would take two hours. They also cannot keep version IDs or times.

@@ -77,7 +77,7 @@ It also omits multipart uploads, TLS, read leases, full disks and S3 backup stor
 |---|---|---|---|
 | `TestRecentCopyDoesNotConfirmADeposedLeader` | Writes of the generation fail, so no witness detects the copy | Detects a restart that keeps its old term | As strict |
 | `TestDeliveredLocationIsRejectedUntilItsAcknowledgement` | Adds moves and format version 1 | Detects a missing rejection | Stricter |
-| `TestFullMinorityFailsNoCallAndFullMajorityRefusesOnlyNewData` | One full disk must fail no write; the old assertions apply to two | Detects refusal by a minority, no refusal by a majority, and no handover | Stricter; the old test contradicted "a minority never stops a cell" |
+| `TestFullMinorityFailsNoCallAndFullMajorityRefusesOnlyNewData` | One full disk must fail no write; the old assertions apply to two | Detects refusal by a minority, no refusal by a majority, and no transfer | Stricter; the old test contradicted "a minority never stops a cell" |
 | `TestStalledSnapshotsAreLimitedAndTimeOut` | The stalled path | Detects a higher limit, no timeout, and a slot that is not freed | As strict, for checkpoint files |
 | `TestSlowSnapshotConvergesUnderWrites` | More data, incompressible | Detects no rate limit. Misses an idle timer that is never reset, as it did at 556257d | As strict, for checkpoint files |
 | `TestSnapshotResumesAfterEachInterruption` | Connection resets replace `ENOSPC` | Detects a copy that starts again | As strict for resumption; no longer covers a disk error in a table's copy |

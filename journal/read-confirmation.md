@@ -1,6 +1,6 @@
 # Confirming reads from the client
 
-> **Superseded** by [request-path](request-path.md).
+> **Superseded** by [request-path](request-path.md), and then by [quorum-reads](quorum-reads.md).
 
 **Problem.** A leader cannot know by itself that it still leads. Raft's ReadIndex asks the followers after the read arrives, so
 a GET takes two round trips, plus the wait for the previous round. The target is 1.5 times the latency of one.

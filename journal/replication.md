@@ -36,7 +36,7 @@ took no simulated time.
 ## The leader's own disk
 
 The library applies only entries that the local log has synced. The leader now applies its proposals as soon as any majority has. On
-the simulated clock, a write to a leader with a stalled disk completes in one round trip instead of failing over, and the handover
+the simulated clock, a write to a leader with a stalled disk completes in one round trip instead of failing over, and the transfer
 follows 0.6 s after the stall. I did not measure the effect on the p99 of healthy disks.
 
 ## Membership

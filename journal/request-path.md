@@ -1,5 +1,8 @@
 # The request path for hundreds of clients
 
+> **Superseded in part:** the read protocol, by [quorum-reads](quorum-reads.md); the remedy for a hot cell, by
+> [proxies](proxies.md); workers and direct writes, by [event-loops](event-loops.md).
+
 **Problem.** With 384 clients `dense` failed 1 to 2% of its calls without a fault, and the p99 of a GET was 6 to 8 times the floor.
 The path had been tuned for one saturated cell. This entry supersedes [congestion.md](congestion.md) and
 [read-confirmation.md](read-confirmation.md), the trigger in [follower-reads.md](follower-reads.md), and inline execution in [admission.md](admission.md).

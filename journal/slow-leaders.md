@@ -1,5 +1,7 @@
 # Leaving a slow or unreachable leader
 
+> **Superseded in part:** forwarding through a follower, by [proxies](proxies.md).
+
 **Problem.** A leader that still sent heartbeats kept its cell however slow it was. One node that delayed its packets by
 100 ms tripled the region's p99 for as long as the fault lasted. A leader that clients could not reach failed its cells' calls.
 
@@ -28,7 +30,7 @@ Single runs with 384 clients. The table gives the p99 of all calls in consecutiv
 |---|---|---|
 | 100 ms added to its packets; balancer paused | 47 to 161 | 276, 504, 1,707, 1,035, 421, 61, 151, 76 |
 | Stopped for nine tenths of the time | 46 to 72 | 831, 535, 83, 129, 60, 69 |
-| 5% of its packets lost | 48 to 421 | 59 to 69; no handover |
+| 5% of its packets lost | 48 to 421 | 59 to 69; no transfer |
 
 All five leaders left the delayed node 1.6 s after the fault began. A median does not see 5% loss. With continuous traffic TCP
 repeats a lost packet within a round trip, so that hardly shows in the p99 either.
@@ -40,9 +42,9 @@ declines the leadership bounds that, but does not prevent it.
 
 | Option | Outcome |
 |---|---|
-| Clients ask a follower to take over | Not built: needs a quorum of clients to be safe against one bad client, and fails if different clients miss different racks |
+| Clients ask a follower to request a transfer | Not built: needs a quorum of clients to be safe against one bad client, and fails if different clients miss different racks |
 | Forward calls over the Raft stream | Not built: a page of a listing would delay the heartbeats of every cell |
-| Forward calls over a call stream of the follower (chosen) | The leader stays. A follower that cannot connect either is independent evidence, and takes over |
+| Forward calls over a call stream of the follower (chosen) | The leader stays. A follower that cannot connect either is independent evidence, and requests a transfer |
 
-The first version counted a TLS handshake of over 1 s as unreachable. Overloaded 1-core nodes then handed over 1,033 times in two
+The first version counted a TLS handshake of over 1 s as unreachable. Overloaded 1-core nodes then transferred leaderships 1,033 times in two
 minutes. Only a connection that is refused, rejected or not accepted counts now.
