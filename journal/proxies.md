@@ -14,6 +14,7 @@ authorization, limits, deadlines and retry IDs stay with the cell. The control c
 | With the event loop | 0, at 503 µs, but the hot leader happened to be on a 4-core node |
 | The same with the hot leader on a 1-core node | 847 |
 | Longer batches on a saturated loop; a follower sends the copy; the copy backs off | 0, 0, 729 |
+| Follower reads in time slices | 0, 6, 0; the 6 in the warm-up |
 
 ## Failures and their causes
 
