@@ -3,6 +3,8 @@ package callserver
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"math"
 	"sync"
 	"time"
 
@@ -20,10 +22,14 @@ const (
 	forwardedCallOverhead = 1 << 10
 	// proxyRatePerCore is the number of calls per second that a node forwards before it sends clients away.
 	proxyRatePerCore = 600
-	maxFrameInterval = 50 * time.Millisecond
+	// toleratedLoadFactor times that rate keeps random variation from moving clients.
+	toleratedLoadFactor = 1.25
+	maxFrameInterval    = 50 * time.Millisecond
 	// A leader whose address has accepted no connection for connectTimeout is asked for a leadership transfer.
 	connectTimeout = 900 * time.Millisecond
 )
+
+var clientRankSeed = maphash.MakeSeed()
 
 var errProxyFull = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 	"the node already forwards %d MiB of calls", maxForwardedSize>>20)
@@ -115,8 +121,7 @@ func (p *proxy) addCall(forwarded forwardedCall, message *callpb.Call) bool {
 	p.lastID++
 	message.Id, p.pending[p.lastID] = p.lastID, forwarded
 	p.pendingSize += forwarded.size
-	// The margin of a quarter keeps random variation from moving clients.
-	if float64(p.lastID-p.windowStartID) > 1.25*float64(p.maxRate)*pollInterval.Seconds() {
+	if p.isExcessClientLocked(forwarded.call.stream) {
 		forwarded.call.reply.LeaveProxy = true
 	}
 	next := p.batches[forwarded.replica]
@@ -130,6 +135,21 @@ func (p *proxy) addCall(forwarded forwardedCall, message *callpb.Call) bool {
 		time.AfterFunc(delay, func() { p.sendBatch(forwarded.replica, next) })
 	}
 	return true
+}
+
+// isExcessClientLocked selects, anew in each window, the share of the clients that exceeds maxRate. Every client
+// may call during the rest of a window, so selecting all would empty this proxy and overload the next.
+func (p *proxy) isExcessClientLocked(client *transport.Stream) bool {
+	loadFactor := float64(p.lastID-p.windowStartID) / (float64(p.maxRate) * pollInterval.Seconds())
+	if loadFactor <= toleratedLoadFactor {
+		return false
+	}
+	type clientWindow struct {
+		client  *transport.Stream
+		startID uint64
+	}
+	rank := float64(maphash.Comparable(clientRankSeed, clientWindow{client, p.windowStartID})) / math.MaxUint64
+	return rank > 1/loadFactor
 }
 
 func (p *proxy) sendBatch(replica *transport.Stream, due *batch) {

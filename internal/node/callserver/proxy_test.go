@@ -157,6 +157,20 @@ func TestProxiesStartWithinASecondStayWithinTheirRateAndEndWithTheLoad(t *testin
 	})
 }
 
+func TestOverloadedProxySelectsOnlyTheExcessOfItsClients(t *testing.T) {
+	const clientCount = 10_000
+	for loadFactor, expectedShare := range map[float64]float64{1.2: 0, 1.5: 1.0 / 3, 4: 0.75} {
+		overloaded := &proxy{maxRate: 1000, lastID: uint64(loadFactor * 1000 * pollInterval.Seconds())}
+		clients, selectedCount := make([]transport.Stream, clientCount), 0.0
+		for i := range clients {
+			if overloaded.isExcessClientLocked(&clients[i]) {
+				selectedCount++
+			}
+		}
+		require.InDelta(t, expectedShare, selectedCount/clientCount, 0.05, "load factor %v", loadFactor)
+	}
+}
+
 func TestFailureOfAProxyFailsNoCall(t *testing.T) {
 	blockLink := func(peer string) func(*proxyRegion, int) {
 		return func(region *proxyRegion, proxyIndex int) {
