@@ -11,8 +11,7 @@ FollowerSkipsConfirmation:
   package: internal/cell
   original: 'batch.running.ConfirmRead(start, batch.handleBarrier)'
   replacement: 'batch.handleBarrier(nil, nil)'
-  verify: --faults=kill
-  violation: linearizability
+  tests: TestFollowerReadIncludesEveryAcknowledgedWrite
 
 FollowerIgnoresBarrier:
   package: internal/cell
