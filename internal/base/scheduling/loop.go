@@ -38,6 +38,8 @@ type Loop struct {
 	// isPolling is true while a goroutine uses poller, and needsInterrupt while it waits for input.
 	isPolling, needsInterrupt bool
 	isClosed                  bool
+	// goroutineCount includes the goroutines of earlier generations.
+	goroutineCount int
 	// busyStartTime is when the loop was last idle or last added a goroutine.
 	busyStartTime, pollTime time.Time
 	// watchdog calls recoverFromStall, unless tasks keep postponing it. They last did at postponeTime.
@@ -74,7 +76,7 @@ func (l *Loop) PrepareToBlock() {
 	l.ensureRunnerLocked()
 }
 
-// Close waits for all tasks. Nothing else may post a task or watch a descriptor any more.
+// Close waits for all tasks. A task that a timer posts later never runs. No descriptor may be watched any more.
 func (l *Loop) Close() {
 	l.mutex.Lock()
 	l.isClosed = true
@@ -113,10 +115,19 @@ func (l *Loop) ensureRunnerLocked() {
 }
 
 func (l *Loop) addRunnerLocked() {
+	if l.isClosed && l.goroutineCount == 0 {
+		return
+	}
 	l.busyStartTime = time.Now()
 	l.runnerCount++
+	l.goroutineCount++
 	generation := l.generation
-	l.goroutines.Go(func() { l.runTasks(generation) })
+	l.goroutines.Go(func() {
+		l.runTasks(generation)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.goroutineCount--
+	})
 }
 
 // runTasks is the body of a goroutine that is counted in generation. It returns once it is not needed.

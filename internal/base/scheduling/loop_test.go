@@ -83,3 +83,13 @@ func TestLoop_UsesEveryCoreForABacklogBesideABlockedTask(t *testing.T) {
 		require.InEpsilon(t, taskCount, finishedCount.Load(), 0.02)
 	})
 }
+
+func TestLoop_StartsNoGoroutineAfterClose(t *testing.T) {
+	runWithLoop(t, 1, func(t *testing.T, loop *Loop) {
+		loop.Close()
+		var hasRun atomic.Bool
+		loop.Post(func() { hasRun.Store(true) })
+		synctest.Wait()
+		require.False(t, hasRun.Load())
+	})
+}
