@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,9 +59,11 @@ func (h *counterHistory) readCounter(n *node, r *replica.Replica) {
 	lowerBound, state := h.getObservedValue(), r.TermState()
 	encoded, err := readValue(n, r, "counter")
 	if err != nil {
+		assert.NotErrorIs(h.t, err, errStoreRead)
 		return
 	}
-	value, _ := strconv.Atoi(encoded) // An absent counter is 0.
+	value, err := strconv.Atoi(cmp.Or(encoded, "0"))
+	assert.NoError(h.t, err)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	assert.GreaterOrEqual(h.t, value, lowerBound, "stale read; leader: %t", state.Serving)

@@ -16,6 +16,8 @@ import (
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
+var errStoreRead = errors.New("read the store")
+
 // readValue performs a linearizable read on r, the replica of n.
 func readValue(n *node, r *replica.Replica, key string) (string, error) {
 	var start replica.ReadStart
@@ -28,6 +30,9 @@ func readValue(n *node, r *replica.Replica, key string) (string, error) {
 		defer view.Close()
 		reads := kv.NewReadSet(view)
 		value, _, err := reads.Get([]byte(key))
+		if err != nil {
+			err = errors.Join(errStoreRead, err)
+		}
 		return string(value), reads, err
 	}
 	value, reads, readErr := readView()
@@ -242,18 +247,21 @@ func (m hookedMachine) Applied(uint64, kv.Batch) error {
 	return nil
 }
 
+func withApplyDelay(blockedNode *atomic.Pointer[node], delay time.Duration) replicatest.Options {
+	return replicatest.Options{NewStateMachine: func(n *node) replica.StateMachine {
+		return hookedMachine{onApplied: func() {
+			if blockedNode.Load() == n {
+				time.Sleep(delay)
+			}
+		}}
+	}}
+}
+
 // A read on the leader can return the entry, so a follower must not answer without it.
 // Nor may a follower apply it first.
 func TestFollowerWaitsForTheEntryThatItsLeaderIsApplying(t *testing.T) {
 	var blockedNode atomic.Pointer[node]
-	options := replicatest.Options{NewStateMachine: func(n *node) replica.StateMachine {
-		return hookedMachine{onApplied: func() {
-			if blockedNode.Load() == n {
-				time.Sleep(time.Second)
-			}
-		}}
-	}}
-	runGroup(t, options, func(t *testing.T, g *group, leader *node) {
+	runGroup(t, withApplyDelay(&blockedNode, time.Second), func(t *testing.T, g *group, leader *node) {
 		follower := g.ListOthers(leader)[0]
 		g.ListOthers(leader)[1].Crash()
 		blockedNode.Store(leader)

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,6 +91,18 @@ func TestSlowLeaderStaysAmongCongestedPeers(t *testing.T) {
 			})
 			time.Sleep(10 * time.Second)
 			require.Equal(t, expectedToStay, leader.Replica().TermState().Serving, "peer delay %v", peerDelay)
+		})
+	}
+}
+
+func TestLeaderTransfersOnlyAfterALongApply(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]uint64{1500 * time.Millisecond: 0, 3 * time.Second: 1} {
+		var blockedNode atomic.Pointer[node]
+		runGroup(t, withApplyDelay(&blockedNode, delay), func(t *testing.T, _ *group, leader *node) {
+			time.Sleep(time.Minute)
+			blockedNode.Store(leader)
+			<-proposeIncrement(leader.Replica(), "key").result
+			require.Equal(t, expectedCount, leader.Replica().Status().Counters.StallTransfers, "delay %v", delay)
 		})
 	}
 }
