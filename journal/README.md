@@ -115,6 +115,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [generator-overload](generator-overload.md) | A generator above its capacity | |
 | [etcd-comparison](etcd-comparison.md) | One cell against etcd | The ratios to unbatched etcd, by its first section |
 | [bulk-load-and-audit](bulk-load-and-audit.md) | Loading and auditing one large bucket | Preloading by PUT, by [import](import.md) |
+| [one-machine](one-machine.md) | Figures of earlier releases that were not measured again | |
 | [baseline](baseline.md) | The first complete build | |
 | [real-machine-runs](real-machine-runs.md) | The layouts on real machines, with quorum reads, proxies and the event loop | |
 | [real-machines](real-machines.md) | The first runs of the test region | Frame pacing, by [request-path](request-path.md); leader balancing by calls per second, by [load-balancing](load-balancing.md) |
