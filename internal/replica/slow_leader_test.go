@@ -101,7 +101,7 @@ func TestLeaderTransfersOnlyAfterALongApply(t *testing.T) {
 		runGroup(t, withApplyDelay(&blockedNode, delay), func(t *testing.T, _ *group, leader *node) {
 			time.Sleep(time.Minute)
 			blockedNode.Store(leader)
-			<-proposeIncrement(leader.Replica(), "key").result
+			t.Log("result of the proposal:", <-proposeIncrement(leader.Replica(), "key").result)
 			require.Equal(t, expectedCount, leader.Replica().Status().Counters.StallTransfers, "delay %v", delay)
 		})
 	}
