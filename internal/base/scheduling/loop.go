@@ -115,15 +115,20 @@ func (l *Loop) ensureRunnerLocked() {
 }
 
 func (l *Loop) addRunnerLocked() {
+	l.busyStartTime = time.Now()
+	l.runnerCount++
+	generation := l.generation
+	l.startGoroutineLocked(func() { l.runTasks(generation) })
+}
+
+// startGoroutineLocked does nothing once Close may have returned.
+func (l *Loop) startGoroutineLocked(run func()) {
 	if l.isClosed && l.goroutineCount == 0 {
 		return
 	}
-	l.busyStartTime = time.Now()
-	l.runnerCount++
 	l.goroutineCount++
-	generation := l.generation
 	l.goroutines.Go(func() {
-		l.runTasks(generation)
+		run()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.goroutineCount--
@@ -198,7 +203,7 @@ func (l *Loop) recoverFromStall() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.hasTasksLocked() {
-		l.goroutines.Go(l.takeTaskLocked())
+		l.startGoroutineLocked(l.takeTaskLocked())
 	}
 	l.startGenerationLocked()
 	l.ensureRunnerLocked()

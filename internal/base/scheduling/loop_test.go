@@ -89,6 +89,7 @@ func TestLoop_StartsNoGoroutineAfterClose(t *testing.T) {
 		loop.Close()
 		var hasRun atomic.Bool
 		loop.Post(func() { hasRun.Store(true) })
+		loop.recoverFromStall()
 		synctest.Wait()
 		require.False(t, hasRun.Load())
 	})
