@@ -142,12 +142,17 @@ func (s *session) endAttemptLocked(c *call) {
 	c.attempt = attempt{}
 }
 
+// repeatAttemptLocked queues c again, without an answer to its attempt.
+func (s *session) repeatAttemptLocked(c *call) {
+	s.withdrawLocked(c)
+	s.enqueueLocked(c)
+}
+
 // repeatAttemptsLocked queues the calls in flight whose first delivery matches.
 func (s *session) repeatAttemptsLocked(matches func(delivery) bool) {
 	for _, c := range s.inFlight {
 		if matches(c.deliveries[0]) {
-			s.withdrawLocked(c)
-			s.enqueueLocked(c)
+			s.repeatAttemptLocked(c)
 		}
 	}
 }

@@ -46,8 +46,7 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 	switch {
 	case !isResult && deliveryIndex > 0:
 	case sent.isProxied && reply.ProxyFailed:
-		s.withdrawLocked(c)
-		s.enqueueLocked(c)
+		s.repeatAttemptLocked(c)
 	case sent.isLeader:
 		c.learnRoute(s.client.routes, reply, s.now)
 		s.reads.recordLeaderReply(reply, s.now)

@@ -50,8 +50,7 @@ func (s *session) checkCallLocked(c *call) {
 	}
 	switch {
 	case c.hasLostProxy():
-		s.withdrawLocked(c)
-		s.enqueueLocked(c)
+		s.repeatAttemptLocked(c)
 	case s.now < c.getStateDeadline():
 	case c.isBackingOff():
 		s.enqueueLocked(c)
