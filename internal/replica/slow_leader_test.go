@@ -101,7 +101,11 @@ func TestLeaderTransfersOnlyAfterALongApply(t *testing.T) {
 		runGroup(t, withApplyDelay(&blockedNode, delay), func(t *testing.T, _ *group, leader *node) {
 			time.Sleep(time.Minute)
 			blockedNode.Store(leader)
-			t.Log("result of the proposal:", <-proposeIncrement(leader.Replica(), "key").result)
+			if err := <-proposeIncrement(leader.Replica(), "key").result; expectedCount == 0 {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, replica.ErrOutcomeUnknown)
+			}
 			require.Equal(t, expectedCount, leader.Replica().Status().Counters.StallTransfers, "delay %v", delay)
 		})
 	}
