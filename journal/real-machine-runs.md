@@ -27,3 +27,9 @@ records and then waited for the backup, as designed, until the backup was disabl
 says anything about speed, and the audit of that bucket did not run. Once the store had space again, three or more
 cells reported `backup_damaged` for the missing interval, and the two that were examined had a new restorable interval.
 Give that host 64 GiB.
+
+## `half` and `wide`
+
+`half` failed 269 calls, against 1.9% with 4b33124. `wide` failed 1.8%, against 0.9% on other machines. Its hottest
+bucket failed 99 calls in the first 10 s, and then 37,000 to 87,000 in each 10 s. A relief copy would start at about
+that time, but no node's log was kept, so the cause is unknown. `hot-13000` on `skewed` has the same rate on one cell.
