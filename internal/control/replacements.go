@@ -167,7 +167,7 @@ func (r *replacementRound) spreadReplicas(recentCopies iter.Seq[cellNode]) {
 	for copied := range recentCopies {
 		r.planner.dataLayout.MarkRecentCopy(copied.cell, copied.node)
 	}
-	for {
+	for r.budget.hasSpareCapacity() {
 		move, found := r.planner.dataLayout.FindRebalance()
 		if !found || !r.canStartMove(move) {
 			return
@@ -176,9 +176,10 @@ func (r *replacementRound) spreadReplicas(recentCopies iter.Seq[cellNode]) {
 	}
 }
 
-// canStartMove leaves half of the budget unused, so that a repair can start at once.
+// hasSpareCapacity leaves half of the budget unused, so that a repair can start at once.
+func (b *copyBudget) hasSpareCapacity() bool { return b.runningCount < b.limit/2 }
 func (r *replacementRound) canStartMove(move placement.ReplicaMove) bool {
-	return r.budget.runningCount < r.budget.limit/2 && r.budget.canReceive(move.To)
+	return r.budget.hasSpareCapacity() && r.budget.canReceive(move.To)
 }
 
 func (r *replacementRound) startMove(move placement.ReplicaMove, reason string) {

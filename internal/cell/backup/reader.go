@@ -76,12 +76,12 @@ func containPanic(err *error) {
 
 // readState returns the ownership and ranges that precede the first entry of c after instant.
 func (r Reader) readState(ctx context.Context, c chain, instant wallTime, ranges ...kv.Range) (*PastState, error) {
-	var snapshot peerpb.BackupSnapshot
-	if err := c.snapshots.readMessage(ctx, c.snapshot.String(), &snapshot); err != nil {
+	files, err := c.readFileList(ctx, c.snapshot)
+	if err != nil {
 		return nil, err
 	}
 	var fileNames []string
-	for _, file := range snapshot.Files {
+	for _, file := range files {
 		fileNames = append(fileNames, file.Name)
 	}
 	for _, keyspace := range cell.OwnershipKeyspaces {
@@ -91,7 +91,7 @@ func (r Reader) readState(ctx context.Context, c chain, instant wallTime, ranges
 	store, err := r.Engine.OpenPartialStore(storage.PartialStoreConfig{
 		Directory: path, Ranges: ranges, FileNames: fileNames, CheckFreeSpace: r.checkFreeSpace,
 		FetchFile: func(fileIndex int) error {
-			return r.downloadFile(ctx, c.cellBackup, snapshot.Files[fileIndex], path)
+			return r.downloadFile(ctx, c.cellBackup, files[fileIndex], path)
 		},
 	})
 	if err != nil {

@@ -91,12 +91,12 @@ func (r Reader) removeDirectory(path string) {
 
 // buildStore returns a new store at path with the last state of source. It creates siblings of path too.
 func (r Reader) buildStore(ctx context.Context, source chain, path string) (*storage.Store, error) {
-	var snapshot peerpb.BackupSnapshot
-	if err := source.snapshots.readMessage(ctx, source.snapshot.String(), &snapshot); err != nil {
+	files, err := source.readFileList(ctx, source.snapshot)
+	if err != nil {
 		return nil, err
 	}
 	var snapshotSize int64
-	for _, file := range snapshot.Files {
+	for _, file := range files {
 		snapshotSize += file.Size
 	}
 	if err := r.checkFreeSpace(snapshotSize + source.logSize); err != nil {
@@ -106,7 +106,7 @@ func (r Reader) buildStore(ctx context.Context, source chain, path string) (*sto
 	download := func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
 		return r.downloadFile(ctx, source.cellBackup, file, checkpointPath)
 	}
-	if err := concurrent.ForEach(ctx, maxConcurrentRequests, snapshot.Files, download); err != nil {
+	if err := concurrent.ForEach(ctx, maxConcurrentRequests, files, download); err != nil {
 		return nil, err
 	}
 	if err := r.Engine.InstallCheckpoint(checkpointPath, path); err != nil {

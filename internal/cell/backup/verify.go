@@ -106,9 +106,11 @@ func (v *Verifier) verifyHistory(ctx context.Context, verified chain) error {
 		if err != nil || len(stored.snapshots) == 0 {
 			return err
 		}
-		err = v.checkInventory(ctx, b, stored)
+		if err = v.checkInventory(ctx, b, stored); err == nil {
+			return nil
+		}
 		remaining, listErr := b.listSnapshots(ctx)
-		if hasExpired := listErr == nil && !slices.Contains(remaining, stored.snapshots[0]); err == nil || !hasExpired {
+		if hasExpired := listErr == nil && !slices.Contains(remaining, stored.snapshots[0]); !hasExpired {
 			return err
 		}
 	}

@@ -55,7 +55,7 @@ func ListRestoredRanges(key routing.Key) (ranges []kv.Range) {
 		ranges = append(ranges, encodeSpanRange(space, routing.SingleKeySpan(key)))
 	}
 	recordKey := encodeGuardKey(key, restoreRecordSuffix)
-	return append(ranges, kv.Range{Start: recordKey, End: append(bytes.Clone(recordKey), 0)})
+	return append(ranges, kv.Range{Start: recordKey, End: kv.Successor(recordKey)})
 }
 
 // NewBucketRestore reports whether the bucket of order exists in earlier.

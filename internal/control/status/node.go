@@ -79,9 +79,10 @@ func evaluateNode(node routing.Node, report *peerpb.NodeReport, observed nodeObs
 	return status
 }
 
-func evaluateNodes(routingMap *routing.Map, reports Reports, cells []*CellView) (nodes []*cellindexv1.NodeStatus) {
+func evaluateNodes(
+	routingMap *routing.Map, reports Reports, cells []*CellView, excludedNodes []string,
+) (nodes []*cellindexv1.NodeStatus) {
 	observations := observeNodes(reports, cells)
-	excludedNodes := peerpb.ReadSettings(routingMap.ControlBackup()).ExcludedNodes
 	// The map still lists a node whose replica a cell without a leader may need.
 	isMapped := map[string]bool{}
 	for _, cell := range cells {

@@ -30,7 +30,7 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 		}
 	}
 	region.Retention = summarizeRetention(settings.Retention, cells, reports)
-	region.Nodes = evaluateNodes(routingMap, reports, cells)
+	region.Nodes = evaluateNodes(routingMap, reports, cells, settings.ExcludedNodes)
 	region.Problems = findProblems(routingMap, reports, cells, region.Nodes, resultsByCell)
 	for _, problem := range region.Problems {
 		region.Health = max(region.Health, problem.Severity)
