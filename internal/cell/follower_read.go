@@ -118,14 +118,17 @@ func (r *followerReads) evaluateReads() (final, affected []*Call, succeeded bool
 		return nil, nil, false
 	}
 	var reader kv.Reader = view
-	readSet := kv.NewReadSet(view)
+	var readSet *kv.ReadSet
 	if r.barrier != nil {
+		readSet = kv.NewReadSet(view)
 		reader = readSet
 	}
 	final = make([]*Call, 0, len(r.calls))
 	for _, call := range r.calls {
-		readSet.Clear()
-		readSet.AddKey(ownershipKey)
+		if readSet != nil {
+			readSet.Clear()
+			readSet.AddKey(ownershipKey)
+		}
 		if err := r.cell.evaluateFollowerRead(view, reader, state, call); err != nil {
 			r.running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
 			return nil, nil, false
