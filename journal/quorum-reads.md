@@ -22,6 +22,20 @@ model's 10% gain from deferral is given up.
 **Known limit.** A virtual machine that is reverted with its memory can report a stale log end until the next
 heartbeat, at most 200 ms later. Reverted disks are detected.
 
+## Verifying a restarted log
+
+The first rule counted a log after any heartbeat that did not contradict it. A heartbeat names only a committed entry
+that the leader knows the follower to have. So a disk that was reverted while its acknowledgement was in flight passed,
+the leader committed on that acknowledgement, and the two followers confirmed a read without the write.
+`TestLogThatLacksAnAcknowledgedEntryConfirmsNoRead` returned that stale read.
+
+| Option | Verdict |
+|---|---|
+| Wait for a second heartbeat | An acknowledgement can take longer than any number of them |
+| The heartbeat carries the leader's last index | A delayed heartbeat can predate the entry |
+| The leader's barrier, in the answer to a round | It omits the uncommitted entry, which is the one at risk |
+| **The leader's last index, in the answer to a round** | The random round number proves that the answer follows the start. Four messages per start |
+
 ## Hedging
 
 `skewed` machines with flat popularity at 15,000 calls/s, before the event loop. Each value is one run.

@@ -14,9 +14,22 @@ type follower struct {
 	replicatedIndex uint64
 	// heartbeatTerm is the term of the heartbeat that set replicatedIndex.
 	heartbeatTerm uint64
-	// isLogVerified is set once a leader's heartbeat has shown that the log lacks no entry which the
-	// replica has acknowledged. Until then its disk may be an old copy, whose end proves nothing.
-	isLogVerified bool
+	// requiredLogEnd is the end of a leader's log at some time after this replica started, or zero. No entry
+	// that the replica acknowledged before its start is later. A shorter log may be from an old copy of the disk.
+	requiredLogEnd logPosition
+}
+
+// observeReadAnswer sets requiredLogEnd from the first answer of a leader. Only the answer to a round of this
+// replica proves that it is recent: a heartbeat may predate an acknowledgement, or the start.
+func (f *follower) observeReadAnswer(answer readAnswer) {
+	if f.requiredLogEnd.index == 0 && answer.basis == peerpb.RaftMessage_LEADER && answer.term >= f.raft.term() {
+		f.requiredLogEnd = logPosition{answer.term, answer.lastSentIndex}
+	}
+}
+
+// isLogVerified reports whether a log that ends at logEnd has every entry that the replica has acknowledged.
+func (f *follower) isLogVerified(logEnd logPosition) bool {
+	return f.requiredLogEnd.index != 0 && !logEnd.isBefore(f.requiredLogEnd)
 }
 
 // observeReadRound takes an append or a heartbeat before raft can answer it.
@@ -51,15 +64,16 @@ func (f *follower) answerReadCheck(check *peerpb.RaftMessage, own readAnswer) {
 		own = readAnswer{}
 	}
 	f.outbox.message = peerpb.RaftMessage{
-		Type:        peerpb.RaftMessage_READ_CHECK_RESPONSE,
-		To:          check.From,
-		Term:        max(check.Term, own.term),
-		ReadRound:   check.ReadRound,
-		GrantsLease: isFromLeader && f.lease.isEnabled,
-		Basis:       own.basis,
-		LogTerm:     own.position.term,
-		Index:       own.position.index,
-		Commit:      own.appliedIndex,
+		Type:          peerpb.RaftMessage_READ_CHECK_RESPONSE,
+		To:            check.From,
+		Term:          max(check.Term, own.term),
+		ReadRound:     check.ReadRound,
+		GrantsLease:   isFromLeader && f.lease.isEnabled,
+		Basis:         own.basis,
+		LogTerm:       own.position.term,
+		Index:         own.position.index,
+		Commit:        own.appliedIndex,
+		LastSentIndex: own.lastSentIndex,
 	}
 	f.outbox.sendMessage(&f.outbox.message)
 }

@@ -196,7 +196,7 @@ func newLeaderAnswer(check *message, leader *node, term uint64) *message {
 }
 
 // The disk of a restarted replica may be an old copy.
-func TestLogOfARestartedReplicaCountsOnlyAfterAHeartbeat(t *testing.T) {
+func TestLogOfARestartedReplicaCountsOnlyAfterALeaderHasAnswered(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		time.Sleep(time.Second)
 		followers := g.ListOthers(leader)
@@ -205,6 +205,54 @@ func TestLogOfARestartedReplicaCountsOnlyAfterAHeartbeat(t *testing.T) {
 		followers[0].Restart()
 		requireNoAnswer(t, followers[0], "key")
 		requireNoAnswer(t, followers[1], "key")
+
+		g.SetFilter(nil)
+		time.Sleep(time.Second)
+		g.WaitForLeader()
+		time.Sleep(time.Second)
+		allowOnlyReads(g, followers...)
+		requireValue(t, followers[1], "key", "")
+	})
+}
+
+// The acknowledgement is in flight while the disk is reverted, so no heartbeat until its arrival contradicts the log.
+func TestLogThatLacksAnAcknowledgedEntryConfirmsNoRead(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second)
+		reverted, lagging := g.ListOthers(leader)[0], g.ListOthers(leader)[1]
+		diskCopy, isAcknowledged := reverted.Disk().LosePower(), false
+		g.SetFilter(func(_, to *node, sent *message) deliveryRule {
+			if sent.GetType() == peerpb.RaftMessage_APPEND_RESPONSE {
+				isAcknowledged = true
+				return deliveryRule{Delay: 500 * time.Millisecond}
+			}
+			return deliveryRule{Drop: sent.GetType() == peerpb.RaftMessage_APPEND && (to == lagging || isAcknowledged)}
+		})
+		command := proposeIncrement(leader.Replica(), "key")
+		time.Sleep(10 * time.Millisecond)
+		reverted.RevertDisk(diskCopy)
+		require.NoError(t, <-command.result)
+
+		allowOnlyReads(g, reverted, lagging)
+		requireNoAnswer(t, lagging, "key")
+		requireNoAnswer(t, reverted, "key")
+		require.NoError(t, reverted.Replica().Err())
+	})
+}
+
+// The replica may have acknowledged entries of its own term, which the earlier leader lacks.
+func TestLeaderOfAnEarlierTermVerifiesNoLog(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second)
+		follower, peer, term := isolateReplica(g, g.ListOthers(leader)[0]), g.ListOthers(leader)[1], getTerm(leader)
+		follower.Crash()
+		follower.Restart()
+		follower.deliverMessage(&message{Type: peerpb.RaftMessage_HEARTBEAT, From: peer.ReplicaID(), Term: term + 1})
+		answer := newLeaderAnswer(follower.takeSent(peerpb.RaftMessage_READ_CHECK)[0], leader, term)
+		answer.LastSentIndex = answer.Index
+		follower.deliverMessage(answer)
+		follower.deliverMessage(&message{Type: peerpb.RaftMessage_READ_CHECK, From: peer.ReplicaID()})
+		require.Equal(t, peerpb.RaftMessage_NONE, follower.takeSent(peerpb.RaftMessage_READ_CHECK_RESPONSE)[0].Basis)
 	})
 }
 

@@ -31,7 +31,7 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 	case peerpb.RaftMessage_READ_CHECK_RESPONSE:
 		peer := r.role.observeResponseLocked(message)
 		if peer == nil {
-			r.quorum.recordAnswer(message)
+			r.reads.receiveAnswer(message)
 		}
 	case peerpb.RaftMessage_STAGE_TABLE:
 		r.tables.receiveRequestLocked(message)
@@ -87,7 +87,7 @@ func (r *Replica) receiveFromLeaderLocked(message *peerpb.RaftMessage) {
 	r.election.recordLeaderMessage()
 	if isHeartbeat {
 		r.follower.replicatedIndex, r.follower.heartbeatTerm = message.Index, message.Term
-		r.follower.isLogVerified = r.follower.isLogVerified || r.log.lastTerm == message.Term
+		r.reads.requestRequiredLogEnd()
 		r.speed.setProbing(message.RequestsRoundTrip)
 	}
 }

@@ -30,6 +30,7 @@ type readQueue struct {
 	local     *localState
 	raft      *raftNode
 	log       *logView
+	writer    *logWriter
 	quorum    *readQuorum
 	role      *role
 	follower  *follower
@@ -85,10 +86,27 @@ func (q *readQueue) getOwnAnswer() readAnswer {
 		// The store can be ahead of appliedIndex, and the leader's reads expose it.
 		answer.basis, answer.position = peerpb.RaftMessage_LEADER, logPosition{lead.term, q.committed.lastQueuedIndex}
 		answer.appliedIndex = q.log.appliedIndex
-	case q.follower.isLogVerified:
+		answer.lastSentIndex = q.writer.lastQueuedIndex
+	case q.follower.isLogVerified(q.log.getLastPosition()):
 		answer.basis, answer.position = peerpb.RaftMessage_LOG, q.log.getLastPosition()
 	}
 	return answer
+}
+
+// requestRequiredLogEnd starts a round without a read, unless a leader has answered one.
+func (q *readQueue) requestRequiredLogEnd() {
+	if q.follower.requiredLogEnd.index == 0 {
+		q.quorum.requestRound()
+		q.quorum.sendChecksIfDue(0, time.Now())
+	}
+}
+
+// receiveAnswer takes a READ_CHECK_RESPONSE that is not for a leadership of this replica.
+func (q *readQueue) receiveAnswer(response *peerpb.RaftMessage) {
+	q.quorum.recordAnswer(response)
+	if sender := q.quorum.members[response.From]; sender != nil {
+		q.follower.observeReadAnswer(sender.answer)
+	}
 }
 
 // advanceReads completes the reads that can be, and requests what the others wait for.

@@ -51,8 +51,8 @@ type readAnswer struct {
 	term     uint64
 	basis    peerpb.RaftMessage_Basis
 	position logPosition
-	// appliedIndex is set if basis is LEADER.
-	appliedIndex uint64
+	// appliedIndex and lastSentIndex are set if basis is LEADER.
+	appliedIndex, lastSentIndex uint64
 }
 
 // newReadQuorum starts at a random round, so that no answer from before a restart matches.
@@ -151,10 +151,11 @@ func (q *readQuorum) recordAnswer(response *peerpb.RaftMessage) (sendTime time.T
 		return time.Time{}
 	}
 	sender.answer = readAnswer{
-		term:         response.Term,
-		basis:        response.Basis,
-		position:     logPosition{response.LogTerm, response.Index},
-		appliedIndex: response.Commit,
+		term:          response.Term,
+		basis:         response.Basis,
+		position:      logPosition{response.LogTerm, response.Index},
+		appliedIndex:  response.Commit,
+		lastSentIndex: response.LastSentIndex,
 	}
 	sendTime = sender.recordAnswer(round, time.Now())
 	if round > q.confirmedRound && q.hasMajority(true, func(r *respondent) bool { return r.answeredRound >= round }) {

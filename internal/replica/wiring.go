@@ -143,6 +143,7 @@ func (r *Replica) connectStateMachine() {
 		quorum:    &r.quorum,
 		role:      &r.role,
 		follower:  &r.follower,
+		writer:    &r.writer,
 		committed: &r.committed,
 		writeSets: make(writeSetCache),
 	}

@@ -611,6 +611,8 @@ type RaftMessage struct {
 	// In a request, the sender's latest read round. In a response, the round that it answers.
 	ReadRound uint64            `protobuf:"varint,14,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
 	Basis     RaftMessage_Basis `protobuf:"varint,17,opt,name=basis,proto3,enum=cellindex.peer.v1.RaftMessage_Basis" json:"basis,omitempty"`
+	// With the basis LEADER, the last entry that the sender has sent to any member.
+	LastSentIndex uint64 `protobuf:"varint,18,opt,name=last_sent_index,json=lastSentIndex,proto3" json:"last_sent_index,omitempty"`
 	// In HEARTBEAT_RESPONSE: the sender's log or state machine makes no progress.
 	Stalled bool `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Identifies the region. The node sets and checks it.
@@ -770,6 +772,13 @@ func (x *RaftMessage) GetBasis() RaftMessage_Basis {
 		return x.Basis
 	}
 	return RaftMessage_NONE
+}
+
+func (x *RaftMessage) GetLastSentIndex() uint64 {
+	if x != nil {
+		return x.LastSentIndex
+	}
+	return 0
 }
 
 func (x *RaftMessage) GetStalled() bool {
@@ -1601,7 +1610,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xd9\t\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x81\n" +
+	"\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1621,7 +1631,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\acontext\x18\r \x01(\fR\acontext\x12\x1d\n" +
 	"\n" +
 	"read_round\x18\x0e \x01(\x04R\treadRound\x12:\n" +
-	"\x05basis\x18\x11 \x01(\x0e2$.cellindex.peer.v1.RaftMessage.BasisR\x05basis\x12\x18\n" +
+	"\x05basis\x18\x11 \x01(\x0e2$.cellindex.peer.v1.RaftMessage.BasisR\x05basis\x12&\n" +
+	"\x0flast_sent_index\x18\x12 \x01(\x04R\rlastSentIndex\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\bR\astalled\x12\x1f\n" +
 	"\vregion_hash\x18\x10 \x01(\x06R\n" +
 	"regionHash\x12!\n" +

@@ -137,6 +137,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RejectHint = m.RejectHint
 	r.ReadRound = m.ReadRound
 	r.Basis = m.Basis
+	r.LastSentIndex = m.LastSentIndex
 	r.Stalled = m.Stalled
 	r.RegionHash = m.RegionHash
 	r.GrantsLease = m.GrantsLease
@@ -605,6 +606,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.Basis != that.Basis {
+		return false
+	}
+	if this.LastSentIndex != that.LastSentIndex {
 		return false
 	}
 	if this.CommitChecksum != that.CommitChecksum {
@@ -1329,6 +1333,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xcd
+	}
+	if m.LastSentIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSentIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Basis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Basis))
@@ -2247,6 +2258,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.Basis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Basis))
+	}
+	if m.LastSentIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSentIndex))
 	}
 	if m.CommitChecksum != 0 {
 		n += 6
@@ -3559,6 +3573,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Basis |= RaftMessage_Basis(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSentIndex", wireType)
+			}
+			m.LastSentIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSentIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

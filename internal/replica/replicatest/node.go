@@ -102,6 +102,13 @@ func (n *Node) Crash() {
 // Restart starts a crashed node from its disk.
 func (n *Node) Restart() { n.startProcess() }
 
+// RevertDisk crashes the node, and restarts it from diskCopy.
+func (n *Node) RevertDisk(diskCopy *faultfs.FS) {
+	n.Crash()
+	n.disk = diskCopy
+	n.startProcess()
+}
+
 // StartEmpty wipes the node and starts a replica without data.
 func (n *Node) StartEmpty(replicaID uint64, descriptor *peerpb.CellDescriptor) {
 	n.Crash()

@@ -19,6 +19,12 @@ FollowerIgnoresBarrier:
   replacement: 'if false {'
   tests: TestFollowerReadIncludesEveryAcknowledgedWrite
 
+FollowerIgnoresPendingHandoff:
+  package: internal/cell
+  original: 'readSet.AddKey(ownershipKey)'
+  replacement: ''
+  tests: TestFollowerDoesNotReadASpanWhoseHandoffIsPending
+
 ConfirmationIgnoresTerm:
   package: internal/replica
   original: 'read.LeaderTerm != 0 && !q.role.servesInTermLocked(read.LeaderTerm)'
@@ -99,9 +105,27 @@ ReadIgnoresMissingEntries:
 
 RestartedLogCounts:
   package: internal/replica
-  original: 'case q.follower.isLogVerified:'
+  original: 'case q.follower.isLogVerified(q.log.getLastPosition()):'
   replacement: 'default:'
-  tests: TestLogOfARestartedReplicaCountsOnlyAfterAHeartbeat
+  tests: TestLogOfARestartedReplicaCountsOnlyAfterALeaderHasAnswered
+
+RevertedLogCounts:
+  package: internal/replica
+  original: '&& !logEnd.isBefore(f.requiredLogEnd)'
+  replacement: ''
+  tests: TestLogThatLacksAnAcknowledgedEntryConfirmsNoRead
+
+LogNeedsOnlyCommittedEntries:
+  package: internal/replica
+  original: 'answer.lastSentIndex = q.writer.lastQueuedIndex'
+  replacement: 'answer.lastSentIndex = answer.position.index'
+  tests: TestLogThatLacksAnAcknowledgedEntryConfirmsNoRead
+
+DeposedLeaderVerifiesLog:
+  package: internal/replica
+  original: '&& answer.term >= f.raft.term()'
+  replacement: ''
+  tests: TestLeaderOfAnEarlierTermVerifiesNoLog
 
 ReadOutlivesMembership:
   package: internal/replica
