@@ -8,12 +8,10 @@ GarbageIgnoresTheRestoreWindow:
   package: internal/cell
   original: max(cellTime-backupTime, 0) + settings.RestoreWindow.AsDuration()
   replacement: max(cellTime-backupTime, 0) + settings.RestoreWindow.AsDuration()*7/8
-  tests: TestRegionRestoreIsExactAfterRandomFaults
-  test_package: internal/testing/simulation
+  tests: TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem
 
 LogIsNotRetainedForTheBackup:
   package: internal/replica
   original: func (r *Replica) RetainLog(firstIndex uint64) {
   replacement: func (r *Replica) RetainLog(firstIndex uint64) { firstIndex = 0
-  tests: TestBucketRestoresAreExactUnderRandomFaults
-  test_package: internal/testing/simulation
+  tests: TestLeaderRetainsItsLogWhileAMemberIsTooFarBehind
