@@ -49,7 +49,9 @@ type BackupProgress struct {
 	URL string
 	// CellTime is that of the last restorable entry, or 0 if it is unknown.
 	CellTime time.Duration
-	// LagStart is the wall time of that entry, or the leader's estimate of it.
+	// ReleasedTime is the cell time up to which the backup records that garbage may have been delivered.
+	ReleasedTime time.Duration
+	// LagStart is the wall time of the last restorable entry, or the leader's estimate of it.
 	LagStart time.Time
 	Status   *cellindexv1.CellBackupStatus
 }
@@ -84,15 +86,16 @@ func (r *Retention) getBackupProgress() *BackupProgress {
 // Invariant: the delay reaches before every state that a restore may produce. The restore window
 // therefore ends at the end of the backup, not at cellTime. Cell time never runs faster than the wall clock.
 func (r *Retention) getOrphanDelay(cellTime time.Duration) time.Duration {
-	switch settings, backupTime := r.Settings(), r.getBackupProgress().CellTime; {
+	switch settings, progress := r.Settings(), r.getBackupProgress(); {
 	case settings.GetGarbagePaused() || r.holdCount.Load() > 0:
 		return indefiniteGarbageDelay
 	case settings.GetBackupUrl() == "":
 		return 0
-	case backupTime == 0:
+	case progress.CellTime == 0:
 		return indefiniteGarbageDelay
 	default:
-		return max(cellTime-backupTime, 0) + settings.RestoreWindow.AsDuration()
+		windowStart := min(cellTime, progress.CellTime) - settings.RestoreWindow.AsDuration()
+		return cellTime - min(windowStart, progress.ReleasedTime)
 	}
 }
 

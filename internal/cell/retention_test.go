@@ -19,11 +19,14 @@ func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
 	retention.initialize(newCellSettings(settings), now)
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
 
-	retention.SetBackupProgress(BackupProgress{URL: url, CellTime: now - 2*time.Hour})
+	retention.SetBackupProgress(BackupProgress{URL: url, CellTime: now - 2*time.Hour, ReleasedTime: now})
 	release := retention.HoldGarbage()
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
 	release()
 	require.Equal(t, 3*time.Hour, retention.getOrphanDelay(now))
+
+	retention.SetBackupProgress(BackupProgress{URL: url, CellTime: now, ReleasedTime: now - 4*time.Hour})
+	require.Equal(t, 4*time.Hour, retention.getOrphanDelay(now))
 }
 
 func TestLagOfABackupWithoutProgressStartsWithTheTerm(t *testing.T) {

@@ -98,7 +98,7 @@ func (v *backupVerifier) run(ctx context.Context) error {
 	if err := v.printResults(results); err != nil || len(v.cellNames) > 0 {
 		return err
 	}
-	return verifier.VerifySpans(ctx)
+	return verifier.VerifyRegion(ctx)
 }
 
 // printResults fails if any cell has.

@@ -47,7 +47,7 @@ refused in the same cases as 'cellindex cell recreate'.`,
 
 func addAcceptLossFlag(command *cobra.Command, names *[]string) {
 	command.Flags().StringSliceVar(names, "accept-loss", nil,
-		"Restore only up to the gaps in the backup, `CELL:INDEX,...` as the refusal names them")
+		"Restore despite the losses `NAME,...` that a refusal lists")
 }
 
 func restoreCell(

@@ -35,7 +35,9 @@ func (r *region) retireBackups(ctx context.Context, current, proposed *cellindex
 		err = retireBackup(ctx, current.BackupUrl, r.routingMap.RegionID(), proposed)
 	}
 	if current.SourceBackupUrl != proposed.SourceBackupUrl {
-		err = errors.Join(err, retireBackup(ctx, current.SourceBackupUrl, current.SourceRegionId, proposed))
+		for _, source := range backup.ListSources(current) {
+			err = errors.Join(err, retireBackup(ctx, source.Url, source.RegionId, proposed))
+		}
 	}
 	return err
 }

@@ -134,7 +134,7 @@ func (s BackupService) attemptUpdate(
 		return nil, newConfirmationRefusal(previous, settings, losses)
 	}
 	if request.GetBackupUrl() != "" {
-		if err := s.initializeStore(ctx, previous, settings, r.routingMap); err != nil {
+		if err := s.initializeStore(ctx, previous, settings, r); err != nil {
 			return nil, grpcstatus.Errorf(codes.Unknown, "the backup store is not writable: %v", err)
 		}
 	}
@@ -160,16 +160,21 @@ func (r *region) findFirstServingCell() (routing.CellID, error) {
 }
 
 func (s BackupService) initializeStore(
-	ctx context.Context, previous, settings *cellindexv1.RetentionSettings, routingMap *routing.Map,
+	ctx context.Context, previous, settings *cellindexv1.RetentionSettings, r *region,
 ) error {
 	initialize := func(ctx context.Context, stored *backup.Region) error {
 		// An absent backup at the current URL is more likely unmounted than deleted.
 		if settings.BackupUrl != previous.BackupUrl {
-			if err := stored.Initialize(ctx, routingMap, s.WallClock()); err != nil {
+			if err := stored.Initialize(ctx, r.routingMap, s.WallClock()); err != nil {
+				return err
+			}
+		}
+		if settings.ConfirmedRevision == settings.Revision && r.isWritingEveryBackup() {
+			if err := stored.DeleteForks(ctx); err != nil {
 				return err
 			}
 		}
 		return stored.RecordActivation(ctx, settings)
 	}
-	return updateStore(ctx, settings.BackupUrl, routingMap.RegionID(), initialize)
+	return updateStore(ctx, settings.BackupUrl, r.routingMap.RegionID(), initialize)
 }

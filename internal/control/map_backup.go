@@ -93,6 +93,13 @@ func (r *region) hasDivergedBackup() bool {
 	})
 }
 
+// isWritingEveryBackup reports whether each data cell has found that the backup is its own.
+func (r *region) isWritingEveryBackup() bool {
+	return !slices.ContainsFunc(r.cells, func(cell *status.CellView) bool {
+		return cell.Leader.GetCell().GetBackup().GetRestorableUntil() == nil
+	})
+}
+
 func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map, backupEnd time.Time) error {
 	state, err := restoreBackup(routingMap)
 	if err != nil || state.Retention.GetBackupUrl() == "" {
@@ -107,6 +114,9 @@ func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map, backu
 		return fmt.Errorf("the routing map is not backed up: %w", err)
 	}
 	if err := stored.CheckActive(ctx, state.Retention); err != nil {
+		return err
+	}
+	if err := stored.CheckForks(ctx); err != nil {
 		return err
 	}
 	now := slices.MinFunc([]time.Time{backupEnd, b.WallClock()}, time.Time.Compare)

@@ -12,6 +12,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -30,6 +31,8 @@ type cellRestoration struct {
 	id       routing.CellID
 	settings *cellindexv1.RetentionSettings
 	source   *backup.PastState
+	// point is that of source, or nil if reading it has failed.
+	point    *peerpb.RestorePoint
 	voters   []string
 	isStaged bool
 }
@@ -46,14 +49,20 @@ func (s BackupService) RestoreCell(
 		return nil, err
 	}
 	defer stored.Close()
-	listed, _ := stored.FindEnd(ctx, restoration.id) // restoreCellFrom meets any error again.
 	plan, err := s.restoreCellFrom(ctx, stored, restoration)
 	if grpcstatus.Code(err) == codes.Unknown && !restoration.isStaged {
-		if _, hasChanged := stored.AvoidDamage(ctx, restoration.id, listed.Point); hasChanged {
+		switch end, hasChanged := stored.AvoidDamage(ctx, restoration.id, restoration.point); {
+		case hasChanged && end.Point == nil:
+			return nil, newUnrestorableRefusal(restoration.id, end.Loss.Description)
+		case hasChanged:
 			return s.restoreCellFrom(ctx, stored, restoration)
 		}
 	}
 	return plan, err
+}
+
+func newUnrestorableRefusal(id routing.CellID, reason string) error {
+	return newRefusal(fmt.Sprintf("%s; 'cellindex cell recreate %v' starts it without its data", reason, id), nil)
 }
 
 func (s BackupService) restoreCellFrom(
@@ -62,14 +71,19 @@ func (s BackupService) restoreCellFrom(
 	request := restoration.request
 	restoration.source, err = s.Backups.ReadLastState(ctx, stored, restoration.id)
 	if errors.Is(err, backup.ErrNotRestorable) {
-		return nil, newRefusal(err.Error(), nil)
+		return nil, newUnrestorableRefusal(restoration.id, err.Error())
 	}
 	if err != nil {
 		return nil, grpcstatus.Error(codes.Unknown, err.Error())
 	}
 	defer restoration.source.Close()
-	// The plan, which names the end of the restored state, suffices for a loss that is no gap.
-	if _, err := backup.CheckLosses(request.AcceptedLosses, restoration.source.Loss); err != nil {
+	restoration.point = restoration.source.Point
+	fork, err := stored.FindForkLoss(ctx)
+	if err != nil {
+		return nil, grpcstatus.Error(codes.Unknown, err.Error())
+	}
+	// The plan, which names the end of the restored state, suffices for the loss of one last segment.
+	if _, err := backup.CheckLosses(request.AcceptedLosses, restoration.source.Loss, fork); err != nil {
 		return nil, newRefusal(err.Error(), nil)
 	}
 	reconnectToCell(ctx, s.Controller.config, restoration.id)
@@ -105,6 +119,8 @@ func (c *cellRestoration) openBackup(_ context.Context, l *leader) (*backup.Regi
 		return nil, newRefusal(fmt.Sprintf("%v is serving", c.id), nil)
 	case c.settings.GetBackupUrl() == "":
 		return nil, newRefusal("backup is disabled", nil)
+	case l.hasDivergedBackup():
+		return nil, newRefusal("the backup belongs to another copy of the region; run 'cellindex backup status'", nil)
 	default:
 		return backup.OpenRegion(c.settings.BackupUrl, l.routingMap.RegionID())
 	}
@@ -116,7 +132,11 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 		return nil, newRefusal(fmt.Sprintf("the backup of %v ends before it was last enabled, at %s, and %v",
 			c.id, enableTime.Format(time.RFC3339), backup.ErrRetired), nil)
 	}
-	if err := c.source.Loss.CheckWindow(c.settings); err != nil && !c.request.AcceptFreedLocations {
+	state, err := kv.ReadKeyspaces(c.source, cell.OwnershipKeyspaces)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.source.CheckGarbage(state, c.settings); err != nil && !c.request.AcceptFreedLocations {
 		return nil, newRefusal(err.Error(), nil)
 	}
 	plan, _, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRestoration(ctx, c.source)

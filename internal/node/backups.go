@@ -3,6 +3,7 @@ package node
 import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control"
 )
@@ -13,10 +14,11 @@ func (n *Node) openBackups() (err error) {
 			FS: n.config.FS, Engine: n.engine, Directory: n.directory.Path("restore"),
 			GetDiskReport: n.host.DiskReport, WrapStore: n.config.WrapBackupStore,
 		},
-		GetRegionID: n.directory.RegionID,
-		Pool:        n.pool,
-		WallClock:   n.config.WallClock,
-		Logger:      n.config.Logger,
+		GetRegionID:   n.directory.RegionID,
+		GetMapVersion: func() routing.Version { return routing.ParseVersion(n.getMapVersion()) },
+		Pool:          n.pool,
+		WallClock:     n.config.WallClock,
+		Logger:        n.config.Logger,
 	})
 	commands := control.BackupService{
 		Controller: n.control, Backups: n.backups.Reader, WallClock: n.config.WallClock, NodeContext: n.ctx,

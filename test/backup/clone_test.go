@@ -2,9 +2,11 @@ package backup_test
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,6 +109,50 @@ func TestRestartedCellWaitsForTheUploadOfAnOriginal(t *testing.T) {
 	f.putObject(bucket, "key", "key")
 	time.Sleep(3 * time.Second)
 	require.Equal(t, expected, listBlobs(t, store, "segments/*"))
+}
+
+// switchDisks exchanges only the files of the two copies. The directories keep their inode numbers,
+// as in a copy of a whole disk.
+func switchDisks(directory string) error {
+	other, saved := directory+"-other", directory+"-saved"
+	removeFile := func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.Remove(path)
+	}
+	return errors.Join(
+		os.CopyFS(saved, os.DirFS(directory)), filepath.WalkDir(directory, removeFile),
+		os.CopyFS(directory, os.DirFS(other)), os.RemoveAll(other), os.Rename(saved, other),
+	)
+}
+
+func TestOriginalRecordsThatACopyOfItsDisksHasContinuedTheBackup(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url)
+	f.restartAfter(createClone)
+	f.putObject(bucket, "clone", "clone")
+	f.waitForBackup()
+
+	f.restartAfter(switchDisks)
+	f.putObject(bucket, "original", "original")
+	f.WaitUntil(hasProblem("backup_diverged"))
+	f.requireFailure(1, "another copy of the cell", "backup", "enable", store.url, "--confirm")
+	f.requireFailure(1, "two copies of the region have run", "backup", "verify")
+	require.ErrorContains(t, tryRegionRestore(t, store.url), "--accept-loss fork")
+	require.NoError(t, tryRegionRestore(t, store.url, "--accept-loss", "fork"))
+
+	f.restartAfter(switchDisks)
+	f.waitUntil(func() bool { return strings.Contains(f.fetchBackupStatus().RoutingMapProblem, "two copies") })
+	f.RequireCLI("backup", "enable", store.url, "--confirm")
+	f.RequireCLI("backup", "verify")
+
+	f.restartAfter(switchDisks)
+	f.waitUntil(func() bool { return f.RunCLI("backup", "verify").ExitCode != 0 })
+	f.destroyDisks("node-1", "node-2", "node-3")
+	f.requireLossRefusal("two copies of the region have run", "cell", "restore", "cell-001", "--confirm")
 }
 
 func TestOriginalDoesNotRestoreABackupThatWasGivenToAClone(t *testing.T) {

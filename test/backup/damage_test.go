@@ -3,7 +3,10 @@ package backup_test
 import (
 	"archive/zip"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,12 +39,25 @@ func (f fixture) wipeRegion() {
 	require.NoError(f.t, devcluster.StartAll(f.Nodes...))
 }
 
-var acceptLossFlag = regexp.MustCompile(`(--accept-loss) (cell-001:\d+)`)
+var acceptLossFlag = regexp.MustCompile(`(--accept-loss) ([\w:.,-]*\w)`)
 
-func (f fixture) requireGapRefusal(arguments ...string) (acceptingArguments []string) {
-	acceptingOtherLoss := append(arguments, "--accept-loss", "cell-001:1")
-	refusal := f.requireFailure(3, "cell-001 loses its writes from", acceptingOtherLoss...)
+// requireLossRefusal returns arguments with the flag that the refusal names.
+func (f fixture) requireLossRefusal(expected string, arguments ...string) []string {
+	f.t.Helper()
+	refusal := f.requireFailure(3, expected, append(arguments, "--accept-loss", "cell-001:1")...)
 	return append(arguments, acceptLossFlag.FindStringSubmatch(refusal.Stderr)[1:]...)
+}
+
+func (f fixture) requireGapRefusal(arguments ...string) []string {
+	f.t.Helper()
+	return f.requireLossRefusal("cell-001 loses its writes from", arguments...)
+}
+
+func removeAll(t *testing.T, paths ...string) {
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		require.NoError(t, os.RemoveAll(path))
+	}
 }
 
 func TestRestoresRefuseAGapUntilItsLossIsAccepted(t *testing.T) {
@@ -84,19 +100,122 @@ func TestRegionIsRestoredUpToATruncatedLastSegmentAndNamesTheLoss(t *testing.T) 
 	require.Equal(t, []string{"before"}, newFixture(t, f.Region).listKeys(bucket))
 }
 
-func TestRegionRestoreNamesACellWhoseBackupEndsBeforeTheOthers(t *testing.T) {
-	t.Parallel()
-	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
-	f.RequireCLI("backup", "enable", store.url)
-	keptCount := len(listBlobs(t, store, "segments/*"))
-	time.Sleep(20 * time.Second) // The ends of working backups differ by less.
+// waitForMark returns once the high-water mark of lostCell is at least two segments after the time of the call.
+func (f fixture) waitForMark(store backupStore) {
 	f.waitForBackup()
-	f.wipeRegion()
-	for _, path := range listBlobs(t, store, "segments/*")[keptCount:] {
-		require.NoError(t, os.Remove(path))
+	f.waitForBackup()
+	earlier := listBlobs(f.t, store, "marks")
+	f.waitUntil(func() bool {
+		marks := listBlobs(f.t, store, "marks")
+		return len(marks) == 1 && !slices.Contains(earlier, marks[0])
+	})
+}
+
+func TestRestoresRefuseDeletedLastSegmentsUntilTheirLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		window                     string
+		deletesMark, freesLocation bool
+	}{
+		"within the window":                 {"3m", false, false},
+		"within the window, with the mark":  {"3m", true, false},
+		"longer than the window":            {"2s", false, true},
+		"longer than it, and with the mark": {"2s", true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, bucket := startOneCell(t)
+			store, copied := newDirectoryStore(t), newDirectoryStore(t)
+			f.putObject(bucket, "before", "before")
+			f.RequireCLI("backup", "enable", store.url, "--restore-window", test.window)
+			devcluster.KillAll(f.Nodes...)
+			require.NoError(t, os.CopyFS(copied.directory, os.DirFS(store.directory)))
+			require.NoError(t, devcluster.StartAll(f.Nodes...))
+			f.WaitUntil(devcluster.IsFullyReplicated)
+			f.putObject(bucket, "lost", "lost")
+			f.waitForMark(store)
+			f.destroyDisks("node-1", "node-2", "node-3")
+
+			// Both stores then lack every snapshot and segment that was written after the copy.
+			removeAll(t, listBlobs(t, copied, "marks")...)
+			for _, mark := range listBlobs(t, store, "marks") {
+				if !test.deletesMark {
+					copyFile(t, mark, strings.Replace(mark, store.directory, copied.directory, 1))
+				}
+			}
+			cellDirectory := filepath.Dir(filepath.Dir(listBlobs(t, store, "marks")[0]))
+			removeAll(t, cellDirectory)
+			shortened := strings.Replace(cellDirectory, store.directory, copied.directory, 1)
+			require.NoError(t, os.CopyFS(cellDirectory, os.DirFS(shortened)))
+			f.requireFailure(1, "failed verification", "backup", "verify", copied.url)
+
+			restore := func(arguments ...string) {
+				arguments = f.requireGapRefusal(arguments...)
+				if test.freesLocation {
+					f.requireFailure(3, "can reference freed locations", arguments...)
+					arguments = append(arguments, "--accept-freed-locations")
+				}
+				f.RequireCLI(arguments...)
+				require.Equal(t, []string{"before"}, newFixture(t, f.Region).listKeys(bucket))
+			}
+			restore("cell", "restore", "cell-001", "--confirm")
+			f.wipeRegion()
+			restore("init", "--from-backup", copied.url)
+		})
 	}
-	failure := f.requireFailure(1, "cell-001 loses any writes after", "init", "--from-backup", store.url)
-	require.NotContains(t, failure.Stderr, "cell-002 loses")
+}
+
+func TestRegionRestoreRefusesACellWhoseUploadsEndedBeforeTheOthers(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), startSeparateCells(t)
+	f.RequireCLI("backup", "enable", store.url)
+	f.destroyDisks(f.WaitForCell(lostCell).Voters...)
+	lateTime := time.Now().Add(20 * time.Second) // The ends of working backups differ by less.
+	f.waitUntil(func() bool { return f.fetchBackupStatus().Cells[1].RestorableUntil.AsTime().After(lateTime) })
+	f.wipeRegion()
+	arguments := f.requireLossRefusal("cell-001 loses any writes after", "init", "--from-backup", store.url)
+	require.NotContains(t, arguments[len(arguments)-1], "cell-002")
+	f.RequireCLI(arguments...)
+}
+
+func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(t *testing.T, store backupStore){
+		"deleted directory": func(t *testing.T, store backupStore) {
+			removeAll(t, filepath.Dir(filepath.Dir(listBlobs(t, store, "snapshots")[0])))
+		},
+		"flipped bits": func(t *testing.T, store backupStore) {
+			for _, path := range listBlobs(t, store, "files") {
+				if len(readFile(t, path)) > 0 {
+					require.NoError(t, filedamage.FlipBit(path))
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+			lost, kept := f.createBucketIn(lostCell, "lost"), f.createBucketIn(otherCell, "kept")
+			movedIn, movedOut := f.createBucketIn(otherCell, "in"), f.createBucketIn(lostCell, "out")
+			f.putObject(kept, "key", "kept")
+			f.putObject(movedOut, "key", "moved")
+			f.RequireCLI("backup", "enable", store.url)
+			f.RequireCLI("bucket", "move", account+"/"+movedIn, "--to", lostCell.String())
+			f.RequireCLI("bucket", "move", account+"/"+movedOut, "--to", otherCell.String())
+			f.waitForBackup()
+			f.wipeRegion()
+			damage(t, store)
+
+			f.RequireCLI(f.requireLossRefusal("cell-001 loses every bucket", "init", "--from-backup", store.url)...)
+			f = newFixture(t, f.Region)
+			f.requireOneOwnerOfEachSpan()
+			require.Equal(t, []string{"key"}, f.listKeys(kept))
+			require.Equal(t, []string{"key"}, f.listKeys(movedOut))
+			for _, bucket := range []string{lost, movedIn} {
+				f.RequireCLI("bucket", "create", account+"/"+bucket)
+			}
+		})
+	}
 }
 
 // The release with protocol version 2 wrote this backup. Its log has a delete, an import and a move.

@@ -48,6 +48,31 @@ func TestRestoredRegionHasANewIdentityAndWithholdsGarbage(t *testing.T) {
 	require.ErrorContains(t, tryRegionRestore(t, store.url, "--backup-region", sourceID), "has retired its backup")
 }
 
+func TestCopyOfACopyRetiresEveryBackupThatSharesItsLocations(t *testing.T) {
+	t.Parallel()
+	config := devcluster.Config{Layout: devcluster.Layout{CellCount: 1}}
+	startCopy := func(source backupStore) (fixture, backupStore) {
+		config.BackupURL = source.url
+		store, f := newDirectoryStore(t), fixture{Region: devtest.Start(t, config), t: t}
+		f.RequireCLI("backup", "enable", store.url)
+		return f, store
+	}
+	first, firstStore := startCopy(backupStore{})
+	devcluster.KillAll(first.Nodes...)
+	second, secondStore := startCopy(firstStore)
+	devcluster.KillAll(second.Nodes...)
+	sibling, siblingStore := startCopy(firstStore)
+	devcluster.KillAll(sibling.Nodes...)
+	third, thirdStore := startCopy(secondStore)
+
+	third.RequireCLI("garbage", "resume", "--confirm")
+	for _, store := range []backupStore{firstStore, secondStore, siblingStore} {
+		require.ErrorContains(t, tryRegionRestore(t, store.url), "has retired its backup")
+	}
+	third.waitForBackup()
+	require.NoError(t, tryRegionRestore(t, thirdStore.url))
+}
+
 func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 	t.Parallel()
 	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
@@ -68,11 +93,16 @@ func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 	newer := filepath.Join(store.directory, regionID, "cell-001")
 	older := filepath.Join(earlier.directory, regionID, "cell-001")
 	require.NoError(t, errors.Join(os.Rename(newer, older+"~"), os.Rename(older, newer), os.Rename(older+"~", older)))
-	restored := newFixture(t, devtest.Start(t, devcluster.Config{BackupURL: store.url}))
+	f.wipeRegion()
+	// The older backup ends early enough to be a named loss only if the move was slow.
+	if result := f.RunCLI("init", "--from-backup", store.url); result.ExitCode != 0 {
+		f.RequireCLI(f.requireLossRefusal("cell-001 loses any writes after", "init", "--from-backup", store.url)...)
+	}
+	restored := newFixture(t, f.Region)
 	restored.requireOneOwnerOfEachSpan()
 	require.Equal(t, []string{"after", "before"}, restored.listKeys(bucket))
 
-	require.ErrorContains(t, tryRegionRestore(t, earlier.url), "no cell has a complete copy of span")
+	require.ErrorContains(t, tryRegionRestoreWithLosses(t, earlier.url), "no cell has a complete copy of span")
 	f.requireFailure(1, "no cell has a complete copy of span", "backup", "verify", earlier.url)
 }
 

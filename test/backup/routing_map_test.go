@@ -58,11 +58,35 @@ func TestRegionIsRestoredWithACellThatNoStoredMapLists(t *testing.T) {
 	f.waitForBackup()
 	f.WaitUntil(hasProblem("backup_failing"))
 	require.Contains(t, f.RequireCLI("backup", "status"), "Access denied.")
-	require.Contains(t, f.RequireCLI("backup", "verify"), "cell-002")
+	f.waitUntil(func() bool {
+		result := f.RunCLI("backup", "verify")
+		require.Contains(t, result.Stdout, "cell-002")
+		return strings.Contains(result.Stderr, "the backup lacks routing map")
+	})
 
-	restored := newFixture(t, devtest.Start(t, devcluster.Config{BackupURL: storeURL}))
+	f.wipeRegion()
+	f.RequireCLI(f.requireLossRefusal("the backup lacks routing map", "init", "--from-backup", storeURL)...)
+	restored := newFixture(t, f.Region)
 	restored.requireOneOwnerOfEachSpan()
 	require.Equal(t, []string{"key"}, restored.listKeys(bucket))
+}
+
+func TestRegionRestoreRefusesAnEarlierRoutingMapUntilItIsAccepted(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, _ := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url)
+	f.waitForBackup()
+	f.RequireCLI("limit", "set", "acme", "5000")
+	f.waitForBackup()
+	f.waitForBackup() // The control cell has then written its map.
+	f.wipeRegion()
+	maps, err := filepath.Glob(filepath.Join(store.directory, "*", "routing-maps", "*"))
+	require.NoError(t, err)
+	removeAll(t, maps[len(maps)-1])
+
+	f.requireFailure(1, "the backup lacks routing map", "backup", "verify", store.url)
+	f.RequireCLI(f.requireLossRefusal("loses the changes of its settings", "init", "--from-backup", store.url)...)
 }
 
 func TestVerificationCoversARemovedCell(t *testing.T) {

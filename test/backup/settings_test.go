@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,6 +29,15 @@ func tryRegionRestore(t *testing.T, url string, flags ...string) error {
 	})
 	if err == nil {
 		region.Stop()
+	}
+	return err
+}
+
+// tryRegionRestoreWithLosses accepts any losses, such as the early end of a cell whose backup a test has replaced.
+func tryRegionRestoreWithLosses(t *testing.T, url string) error {
+	err := tryRegionRestore(t, url)
+	if flag := acceptLossFlag.FindStringSubmatch(fmt.Sprint(err)); flag != nil {
+		return tryRegionRestore(t, url, flag[1:]...)
 	}
 	return err
 }
@@ -112,7 +122,7 @@ func TestRetiredBackupIsRestoredOnlyIfFreedLocationsAreAccepted(t *testing.T) {
 	devcluster.KillAll(f.Nodes...)
 	require.NoError(t, tryRegionRestore(t, store.url))
 	copyDirectory(outdated, cellDirectory) // As if the cell had not written since.
-	require.ErrorContains(t, tryRegionRestore(t, store.url), "cell-001 ends where it was disabled")
+	require.ErrorContains(t, tryRegionRestoreWithLosses(t, store.url), "cell-001 ends where it was disabled")
 }
 
 func (f fixture) enableWithoutLostCell(arguments ...string) {

@@ -7,14 +7,13 @@
 package cellindexv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -39,6 +38,8 @@ type RetentionSettings struct {
 	// The region from whose backup this one was created, until garbage is resumed.
 	SourceRegionId  string `protobuf:"bytes,7,opt,name=source_region_id,json=sourceRegionId,proto3" json:"source_region_id,omitempty"`
 	SourceBackupUrl string `protobuf:"bytes,20,opt,name=source_backup_url,json=sourceBackupUrl,proto3" json:"source_backup_url,omitempty"`
+	// The sources of that region, if it had not resumed garbage either. They reference the same locations.
+	EarlierSources []*SourceBackup `protobuf:"bytes,22,rep,name=earlier_sources,json=earlierSources,proto3" json:"earlier_sources,omitempty"`
 	// Since this time, every cell has withheld the garbage that the end of its backup references.
 	// If it is absent, earliest_restore_time applies.
 	BackupEnableTime *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=backup_enable_time,json=backupEnableTime,proto3" json:"backup_enable_time,omitempty"`
@@ -136,6 +137,13 @@ func (x *RetentionSettings) GetSourceBackupUrl() string {
 	return ""
 }
 
+func (x *RetentionSettings) GetEarlierSources() []*SourceBackup {
+	if x != nil {
+		return x.EarlierSources
+	}
+	return nil
+}
+
 func (x *RetentionSettings) GetBackupEnableTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.BackupEnableTime
@@ -155,6 +163,59 @@ func (x *RetentionSettings) GetConfirmedRevision() uint64 {
 		return x.ConfirmedRevision
 	}
 	return 0
+}
+
+// SourceBackup is a backup from which a region was restored.
+type SourceBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceBackup) Reset() {
+	*x = SourceBackup{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceBackup) ProtoMessage() {}
+
+func (x *SourceBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceBackup.ProtoReflect.Descriptor instead.
+func (*SourceBackup) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SourceBackup) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *SourceBackup) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
 }
 
 // UpdateRetentionRequest leaves a setting unchanged if its field is absent.
@@ -177,7 +238,7 @@ type UpdateRetentionRequest struct {
 
 func (x *UpdateRetentionRequest) Reset() {
 	*x = UpdateRetentionRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +250,7 @@ func (x *UpdateRetentionRequest) String() string {
 func (*UpdateRetentionRequest) ProtoMessage() {}
 
 func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +263,7 @@ func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UpdateRetentionRequest) GetBackupUrl() string {
@@ -274,7 +335,7 @@ type RetentionPlan struct {
 
 func (x *RetentionPlan) Reset() {
 	*x = RetentionPlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +347,7 @@ func (x *RetentionPlan) String() string {
 func (*RetentionPlan) ProtoMessage() {}
 
 func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +360,7 @@ func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPlan.ProtoReflect.Descriptor instead.
 func (*RetentionPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetentionPlan) GetCurrent() *RetentionSettings {
@@ -334,7 +395,7 @@ type UpdateRetentionResponse struct {
 
 func (x *UpdateRetentionResponse) Reset() {
 	*x = UpdateRetentionResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +407,7 @@ func (x *UpdateRetentionResponse) String() string {
 func (*UpdateRetentionResponse) ProtoMessage() {}
 
 func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +420,7 @@ func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionResponse.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UpdateRetentionResponse) GetSettings() *RetentionSettings {
@@ -384,7 +445,7 @@ type GetBackupStatusRequest struct {
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +457,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +470,7 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 type BackupStatus struct {
@@ -426,7 +487,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +499,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +512,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupStatus) GetRegionId() string {
@@ -504,7 +565,7 @@ type CellBackupStatus struct {
 
 func (x *CellBackupStatus) Reset() {
 	*x = CellBackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +577,7 @@ func (x *CellBackupStatus) String() string {
 func (*CellBackupStatus) ProtoMessage() {}
 
 func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +590,7 @@ func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellBackupStatus.ProtoReflect.Descriptor instead.
 func (*CellBackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellBackupStatus) GetCell() string {
@@ -603,7 +664,7 @@ type RestoreCellRequest struct {
 
 func (x *RestoreCellRequest) Reset() {
 	*x = RestoreCellRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +676,7 @@ func (x *RestoreCellRequest) String() string {
 func (*RestoreCellRequest) ProtoMessage() {}
 
 func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +689,7 @@ func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreCellRequest) GetCell() string {
@@ -669,7 +730,7 @@ type AllocateRestoreIDRequest struct {
 
 func (x *AllocateRestoreIDRequest) Reset() {
 	*x = AllocateRestoreIDRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +742,7 @@ func (x *AllocateRestoreIDRequest) String() string {
 func (*AllocateRestoreIDRequest) ProtoMessage() {}
 
 func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +755,7 @@ func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AllocateRestoreIDRequest) GetAccount() string {
@@ -720,7 +781,7 @@ type AllocateRestoreIDResponse struct {
 
 func (x *AllocateRestoreIDResponse) Reset() {
 	*x = AllocateRestoreIDResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +793,7 @@ func (x *AllocateRestoreIDResponse) String() string {
 func (*AllocateRestoreIDResponse) ProtoMessage() {}
 
 func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +806,7 @@ func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AllocateRestoreIDResponse) GetRestoreId() int64 {
@@ -772,7 +833,7 @@ type RestoreBucketRequest struct {
 
 func (x *RestoreBucketRequest) Reset() {
 	*x = RestoreBucketRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +845,7 @@ func (x *RestoreBucketRequest) String() string {
 func (*RestoreBucketRequest) ProtoMessage() {}
 
 func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +858,7 @@ func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreBucketRequest) GetAccount() string {
@@ -854,7 +915,7 @@ type BucketRestorePlan struct {
 
 func (x *BucketRestorePlan) Reset() {
 	*x = BucketRestorePlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +927,7 @@ func (x *BucketRestorePlan) String() string {
 func (*BucketRestorePlan) ProtoMessage() {}
 
 func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +940,7 @@ func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRestorePlan.ProtoReflect.Descriptor instead.
 func (*BucketRestorePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketRestorePlan) GetRestoredVersionCount() int64 {
@@ -907,7 +968,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe7\x04\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xac\x05\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -917,10 +978,14 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x14garbage_grace_period\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x12garbageGracePeriod\x12%\n" +
 	"\x0egarbage_paused\x18\x06 \x01(\bR\rgarbagePaused\x12(\n" +
 	"\x10source_region_id\x18\a \x01(\tR\x0esourceRegionId\x12*\n" +
-	"\x11source_backup_url\x18\x14 \x01(\tR\x0fsourceBackupUrl\x12H\n" +
+	"\x11source_backup_url\x18\x14 \x01(\tR\x0fsourceBackupUrl\x12C\n" +
+	"\x0fearlier_sources\x18\x16 \x03(\v2\x1a.cellindex.v1.SourceBackupR\x0eearlierSources\x12H\n" +
 	"\x12backup_enable_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x10backupEnableTime\x12B\n" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12-\n" +
-	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\"\xd4\x03\n" +
+	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\"=\n" +
+	"\fSourceBackup\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\"\xd4\x03\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +
@@ -997,58 +1062,60 @@ func file_api_cellindex_v1_backup_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_backup_proto_rawDescData
 }
 
-var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_cellindex_v1_backup_proto_goTypes = []any{
 	(*RetentionSettings)(nil),         // 0: cellindex.v1.RetentionSettings
-	(*UpdateRetentionRequest)(nil),    // 1: cellindex.v1.UpdateRetentionRequest
-	(*RetentionPlan)(nil),             // 2: cellindex.v1.RetentionPlan
-	(*UpdateRetentionResponse)(nil),   // 3: cellindex.v1.UpdateRetentionResponse
-	(*GetBackupStatusRequest)(nil),    // 4: cellindex.v1.GetBackupStatusRequest
-	(*BackupStatus)(nil),              // 5: cellindex.v1.BackupStatus
-	(*CellBackupStatus)(nil),          // 6: cellindex.v1.CellBackupStatus
-	(*RestoreCellRequest)(nil),        // 7: cellindex.v1.RestoreCellRequest
-	(*AllocateRestoreIDRequest)(nil),  // 8: cellindex.v1.AllocateRestoreIDRequest
-	(*AllocateRestoreIDResponse)(nil), // 9: cellindex.v1.AllocateRestoreIDResponse
-	(*RestoreBucketRequest)(nil),      // 10: cellindex.v1.RestoreBucketRequest
-	(*BucketRestorePlan)(nil),         // 11: cellindex.v1.BucketRestorePlan
-	(*durationpb.Duration)(nil),       // 12: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 13: google.protobuf.Timestamp
-	(*CellRecoveryPlan)(nil),          // 14: cellindex.v1.CellRecoveryPlan
+	(*SourceBackup)(nil),              // 1: cellindex.v1.SourceBackup
+	(*UpdateRetentionRequest)(nil),    // 2: cellindex.v1.UpdateRetentionRequest
+	(*RetentionPlan)(nil),             // 3: cellindex.v1.RetentionPlan
+	(*UpdateRetentionResponse)(nil),   // 4: cellindex.v1.UpdateRetentionResponse
+	(*GetBackupStatusRequest)(nil),    // 5: cellindex.v1.GetBackupStatusRequest
+	(*BackupStatus)(nil),              // 6: cellindex.v1.BackupStatus
+	(*CellBackupStatus)(nil),          // 7: cellindex.v1.CellBackupStatus
+	(*RestoreCellRequest)(nil),        // 8: cellindex.v1.RestoreCellRequest
+	(*AllocateRestoreIDRequest)(nil),  // 9: cellindex.v1.AllocateRestoreIDRequest
+	(*AllocateRestoreIDResponse)(nil), // 10: cellindex.v1.AllocateRestoreIDResponse
+	(*RestoreBucketRequest)(nil),      // 11: cellindex.v1.RestoreBucketRequest
+	(*BucketRestorePlan)(nil),         // 12: cellindex.v1.BucketRestorePlan
+	(*durationpb.Duration)(nil),       // 13: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 14: google.protobuf.Timestamp
+	(*CellRecoveryPlan)(nil),          // 15: cellindex.v1.CellRecoveryPlan
 }
 var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
-	12, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
-	13, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
-	12, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	13, // 3: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
-	12, // 4: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
-	12, // 5: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	12, // 6: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	12, // 7: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
-	0,  // 8: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
-	0,  // 9: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
-	0,  // 10: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 11: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	6,  // 12: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	13, // 13: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	13, // 14: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	12, // 15: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	12, // 16: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
-	13, // 17: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	4,  // 18: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	1,  // 19: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	7,  // 20: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	8,  // 21: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	10, // 22: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	5,  // 23: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	3,  // 24: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	14, // 25: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	9,  // 26: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	11, // 27: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
+	14, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
+	13, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
+	1,  // 3: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
+	14, // 4: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
+	13, // 5: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	13, // 6: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	13, // 7: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	13, // 8: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	0,  // 9: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
+	0,  // 10: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
+	0,  // 11: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 12: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	7,  // 13: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	14, // 14: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	14, // 15: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	13, // 16: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	13, // 17: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
+	14, // 18: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	5,  // 19: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	2,  // 20: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	8,  // 21: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	9,  // 22: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	11, // 23: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	6,  // 24: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	4,  // 25: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	15, // 26: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	10, // 27: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	12, // 28: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }
@@ -1057,14 +1124,14 @@ func file_api_cellindex_v1_backup_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_backup_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_cellindex_v1_backup_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_backup_proto_rawDesc), len(file_api_cellindex_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,7 +37,7 @@ type InitializeRegionRequest struct {
 	BackupRegionId string `protobuf:"bytes,21,opt,name=backup_region_id,json=backupRegionId,proto3" json:"backup_region_id,omitempty"`
 	// Restore even a backup whose garbage has since been released.
 	AcceptFreedLocations bool `protobuf:"varint,25,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
-	// CELL:INDEX for each cell whose backup has a gap after that entry. A refusal names them.
+	// The names that a refusal lists, such as CELL:INDEX for a cell that loses the entries after INDEX.
 	AcceptedLosses []string `protobuf:"bytes,30,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

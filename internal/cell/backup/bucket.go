@@ -202,6 +202,11 @@ func (a restoreAttempt) readBucket(
 	}
 	var visited []routing.CellID
 	for id := routingMap.Lookup(key).Cell; ; {
+		if id != a.cell {
+			if err := region.openCell(id).checkNotForked(ctx); err != nil {
+				return nil, err
+			}
+		}
 		source, err := a.waitForChain(ctx, region, id, instant)
 		if err != nil {
 			return nil, err

@@ -14,8 +14,10 @@ import (
 
 // cellBackup is the backup of one cell.
 type cellBackup struct {
-	cell                              routing.CellID
-	snapshots, files, volumes, tables directory
+	cell                                     routing.CellID
+	snapshots, files, volumes, tables, marks directory
+	// forks belongs to the region.
+	forks directory
 	// layout1Log holds the segments of layout1Writer.
 	layout1Log directory
 }
@@ -28,6 +30,8 @@ func (r *Region) openCell(id routing.CellID) cellBackup {
 		files:      root.openSubdirectory("files"),
 		volumes:    root.openSubdirectory("segments"),
 		tables:     root.openSubdirectory("tables"),
+		marks:      root.openSubdirectory("marks"),
+		forks:      r.root.openSubdirectory(forksDirectory),
 		layout1Log: root.openSubdirectory("log"),
 	}
 }

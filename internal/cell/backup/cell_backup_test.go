@@ -86,7 +86,14 @@ func (b testBackup) addSnapshot(volume volumeName, index uint64, blobs ...string
 	}
 	name := snapshotName{position: position{1, index}, time: wallTime(index), volume: volume}
 	require.NoError(b.t, b.snapshots.writeMessage(b.t.Context(), name.String(), stored))
+	if volume.writer != layout1Writer {
+		b.addMark(mark{position: position{1, 0}})
+	}
 	return name
+}
+
+func (b testBackup) addMark(name mark) {
+	require.NoError(b.t, b.marks.writeEmptyBlob(b.t.Context(), name.String()))
 }
 
 // addFile stores a file whose content is its name.

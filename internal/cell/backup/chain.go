@@ -36,16 +36,26 @@ type chain struct {
 	damage error
 	// damagedSegments would link if they were intact.
 	damagedSegments []segmentName
+
+	// Only findLastChain sets these.
+	mark      mark
+	lacksMark bool
 }
 
 func (c chain) getEnd() position { return position{c.snapshot.incarnation, c.lastIndex} }
 
 // isBroken reports whether the backup has had entries that the chain does not reach. A leader
-// writes a snapshot only after a segment that follows it.
-func (c chain) isBroken() bool { return c.lastListed.isAfter(c.getEnd()) || len(c.segments) == 0 }
+// writes a snapshot only after a mark, and after a segment that follows it.
+func (c chain) isBroken() bool {
+	return c.lastListed.isAfter(c.getEnd()) || len(c.segments) == 0 || c.lacksMark
+}
 
 // describeBreak returns why the chain ends earlier than expected.
 func (c chain) describeBreak() error {
+	if c.lacksMark && !c.lastListed.isAfter(c.getEnd()) {
+		return fmt.Errorf("%s is %w: it has no high-water mark, so the end of the log is unknown",
+			c.marks.path, ErrDamaged)
+	}
 	return cmp.Or(c.damage, fmt.Errorf("the log of %v is %w: it lacks the segment after entry %d at %s",
 		c.cell, ErrDamaged, c.lastIndex, formatTime(c.lastTime.toTime())))
 }
@@ -114,12 +124,28 @@ func (b cellBackup) findChainIn(ctx context.Context, stored inventory, instant w
 }
 
 // findLastChain searches twice before it returns a broken chain, because a listing can miss a
-// segment that a leader is adding and show the next.
+// blob that a leader is adding and show the next.
 func (b cellBackup) findLastChain(ctx context.Context) (chain, error) {
-	if found, err := b.findChain(ctx, endOfTime); err != nil || !found.isBroken() {
+	if found, err := b.findMarkedChain(ctx); err != nil || !found.isBroken() {
 		return found, err
 	}
-	return b.findChain(ctx, endOfTime)
+	return b.findMarkedChain(ctx)
+}
+
+// findMarkedChain lists the marks first, because a leader writes a mark after the log that it covers.
+func (b cellBackup) findMarkedChain(ctx context.Context) (chain, error) {
+	marks, err := b.listMarks(ctx)
+	if err != nil {
+		return chain{}, err
+	}
+	found, err := b.findChain(ctx, endOfTime)
+	found.mark = mergeMarks(marks)
+	expectsMark := found.snapshot.volume.writer != layout1Writer
+	found.lacksMark = expectsMark && found.mark.incarnation < found.snapshot.incarnation
+	if found.mark.isAfter(found.lastListed.position) {
+		found.lastListed = segmentName{position: found.mark.position, time: found.mark.time}
+	}
+	return found, err
 }
 
 // findVerifiedChain is like findLastChain, but reads the chain and so avoids all damage.

@@ -22,7 +22,7 @@ func TestLayout1ChainMergesOverlappingSegmentsAndEndsAtAGap(t *testing.T) {
 	b.addSegment(volumeName{position: position{2, 9}}, link{index: 8}, "I")
 	found, err := b.findLastChain(t.Context())
 	require.Equal(t, "cdefgh", b.readContent(found, err))
-	require.True(t, found.findLoss().IsGap)
+	require.False(t, found.findLoss().isLastSegment)
 	_, err = b.findChain(t.Context(), 1)
 	require.ErrorIs(t, err, ErrNotRestorable)
 }
@@ -90,7 +90,7 @@ func TestDeletedVolumeIsAGap(t *testing.T) {
 	require.NoError(t, b.deleteVolume(t.Context(), newVolume(3, 1, 1)))
 	found, err := b.findLastChain(t.Context())
 	require.Equal(t, "b", b.readContent(found, err))
-	require.True(t, found.findLoss().IsGap)
+	require.False(t, found.findLoss().isLastSegment)
 }
 
 func TestSnapshotWithoutAnyLogIsAGap(t *testing.T) {

@@ -87,6 +87,11 @@ func (d directory) writeBlob(ctx context.Context, name string, content blob.Cont
 	return d.recordOutcome(name, d.store.Put(ctx, d.getPath(name), content))
 }
 
+// writeEmptyBlob stores a fact that its name holds, and that a listing therefore shows.
+func (d directory) writeEmptyBlob(ctx context.Context, name string) error {
+	return d.writeBlob(ctx, name, blob.NewContent(nil))
+}
+
 func (d directory) writeMessage(ctx context.Context, name string, stored message) error {
 	encoded, err := encodeMessage(stored)
 	if err != nil {

@@ -5,6 +5,9 @@
 // continues for a while does no harm.
 //
 //	REGION/routing-maps/TIME                           mapName
+//	REGION/map-versions/VERSION                        mapVersionName: shows the loss of the newest map
+//	REGION/forks/CELL                                  two copies of the cell have run
+//	REGION/CELL/marks/INCARNATION-INDEX-…              mark: shows the loss of the last segments
 //	REGION/CELL/snapshots/INCARNATION-INDEX-…          snapshotName: the files of a checkpoint
 //	REGION/CELL/files/INCARNATION-TERM-SIZE-CHECKSUM   one of them
 //	REGION/CELL/segments/VOLUME/INCARNATION-INDEX-…    volumeName, segmentName: a run of entries

@@ -37,11 +37,14 @@ func dropExpired(snapshots []snapshotName, instant wallTime) []snapshotName {
 	return snapshots
 }
 
-// deleteExpired deletes what no restore within the window needs. It keeps the files
-// of terms after ownTerm, whose leader may not have written their snapshot yet.
+// deleteExpired deletes what no restore within the window needs, unless the backup has a fork. It keeps
+// the files of terms after ownTerm, whose leader may not have written their snapshot yet.
 func (b cellBackup) deleteExpired(
 	ctx context.Context, settings *cellindexv1.RetentionSettings, ownTerm position,
 ) error {
+	if forked, err := b.listForkedCells(ctx); err != nil || len(forked) > 0 {
+		return err
+	}
 	snapshots, err := b.listSnapshots(ctx)
 	if err != nil || len(snapshots) == 0 {
 		return err
@@ -51,6 +54,9 @@ func (b cellBackup) deleteExpired(
 		return err
 	}
 	if err := b.deleteLogBefore(ctx, snapshots[0]); err != nil {
+		return err
+	}
+	if err := b.marks.deleteBlobsBefore(ctx, position{incarnation: snapshots[0].incarnation}.String()); err != nil {
 		return err
 	}
 	isReferenced := map[string]bool{}
@@ -114,5 +120,8 @@ func (b cellBackup) deleteAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(b.tables.deleteBlobsBefore(ctx, afterEveryName), b.files.deleteBlobsBefore(ctx, afterEveryName))
+	for _, remaining := range []directory{b.tables, b.files, b.marks} {
+		err = errors.Join(err, remaining.deleteBlobsBefore(ctx, afterEveryName))
+	}
+	return err
 }

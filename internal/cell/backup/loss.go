@@ -1,23 +1,27 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 )
 
-// Loss is the entries at the end of a cell's backup that a restore cannot reach.
+// Loss is something that a region had, and that a restore from its backup lacks.
 type Loss struct {
-	// Name is CELL:INDEX, with the last entry that is restored. Accepting it accepts no larger loss.
+	// Name identifies the restored state, as in CELL:INDEX. Accepting it accepts no larger loss.
 	Name        string
 	Description string
-	// IsGap is false if only the end is lost, as if its upload had not finished.
-	IsGap    bool
-	duration time.Duration
+	// isLastSegment is true if only one segment is lost, as if its upload had not finished.
+	isLastSegment bool
+	// unmarkedDuration is how long the cell may have run after the restored state, if no mark bounds its deliveries.
+	unmarkedDuration time.Duration
 }
 
 // findLoss returns nil if the chain reaches the end of the backup.
@@ -29,63 +33,97 @@ func (c chain) findLoss() *Loss {
 	if c.lastListed.time > c.lastTime {
 		endTime = formatTime(c.lastListed.time.toTime())
 	}
-	return &Loss{
+	loss := &Loss{
 		Name: formatLossName(c.cell, c.lastIndex),
 		Description: fmt.Sprintf("%v loses its writes from %s to %s: %v",
 			c.cell, formatTime(c.lastTime.toTime()), endTime, c.describeBreak()),
-		IsGap:    position{c.lastListed.incarnation, c.lastListed.firstIndex} != c.getEnd().next(),
-		duration: time.Duration(c.lastListed.time - c.lastTime),
+		isLastSegment: position{c.lastListed.incarnation, c.lastListed.firstIndex} == c.getEnd().next(),
 	}
+	switch {
+	case c.lacksMark:
+		loss.isLastSegment, loss.unmarkedDuration = false, time.Since(c.lastTime.toTime())
+	case c.snapshot.volume.writer == layout1Writer:
+		loss.unmarkedDuration = time.Duration(c.lastListed.time - c.lastTime)
+	}
+	return loss
 }
 
 func formatLossName(id routing.CellID, lastIndex uint64) string {
 	return fmt.Sprintf("%v:%d", id, lastIndex)
 }
 
-// AddEarlyEndLosses sets the Loss of each cell whose backup ends well before the median of ends. Its uploads
-// had failed or its last segments are deleted, which its own backup cannot show. A running
-// region has advanced by searchDuration between the first and the last of ends.
+// NewCellLoss returns the loss of a cell that has no intact snapshot, for the reason cause.
+func NewCellLoss(id routing.CellID, cause error) *Loss {
+	return &Loss{
+		Name:        formatLossName(id, 0),
+		Description: fmt.Sprintf("%v loses every bucket of which no other cell has a copy: %v", id, cause),
+	}
+}
+
+// AddEarlyEndLosses sets the Loss of each cell whose backup ends well before the median of ends, as after
+// failed uploads. A running region has advanced by searchDuration between the first and the last of ends.
 func AddEarlyEndLosses(ends []*End, settings *cellindexv1.RetentionSettings, searchDuration time.Duration) {
-	slices.SortFunc(ends, func(a, b *End) int { return a.lastTime.Compare(b.lastTime) })
+	slices.SortFunc(ends, func(a, b *End) int { return a.Time.Compare(b.Time) })
 	maxSpread := getUploadInterval(settings) + maxShippingDelay + searchDuration
 	for _, end := range ends {
-		id, medianTime := routing.CellID(end.Point.CellId), ends[len(ends)/2].lastTime
-		if end.Loss == nil && medianTime.Sub(end.lastTime) > maxSpread {
+		id, medianTime := routing.CellID(end.Point.CellId), ends[len(ends)/2].Time
+		if medianTime.Sub(end.Time) <= maxSpread {
+			continue
+		}
+		if end.Loss == nil || end.Loss.isLastSegment {
 			end.Loss = &Loss{
 				Name: formatLossName(id, end.Point.LastIndex),
 				Description: fmt.Sprintf(
 					"%v loses any writes after %s, where its backup ends, while other cells reach %s",
-					id, formatTime(end.lastTime), formatTime(medianTime)),
+					id, formatTime(end.Time), formatTime(medianTime)),
 			}
+		}
+		if end.mark.incarnation < end.Point.Incarnation {
+			end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, medianTime.Sub(end.Time))
 		}
 	}
 }
 
-// CheckWindow fails if the cell may have released garbage of the restored state. It accepts nil.
-func (l *Loss) CheckWindow(settings *cellindexv1.RetentionSettings) error {
-	if window := settings.GetRestoreWindow().AsDuration(); l != nil && l.duration > window {
-		return fmt.Errorf("the state at %s precedes the restore window of %v, and %w", l.Name, window, ErrRetired)
+// CheckGarbage fails if the cell may have delivered a location that the restored state references.
+// state reproduces its cell.OwnershipKeyspaces, and newest are the last known settings of the region.
+func (e End) CheckGarbage(state kv.Batch, newest *cellindexv1.RetentionSettings) error {
+	if e.Loss == nil || e.Point == nil {
+		return nil
+	}
+	restored, timeErr := cell.ParseEntryTime(state)
+	settings, settingsErr := cell.ParseSettings(state)
+	if err := errors.Join(timeErr, settingsErr); err != nil {
+		return err
+	}
+	if e.mark.incarnation > e.Point.Incarnation {
+		restored.Cell = 0 // The cell times of two incarnations are not comparable.
+	}
+	window := min(settings.Retention.GetRestoreWindow().AsDuration(), newest.GetRestoreWindow().AsDuration())
+	if e.mark.releasedCellTime > restored.Cell || e.Loss.unmarkedDuration > window {
+		return fmt.Errorf("the state at %s may precede the restore window of %v, and %w",
+			e.Loss.Name, window, ErrRetired)
 	}
 	return nil
 }
 
-// CheckLosses refuses the gaps among losses that acceptedNames lacks, and describes the other
-// losses that it lacks. It ignores nil.
+// CheckLosses refuses the losses that acceptedNames lacks. It only describes those of one last segment.
+// It ignores nil.
 func CheckLosses(acceptedNames []string, losses ...*Loss) (unaccepted []string, _ error) {
 	var names, descriptions []string
-	hasUnacceptedGap := false
+	isRefused := false
 	for _, loss := range losses {
 		if loss == nil {
 			continue
 		}
 		names, descriptions = append(names, loss.Name), append(descriptions, loss.Description)
 		if !slices.Contains(acceptedNames, loss.Name) {
-			unaccepted, hasUnacceptedGap = append(unaccepted, loss.Description), hasUnacceptedGap || loss.IsGap
+			unaccepted, isRefused = append(unaccepted, loss.Description), isRefused || !loss.isLastSegment
 		}
 	}
-	if !hasUnacceptedGap {
+	if !isRefused {
 		return unaccepted, nil
 	}
-	return nil, fmt.Errorf("the backup has a gap: %s. Put the files back, or repeat the command with --accept-loss %s",
+	return nil, fmt.Errorf(
+		"the backup is incomplete: %s. Put any missing files back, or repeat the command with --accept-loss %s",
 		strings.Join(descriptions, "; "), strings.Join(names, ","))
 }

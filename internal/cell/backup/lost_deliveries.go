@@ -42,12 +42,31 @@ func (a restoreAttempt) checkLostDeliveries(ctx context.Context, region *Region)
 				return err
 			}
 		}
+		if err := source.checkLostMarks(ctx, snapshots, instant); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLostMarks refuses an instant whose garbage an incarnation before that of the last of snapshots has released.
+func (b cellBackup) checkLostMarks(ctx context.Context, snapshots []snapshotName, instant time.Time) error {
+	marks, err := b.listMarks(ctx)
+	if err != nil || len(snapshots) == 0 {
+		return err
+	}
+	for _, lost := range marks {
+		if lost.incarnation < snapshots[len(snapshots)-1].incarnation && newWallTime(instant) < lost.releasedTime {
+			return fmt.Errorf("%s is %w: %v had released its garbage until %s when it was lost, "+
+				"so an earlier state can reference freed locations",
+				formatTime(instant), ErrNotRestorable, b.cell, formatTime(lost.releasedTime.toTime()))
+		}
 	}
 	return nil
 }
 
 // checkLastWindow refuses an instant before the restore window of the incarnation that ended before endTime.
-// No leader delivers garbage that is newer than the end of its backup minus its window.
+// That is the only bound for a leader of layout 1, which writes no marks.
 func (r Reader) checkLastWindow(ctx context.Context, source cellBackup, endTime wallTime, instant time.Time) error {
 	found, err := source.findChain(ctx, endTime)
 	if err != nil {

@@ -31,8 +31,15 @@ func (r *Region) listMaps(ctx context.Context) ([]mapName, error) {
 }
 
 // WriteMap records routingMap as the current one, unless the newest map is intact and as recent.
-// It also reads one earlier map at random, and deletes it if it is damaged: its neighbors replace it.
 func (r *Region) WriteMap(ctx context.Context, routingMap *routing.Map, now time.Time) error {
+	if err := r.updateMaps(ctx, routingMap, now); err != nil {
+		return err
+	}
+	return r.recordMapVersion(ctx, routingMap.Version())
+}
+
+// updateMaps also reads one earlier map at random, and deletes it if it is damaged: its neighbors replace it.
+func (r *Region) updateMaps(ctx context.Context, routingMap *routing.Map, now time.Time) error {
 	names, err := r.listMaps(ctx)
 	if err != nil {
 		return err

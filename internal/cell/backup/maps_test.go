@@ -24,7 +24,7 @@ func newTestMap(t *testing.T) *routing.Map {
 	return routingMap
 }
 
-func TestDamagedRoutingMapIsSkippedAndWrittenAgain(t *testing.T) {
+func TestDamagedRoutingMapIsANamedLossUntilItIsWrittenAgain(t *testing.T) {
 	for name, damage := range filedamage.ByName {
 		t.Run(name, func(t *testing.T) {
 			root, earlier := t.TempDir(), newTestMap(t)
@@ -37,14 +37,23 @@ func TestDamagedRoutingMapIsSkippedAndWrittenAgain(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, expected.Version(), actual.Version())
 			}
+			findLoss := func(ends ...*End) *Loss {
+				loss, err := region.FindMapLoss(t.Context(), ends)
+				require.NoError(t, err)
+				return loss
+			}
 			require.NoError(t, region.Initialize(t.Context(), earlier, time.Unix(0, 5)))
 			require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, 1)))
 			requireNewest(current) // The clock has gone back.
 
 			require.NoError(t, damage(filepath.Join(root, "region", mapsDirectory, mapName(6).String())))
 			requireNewest(earlier)
+			require.Equal(t, "routing-map:"+earlier.Version().String(), findLoss().Name)
 			require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, 9)))
 			requireNewest(current)
+			require.Nil(t, findLoss())
+			neverUploaded := &End{mark: mark{mapVersion: current.Version().Next()}}
+			require.Equal(t, "routing-map:"+current.Version().String(), findLoss(neverUploaded).Name)
 			names, err := region.listMaps(t.Context())
 			require.NoError(t, err)
 			require.Equal(t, []mapName{5, 9}, names)

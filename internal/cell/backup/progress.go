@@ -27,6 +27,8 @@ type progressState struct {
 	logSize int64
 	// maxTime is the latest time of snapshot and of that log. It exceeds lastTime after the clock has gone back.
 	maxTime wallTime
+	// releasedCellTime is that of the last mark in the store.
+	releasedCellTime time.Duration
 	// lagStart stands in for the end of the backup until that is known.
 	lagStart time.Time
 
@@ -57,6 +59,12 @@ func (p *progress) getState() progressState {
 	return p.state
 }
 
+func (p *progress) getLastRestorable() cell.EntryTime {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastRestorable
+}
+
 func (p *progress) updateState(change func(*progressState)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -71,10 +79,11 @@ func (p *progress) updateState(change func(*progressState)) {
 	}
 	p.addProblemsLocked(status)
 	p.retention.SetBackupProgress(cell.BackupProgress{
-		URL:      p.url,
-		CellTime: p.lastRestorable.Cell,
-		LagStart: cmp.Or(p.lastRestorable.Wall, p.state.lagStart),
-		Status:   status,
+		URL:          p.url,
+		CellTime:     p.lastRestorable.Cell,
+		ReleasedTime: p.state.releasedCellTime,
+		LagStart:     cmp.Or(p.lastRestorable.Wall, p.state.lagStart),
+		Status:       status,
 	})
 }
 

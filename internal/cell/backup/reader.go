@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,11 +37,9 @@ type Reader struct {
 type PastState struct {
 	*storage.PartialStore
 	Ownership ownership.ReplicaState
-	// Time is that of the last included entry. The state has every write that was acknowledged before it.
-	Time time.Time
-
-	// Only ReadLastState sets these.
+	// End has only a Time unless ReadLastState sets it. The state has every write that was acknowledged before then.
 	End
+	// Only ReadLastState sets Buckets.
 	Buckets *cellindexv1.AffectedBuckets
 }
 
@@ -58,7 +55,9 @@ func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.Ce
 	if err != nil {
 		return nil, err
 	}
+	lastTime := state.Time
 	state.End = region.describeEnd(newest)
+	state.Time = lastTime
 	state.Buckets, err = cell.DescribeContent(state, routing.FullSpan)
 	if err != nil {
 		return nil, errors.Join(err, state.Close())

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -95,28 +96,35 @@ type End struct {
 	// Loss is nil if the backup has no later entry.
 	Loss *Loss
 
-	lastTime time.Time
+	// Time is that of the last entry.
+	Time time.Time
+
+	mark mark
 }
 
-// FindEnd relies on listings, so staging its result can still meet damage.
+// FindEnd relies on listings, so staging its result can still meet damage. Its error wraps
+// ErrNotRestorable if the cell has no snapshot, and ErrDamaged if none is intact.
 func (r *Region) FindEnd(ctx context.Context, id routing.CellID) (End, error) {
 	newest, err := r.openCell(id).findLastChain(ctx)
 	return r.describeEnd(newest), err
 }
 
 // AvoidDamage follows a failed restore to failed. It downloads the last state of a cell until it
-// has one without damage, which later searches of r find too.
+// has one without damage, which later searches of r find too. Without any, the result has only a Loss.
 func (r *Region) AvoidDamage(
 	ctx context.Context, id routing.CellID, failed *peerpb.RestorePoint,
 ) (_ End, hasChanged bool) {
 	verified, err := r.openCell(id).findVerifiedChain(ctx)
+	if errors.Is(err, ErrDamaged) {
+		return End{Loss: NewCellLoss(id, err)}, true
+	}
 	end := r.describeEnd(verified)
 	hasChanged = end.Point.Snapshot != failed.GetSnapshot() || end.Point.LastIndex < failed.GetLastIndex()
 	return end, err == nil && hasChanged
 }
 
 func (r *Region) describeEnd(c chain) End {
-	return End{Loss: c.findLoss(), lastTime: c.lastTime.toTime(), Point: &peerpb.RestorePoint{
+	return End{Loss: c.findLoss(), Time: c.lastTime.toTime(), mark: c.mark, Point: &peerpb.RestorePoint{
 		BackupUrl:   r.url,
 		RegionId:    r.id,
 		CellId:      uint32(c.cell),
@@ -130,7 +138,7 @@ func (r *Region) describeEnd(c chain) End {
 func (r *Region) DescribeLeaderlessCell(
 	ctx context.Context, id routing.CellID, settings *cellindexv1.RetentionSettings, now time.Time,
 ) *cellindexv1.CellBackupStatus {
-	newest, err := r.openCell(id).findChain(ctx, endOfTime)
+	newest, err := r.openCell(id).findLastChain(ctx)
 	if err != nil {
 		return &cellindexv1.CellBackupStatus{Problem: err.Error()}
 	}

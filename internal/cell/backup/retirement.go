@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -18,6 +19,34 @@ const (
 
 // ErrRetired is wrapped by the error for a state whose garbage was released.
 var ErrRetired = errors.New("can reference freed locations; a restore requires --accept-freed-locations")
+
+// ListSources returns the backups whose locations a restored region with settings still shares, oldest first.
+func ListSources(settings *cellindexv1.RetentionSettings) []*cellindexv1.SourceBackup {
+	if settings.GetSourceBackupUrl() == "" {
+		return nil
+	}
+	last := &cellindexv1.SourceBackup{RegionId: settings.SourceRegionId, Url: settings.SourceBackupUrl}
+	return append(slices.Clone(settings.EarlierSources), last)
+}
+
+// CheckSources fails if one of sources is retired or unreadable. Another copy of it may then have freed
+// the locations that it shares with a restored region.
+func CheckSources(ctx context.Context, sources []*cellindexv1.SourceBackup) error {
+	for _, source := range sources {
+		stored, err := OpenRegion(source.Url, source.RegionId)
+		if err == nil {
+			_, err = stored.FindFirstRestorableRevision(ctx)
+			stored.Close()
+		}
+		if errors.Is(err, ErrRetired) {
+			return fmt.Errorf("the backup is of a restored copy, and its source %w", err)
+		} else if err != nil {
+			return fmt.Errorf("the backup is of a restored copy, whose source %s is unreadable (%w), so it %w",
+				source.RegionId, err, ErrRetired)
+		}
+	}
+	return nil
+}
 
 // revisionName is a revision of the RetentionSettings.
 type revisionName uint64

@@ -33,9 +33,11 @@ type Config struct {
 	// The Directory of Reader is on the file system of the replicas. NewService empties it.
 	Reader      Reader
 	GetRegionID func() string
-	Pool        *transport.Pool
-	WallClock   func() time.Time
-	Logger      *slog.Logger
+	// GetMapVersion returns the version of the node's routing map, or zero.
+	GetMapVersion func() routing.Version
+	Pool          *transport.Pool
+	WallClock     func() time.Time
+	Logger        *slog.Logger
 }
 
 // Service writes the backups of the cells that a node leads, and reads backups for it.

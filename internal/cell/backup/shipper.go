@@ -70,6 +70,8 @@ type shipper struct {
 	lastSuccessTime    time.Time
 	volumeSegmentCount int
 	noAnswerCount      int
+	marks              markWriter
+	hasRecordedFork    bool
 }
 
 func (s *shipper) isCurrent(ctx context.Context) bool {
@@ -103,6 +105,9 @@ func (s *shipper) run(ctx context.Context) {
 		err := s.runAttempt(ctx, checks)
 		if err == nil || !s.isCurrent(ctx) {
 			continue
+		}
+		if errors.Is(err, errForked) && !s.hasRecordedFork {
+			s.hasRecordedFork = s.recordFork(ctx) == nil
 		}
 		state := s.progress.getState()
 		if state.logFailure == nil {
@@ -177,6 +182,9 @@ func (s *shipper) resumeLog(ctx context.Context, writer writerID) error {
 	if err != nil {
 		return err
 	}
+	if err := s.loadMarks(ctx); err != nil {
+		return err
+	}
 	points := s.listResumePoints(newest)
 	// Every later checkpoint then has a wall time, and so has the next segment.
 	if err := s.leader.LogTime(ctx); err != nil {
@@ -235,7 +243,7 @@ func (s *shipper) startVolume(writer writerID, previous link) {
 	})
 }
 
-// shipLog writes the entries that the replica has applied and synced.
+// shipLog writes the entries that the replica has applied and synced, and then any mark that is due.
 func (s *shipper) shipLog(ctx context.Context) error {
 	appliedIndex, appliedTerm := s.store.Applied()
 	if appliedTerm > s.start.Term {
@@ -249,7 +257,7 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		}
 		if next.isEmpty() {
 			s.lastSuccessTime = time.Now()
-			return nil
+			return s.writeMarkIfDue(ctx)
 		}
 		s.retainLog(next.name.index + 1)
 		s.progress.updateState(func(state *progressState) {

@@ -24,6 +24,7 @@ type Verifier struct {
 	routingMap *routing.Map
 	// ownershipByCell holds the last state of each cell that VerifyCell has restored.
 	ownershipByCell map[routing.CellID]ownership.ReplicaState
+	ends            []*End
 }
 
 // Verification describes the last state in the backup of a cell.
@@ -36,7 +37,7 @@ type Verification struct {
 // NewVerifier reads the routing map from which a restore of region would start.
 func NewVerifier(ctx context.Context, reader Reader, region *Region) (*Verifier, error) {
 	routingMap, err := region.ReadNewestMap(ctx)
-	return &Verifier{reader, region, routingMap, map[routing.CellID]ownership.ReplicaState{}}, err
+	return &Verifier{reader, region, routingMap, map[routing.CellID]ownership.ReplicaState{}, nil}, err
 }
 
 // ListCells returns the cells of the region, and the removed ones that a restore to an earlier time reads.
@@ -84,7 +85,7 @@ func (v *Verifier) VerifyCell(ctx context.Context, id routing.CellID) (Verificat
 	if err != nil {
 		return Verification{}, err
 	}
-	v.ownershipByCell[id] = state
+	v.ownershipByCell[id], v.ends = state, append(v.ends, new(v.region.describeEnd(newest)))
 	result := Verification{Time: newest.lastTime.toTime()}
 	for _, record := range state.ListOwned() {
 		err = errors.Join(err, index.VerifyBuckets(view, record.Span, func(objectCount int64) {
@@ -138,8 +139,27 @@ func (v *Verifier) checkInventory(ctx context.Context, b cellBackup, stored inve
 	return nil
 }
 
-// VerifySpans checks that the verified cells together have a complete copy of every span.
-func (v *Verifier) VerifySpans(ctx context.Context) error {
+// VerifyRegion makes the checks that concern all verified cells together.
+func (v *Verifier) VerifyRegion(ctx context.Context) error {
+	if err := v.region.CheckForks(ctx); err != nil {
+		return err
+	}
+	settings := peerpb.ReadSettings(v.routingMap.ControlBackup()).Retention
+	if err := CheckSources(ctx, ListSources(settings)); err != nil {
+		return err
+	}
+	if err := v.verifySpans(ctx); err != nil {
+		return err
+	}
+	loss, err := v.region.FindMapLoss(ctx, v.ends)
+	if loss != nil {
+		return fmt.Errorf("the backup is incomplete: %s", loss.Description)
+	}
+	return err
+}
+
+// verifySpans checks that the verified cells together have a complete copy of every span.
+func (v *Verifier) verifySpans(ctx context.Context) error {
 	for readCount := 1; ; readCount++ {
 		var states []ownership.ReplicaState
 		for _, listed := range v.routingMap.DataCells() {

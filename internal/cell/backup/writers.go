@@ -59,9 +59,13 @@ func (h writerHistory) includesEntry(writer writerID, index uint64) bool {
 // It accepts earlier incarnations, whose last entries a recovery may have lost.
 func (h writerHistory) checkWriters(found chain, incarnation uint64) error {
 	for writer, last := range found.lastByWriter {
+		cause := errDiverged
+		if last.incarnation == incarnation {
+			cause = errForked
+		}
 		if last.incarnation > incarnation || (last.incarnation == incarnation && !h.includesEntry(writer, last.index)) {
 			return fmt.Errorf("%w: entry %d of incarnation %d, from the leader of term %d, is not in the log of %v",
-				errDiverged, last.index, last.incarnation, writer.term, found.cell)
+				cause, last.index, last.incarnation, writer.term, found.cell)
 		}
 	}
 	return nil

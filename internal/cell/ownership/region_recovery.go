@@ -8,14 +8,18 @@ import (
 )
 
 // RecoverAll is Recover for each cell of a region in turn, while none serves. The states can
-// be of different times. It refuses states of which none has a complete copy of some key.
-func RecoverAll(states []ReplicaState, routes []routing.Route) ([]Recovery, error) {
-	unsettled, err := listUnsettledSpans(states, routes)
+// be of different times. It refuses states of which none has a complete copy of some key, unless
+// its latest known owner is one of lostCells. Those have the state of a new cell.
+func RecoverAll(states []ReplicaState, routes []routing.Route, lostCells ...routing.CellID) ([]Recovery, error) {
+	unsettled, err := listUnsettledSpans(states, routes, lostCells)
 	if err != nil {
 		return nil, err
 	}
 	// Recover takes time in proportion to the region, so only the cells in doubt run it.
 	isInDoubt := map[routing.CellID]bool{}
+	for _, id := range lostCells {
+		isInDoubt[id] = true
+	}
 	markIfUnsettled := func(id routing.CellID, span routing.Span) {
 		isInDoubt[id] = isInDoubt[id] || slices.ContainsFunc(unsettled, span.Overlaps)
 	}
@@ -42,14 +46,16 @@ func RecoverAll(states []ReplicaState, routes []routing.Route) ([]Recovery, erro
 }
 
 // listUnsettledSpans omits the spans on whose owner routes and all states agree, and that do not change.
-func listUnsettledSpans(states []ReplicaState, routes []routing.Route) (spans []routing.Span, _ error) {
+func listUnsettledSpans(
+	states []ReplicaState, routes []routing.Route, lostCells []routing.CellID,
+) (spans []routing.Span, _ error) {
 	type spanClaims struct {
-		route                         routing.Route
+		route, latest                 routing.Route
 		hasCopy, isOwned, hasConflict bool
 	}
 	var table spanTable[spanClaims]
 	for _, route := range routes {
-		table.update(route.Span, func(f *spanClaims) { f.route = route })
+		table.update(route.Span, func(f *spanClaims) { f.route, f.latest = route, route })
 	}
 	for _, state := range states {
 		for _, stored := range state.listCompleteCopies() {
@@ -60,6 +66,9 @@ func listUnsettledSpans(states []ReplicaState, routes []routing.Route) (spans []
 		}
 		for _, record := range state.Records {
 			table.update(record.Span, func(f *spanClaims) {
+				if record.Epoch > f.latest.Epoch {
+					f.latest.Cell, f.latest.Epoch = record.Cell, record.Epoch
+				}
 				if record.Cell == state.Cell && record.Cell == f.route.Cell && record.Epoch == f.route.Epoch {
 					f.isOwned = true
 				} else if record.Cell == state.Cell || record.Epoch > f.route.Epoch {
@@ -69,7 +78,7 @@ func listUnsettledSpans(states []ReplicaState, routes []routing.Route) (spans []
 		}
 	}
 	for _, row := range table.listRows() {
-		if !row.value.hasCopy {
+		if !row.value.hasCopy && !slices.Contains(lostCells, row.value.latest.Cell) {
 			return nil, fmt.Errorf("no cell has a complete copy of span %v", row.span)
 		}
 		if row.value.hasConflict || !row.value.isOwned {

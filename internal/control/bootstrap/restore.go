@@ -22,10 +22,20 @@ import (
 // restoredCell is a data cell of a backup.
 type restoredCell struct {
 	routing.Cell
-	// End is zero if the cell has no snapshot.
+	// End has no Point if the cell has no intact snapshot, and then no Loss if the cell is new.
 	backup.End
 	// state reproduces cell.OwnershipKeyspaces as of Point.
 	state kv.Batch
+}
+
+func (c restoredCell) isLost() bool { return c.Point == nil && c.Loss != nil }
+
+// setEnd gives a cell without a Point the state of a new cell.
+func (c *restoredCell) setEnd(end backup.End) (err error) {
+	if c.End = end; end.Point == nil {
+		c.state, err = cell.InitialEffects(c.ID, 0)
+	}
+	return err
 }
 
 // planRestoredRegion has the nodes stage the end of each cell's backup, and returns a region
@@ -33,7 +43,12 @@ type restoredCell struct {
 func planRestoredRegion(
 	ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
 ) (*regionPlan, error) {
-	sourceMap, cells, err := findRestorePoints(ctx, request)
+	stored, err := backup.FindRegion(ctx, request.BackupUrl, request.BackupRegionId)
+	if err != nil {
+		return nil, err
+	}
+	defer stored.Close()
+	sourceMap, cells, err := findRestorePoints(ctx, stored)
 	if err != nil {
 		return nil, err
 	}
@@ -41,25 +56,25 @@ func planRestoredRegion(
 	request.ReplicaCount = cmp.Or(
 		request.ReplicaCount, peerpb.ReadSettings(sourceMap.ControlBackup()).ReplicaCount, control.MinReplicaCount)
 	// Listings show most losses before the long staging, which finds the rest.
-	if _, err := checkLosses(request, cells); err != nil {
+	if _, err := checkLosses(ctx, request, stored, cells); err != nil {
 		return nil, err
 	}
-	routingMap, err := stageRegion(ctx, request, nodes, sourceMap, cells)
+	routingMap, err := stageRegion(ctx, request, stored, nodes, sourceMap, cells)
 	if err != nil {
 		return nil, err
 	}
-	unacceptedLosses, err := checkLosses(request, cells)
+	unacceptedLosses, err := checkLosses(ctx, request, stored, cells)
 	if err != nil {
 		return nil, err
-	}
-	if !request.AcceptFreedLocations {
-		if err := checkNotRetired(ctx, request.BackupUrl, sourceMap, cells); err != nil {
-			return nil, err
-		}
 	}
 	retention, err := newRestoredRetention(request.BackupUrl, sourceMap, cells)
 	if err != nil {
 		return nil, err
+	}
+	if !request.AcceptFreedLocations {
+		if err := checkNoFreedLocations(ctx, stored, cells, retention); err != nil {
+			return nil, err
+		}
 	}
 	effectsByCell, err := newRestoredEffects(sourceMap, cells, retention)
 	if err != nil {
@@ -82,14 +97,7 @@ func planRestoredRegion(
 	return plan, nil
 }
 
-func findRestorePoints(
-	ctx context.Context, request *cellindexv1.InitializeRegionRequest,
-) (*routing.Map, []restoredCell, error) {
-	stored, err := backup.FindRegion(ctx, request.BackupUrl, request.BackupRegionId)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer stored.Close()
+func findRestorePoints(ctx context.Context, stored *backup.Region) (*routing.Map, []restoredCell, error) {
 	sourceMap, err := stored.ReadNewestMap(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -98,28 +106,39 @@ func findRestorePoints(
 	for _, listed := range sourceMap.DataCells() {
 		cells = append(cells, restoredCell{Cell: listed})
 	}
-	findPoint := func(ctx context.Context, i int, _ restoredCell) error {
-		end, err := stored.FindEnd(ctx, cells[i].ID)
-		if errors.Is(err, backup.ErrNotRestorable) {
-			// A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
-			cells[i].state, err = cell.InitialEffects(cells[i].ID, 0)
+	hasRoute := map[routing.CellID]bool{}
+	for route := range sourceMap.Routes() {
+		hasRoute[route.Cell] = true
+	}
+	findPoint := func(ctx context.Context, i int, listed restoredCell) error {
+		end, err := stored.FindEnd(ctx, listed.ID)
+		switch hasNoSnapshot := errors.Is(err, backup.ErrNotRestorable); {
+		case hasNoSnapshot && !hasRoute[listed.ID]:
+			end = backup.End{} // A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
+		case hasNoSnapshot || errors.Is(err, backup.ErrDamaged):
+			end = backup.End{Loss: backup.NewCellLoss(listed.ID, err)}
+		case err != nil:
 			return err
 		}
-		cells[i].End = end
-		return err
+		return cells[i].setEnd(end)
 	}
 	startTime := time.Now()
 	if err := concurrent.ForEach(ctx, maxConcurrentNodes, cells, findPoint); err != nil {
 		return nil, nil, err
 	}
-	var ends []*backup.End
+	settings := peerpb.ReadSettings(sourceMap.ControlBackup()).Retention
+	backup.AddEarlyEndLosses(listEnds(cells), settings, time.Since(startTime))
+	return sourceMap, cells, nil
+}
+
+// listEnds omits the cells without a Point.
+func listEnds(cells []restoredCell) (ends []*backup.End) {
 	for i := range cells {
 		if cells[i].Point != nil {
 			ends = append(ends, &cells[i].End)
 		}
 	}
-	backup.AddEarlyEndLosses(ends, peerpb.ReadSettings(sourceMap.ControlBackup()).Retention, time.Since(startTime))
-	return sourceMap, cells, nil
+	return ends
 }
 
 func newRestoredMap(
@@ -153,7 +172,11 @@ func newRestoredEffects(
 	source *routing.Map, cells []restoredCell, settings *cellindexv1.RetentionSettings,
 ) (map[routing.CellID]kv.Batch, error) {
 	var states []ownership.ReplicaState
+	var lostCells []routing.CellID
 	for _, restored := range cells {
+		if restored.isLost() {
+			lostCells = append(lostCells, restored.ID)
+		}
 		incarnation := ownership.Incarnation(restored.Point.GetIncarnation())
 		state, err := cell.ParseReplicaState(restored.state, incarnation)
 		if err != nil {
@@ -161,7 +184,7 @@ func newRestoredEffects(
 		}
 		states = append(states, state)
 	}
-	recoveries, err := ownership.RecoverAll(states, slices.Collect(source.Routes()))
+	recoveries, err := ownership.RecoverAll(states, slices.Collect(source.Routes()), lostCells...)
 	if err != nil {
 		return nil, fmt.Errorf("the backup is incomplete: %w", err)
 	}

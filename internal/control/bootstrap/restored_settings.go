@@ -3,6 +3,7 @@ package bootstrap
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -36,17 +37,16 @@ func newRestoredRetention(
 	}
 	newest.Revision++
 	newest.BackupUrl, newest.GarbagePaused, newest.GarbageGracePeriod = "", true, durationpb.New(gracePeriod)
+	newest.EarlierSources = backup.ListSources(newest)
 	newest.SourceRegionId, newest.SourceBackupUrl = source.RegionID(), backupURL
 	return newest, nil
 }
 
-// checkNotRetired refuses staged cells whose garbage the source region has released.
-func checkNotRetired(ctx context.Context, backupURL string, source *routing.Map, cells []restoredCell) error {
-	stored, err := backup.OpenRegion(backupURL, source.RegionID())
-	if err != nil {
-		return err
-	}
-	defer stored.Close()
+// checkNoFreedLocations refuses staged cells whose garbage some region may have released.
+// retention is the result of newRestoredRetention.
+func checkNoFreedLocations(
+	ctx context.Context, stored *backup.Region, cells []restoredCell, retention *cellindexv1.RetentionSettings,
+) error {
 	firstRevision, err := stored.FindFirstRestorableRevision(ctx)
 	if err != nil {
 		return err
@@ -56,12 +56,32 @@ func checkNotRetired(ctx context.Context, backupURL string, source *routing.Map,
 		if err != nil {
 			return err
 		}
-		if err := restored.Loss.CheckWindow(settings.Retention); err != nil {
+		if err := restored.CheckGarbage(restored.state, retention); err != nil {
 			return err
 		}
 		isRetired := settings.Retention.GetRevision() < firstRevision || settings.Retention.GetBackupUrl() == ""
 		if restored.Point != nil && isRetired {
 			return fmt.Errorf("the backup of %v ends where it was disabled, and %w", restored.ID, backup.ErrRetired)
+		}
+	}
+	if err := checkCopiesOfLostSpans(cells, retention.RestoreWindow.AsDuration()); err != nil {
+		return err
+	}
+	return backup.CheckSources(ctx, retention.EarlierSources)
+}
+
+// checkCopiesOfLostSpans refuses a cell that ends more than window before the others, if any cell is lost.
+// It can hold a span that has since moved to the lost cell, which has then delivered its garbage.
+func checkCopiesOfLostSpans(cells []restoredCell, window time.Duration) error {
+	ends, lostIndex := listEnds(cells), slices.IndexFunc(cells, restoredCell.isLost)
+	if lostIndex < 0 || len(ends) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(ends, func(a, b *backup.End) int { return a.Time.Compare(b.Time) })
+	for _, end := range ends {
+		if end.Loss != nil && last.Time.Sub(end.Time) > window {
+			return fmt.Errorf("the state at %s can have an old copy of a span of %v, and %w",
+				end.Loss.Name, cells[lostIndex].ID, backup.ErrRetired)
 		}
 	}
 	return nil

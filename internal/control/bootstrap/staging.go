@@ -26,15 +26,11 @@ type stagingError struct {
 func stageRegion(
 	ctx context.Context,
 	request *cellindexv1.InitializeRegionRequest,
+	stored *backup.Region,
 	nodes []initialNode,
 	sourceMap *routing.Map,
 	cells []restoredCell,
 ) (*routing.Map, error) {
-	stored, err := backup.OpenRegion(request.BackupUrl, sourceMap.RegionID())
-	if err != nil {
-		return nil, err
-	}
-	defer stored.Close()
 	for {
 		routingMap, err := newRestoredMap(request, listReports(nodes), sourceMap, cells)
 		if err != nil {
@@ -54,7 +50,9 @@ func stageRegion(
 		if !hasChanged {
 			return nil, err
 		}
-		failed.End = end
+		if err := failed.setEnd(end); err != nil {
+			return nil, err
+		}
 	}
 }
 
@@ -77,9 +75,16 @@ func stageStores(ctx context.Context, node initialNode, cells []restoredCell) er
 	return nil
 }
 
-// checkLosses is backup.CheckLosses for cells.
-func checkLosses(request *cellindexv1.InitializeRegionRequest, cells []restoredCell) (unaccepted []string, _ error) {
-	var losses []*backup.Loss
+// checkLosses is backup.CheckLosses for the region and its cells.
+func checkLosses(
+	ctx context.Context, request *cellindexv1.InitializeRegionRequest, stored *backup.Region, cells []restoredCell,
+) (unaccepted []string, _ error) {
+	forkLoss, forkErr := stored.FindForkLoss(ctx)
+	mapLoss, mapErr := stored.FindMapLoss(ctx, listEnds(cells))
+	if err := errors.Join(forkErr, mapErr); err != nil {
+		return nil, err
+	}
+	losses := []*backup.Loss{forkLoss, mapLoss}
 	for _, restored := range cells {
 		losses = append(losses, restored.Loss)
 	}

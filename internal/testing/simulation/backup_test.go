@@ -215,7 +215,7 @@ func (r *backupRun) requireVerifiedBackup() {
 		_, err := verifier.VerifyCell(ctx, cell)
 		require.NoError(r.t, err)
 	}
-	require.NoError(r.t, verifier.VerifySpans(ctx))
+	require.NoError(r.t, verifier.VerifyRegion(ctx))
 }
 
 // restoreLostCells keeps requesting the restore of each cell that does not serve.

@@ -6,8 +6,14 @@ UncommittedEntriesAreShipped:
 
 GarbageIgnoresTheRestoreWindow:
   package: internal/cell
-  original: max(cellTime-backupTime, 0) + settings.RestoreWindow.AsDuration()
-  replacement: max(cellTime-backupTime, 0) + settings.RestoreWindow.AsDuration()*7/8
+  original: min(cellTime, progress.CellTime) - settings.RestoreWindow.AsDuration()
+  replacement: min(cellTime, progress.CellTime) - settings.RestoreWindow.AsDuration()*7/8
+  tests: TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem
+
+GarbageIgnoresTheHighWaterMark:
+  package: internal/cell
+  original: min(windowStart, progress.ReleasedTime)
+  replacement: windowStart
   tests: TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem
 
 LogIsNotRetainedForTheBackup:

@@ -5,7 +5,7 @@ SegmentsLinkByIndexAlone:
   tests: TestChainDoesNotMixTheEntriesOfTwoCopiesOfACell
 GapNeedsNoAcceptance:
   package: internal/cell/backup
-  original: hasUnacceptedGap || loss.IsGap
+  original: isRefused || !loss.isLastSegment
   replacement: 'false'
   tests: TestDamagedSegmentIsANamedLoss
 CloneAcceptsLaterEntriesOfItsOriginal:

@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+)
+
+// A leader replaces its high-water mark after uploadsPerMark upload intervals, and at least once per check interval.
+const uploadsPerMark = 10
+
+// mark is the name of an empty blob, the high-water mark of an incarnation. It shows that segments at the
+// end of the log are missing, which would otherwise look like lag.
+//
+// Invariant: a leader delivers no garbage that is newer than the releasedCellTime of a stored mark, and
+// never lowers it. So a restored state from that time on references no freed location, whatever is lost.
+type mark struct {
+	// position and time are those of an uploaded entry.
+	position
+	time wallTime
+	// releasedTime is an upper bound of the wall time at releasedCellTime.
+	releasedCellTime time.Duration
+	releasedTime     wallTime
+	// mapVersion is that of a routing map which the control cell has had maxShippingDelay to upload.
+	mapVersion routing.Version
+}
+
+func (m mark) String() string {
+	return fmt.Sprintf("%v-%d-%d-%d-%v", m.position, m.time, m.releasedCellTime, m.releasedTime, m.mapVersion)
+}
+
+func parseMark(text string) (m mark, err error) {
+	_, err = fmt.Sscanf(text, "%d-%d-%d-%d-%d-%d.%d", &m.incarnation, &m.index, &m.time,
+		&m.releasedCellTime, &m.releasedTime, &m.mapVersion.ControlEpoch, &m.mapVersion.Sequence)
+	return m, err
+}
+
+// mergeMarks returns the maximum of each field of the marks of the last incarnation. marks is sorted.
+func mergeMarks(marks []mark) (merged mark) {
+	for _, next := range marks {
+		if next.incarnation == merged.incarnation {
+			if merged.releasedCellTime > next.releasedCellTime {
+				next.releasedCellTime, next.releasedTime = merged.releasedCellTime, merged.releasedTime
+			}
+			next.mapVersion = getLaterVersion(next.mapVersion, merged.mapVersion)
+		}
+		merged = next
+	}
+	return merged
+}
+
+func getLaterVersion(a, b routing.Version) routing.Version {
+	return slices.MaxFunc([]routing.Version{a, b}, routing.Version.Compare)
+}
+
+// releaseGarbage raises the released times to those that settings permit if end is restorable.
+func (m *mark) releaseGarbage(end cell.EntryTime, settings *cellindexv1.RetentionSettings) {
+	if window := settings.RestoreWindow.AsDuration(); end.Cell-window > m.releasedCellTime {
+		m.releasedCellTime, m.releasedTime = end.Cell-window, max(newWallTime(end.Wall)-wallTime(window), 0)
+	}
+}
+
+func (b cellBackup) listMarks(ctx context.Context) ([]mark, error) {
+	return listParsedNames(ctx, b.marks, "", parseMark)
+}
+
+// markWriter holds the state of a shipper's marks.
+type markWriter struct {
+	// last is zero until the incarnation has a mark.
+	last mark
+	// stored lists the marks that the next one replaces.
+	stored    []mark
+	writeTime time.Time
+	// sampledVersion is the version of the node's routing map at sampleTime.
+	sampledVersion routing.Version
+	sampleTime     time.Time
+}
+
+// loadMarks makes the next mark due.
+func (s *shipper) loadMarks(ctx context.Context) error {
+	stored, err := s.target.listMarks(ctx)
+	if err != nil {
+		return err
+	}
+	s.marks.stored = slices.DeleteFunc(stored, func(m mark) bool { return m.incarnation != s.leadership.incarnation })
+	s.marks.last, s.marks.writeTime = mergeMarks(append([]mark{s.marks.last}, s.marks.stored...)), time.Time{}
+	return nil
+}
+
+// writeMarkIfDue records the end of the uploaded log, and only then releases the garbage that it permits.
+func (s *shipper) writeMarkIfDue(ctx context.Context) error {
+	settings, w := s.leader.Retention.Settings(), &s.marks
+	if time.Since(w.writeTime) < min(uploadsPerMark*getUploadInterval(settings), s.getCheckInterval()) {
+		return nil
+	}
+	shipped, next := s.progress.getState(), w.last
+	next.position, next.time = position{s.leadership.incarnation, shipped.lastIndex}, newWallTime(shipped.lastTime.Wall)
+	next.releaseGarbage(s.progress.getLastRestorable(), settings)
+	if time.Since(w.sampleTime) >= maxShippingDelay {
+		next.mapVersion = getLaterVersion(next.mapVersion, w.sampledVersion)
+		w.sampledVersion, w.sampleTime = s.service.config.GetMapVersion(), time.Now()
+	}
+	if slices.Contains(w.stored, next) {
+		return nil
+	}
+	if err := s.target.marks.writeEmptyBlob(ctx, next.String()); err != nil {
+		return err
+	}
+	replaced := w.stored
+	w.last, w.stored, w.writeTime = next, []mark{next}, time.Now()
+	s.progress.updateState(func(state *progressState) { state.releasedCellTime = next.releasedCellTime })
+	for _, earlier := range replaced {
+		// A store that refuses deletions must not stop the log. The expiry reports it.
+		_ = s.target.marks.deleteBlob(ctx, earlier.String())
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/cell"
+)
+
+func TestMarkShowsMissingLastSegments(t *testing.T) {
+	for _, volume := range []volumeName{newVolume(1, 0, 0), newVolume(1, 1, 1)} {
+		b := newTestBackup(t)
+		b.addSnapshot(volume, 1)
+		b.addSegments(volume, link{}, "ab", "cd")
+		b.addMark(mark{position: position{1, 4}})
+		found, err := b.findLastChain(t.Context())
+		require.NoError(t, err)
+		require.Nil(t, found.findLoss())
+
+		b.addMark(mark{position: position{1, 5}})
+		found, err = b.findLastChain(t.Context())
+		require.NoError(t, err)
+		_, err = CheckLosses(nil, found.findLoss())
+		require.ErrorContains(t, err, "--accept-loss cell-001:4")
+	}
+}
+
+func TestLongerWindowDoesNotLowerTheReleasedTime(t *testing.T) {
+	var written mark
+	written.releaseGarbage(cell.EntryTime{Cell: time.Hour, Wall: time.Unix(100, 0)}, newWindow(time.Second))
+	expected := mark{releasedCellTime: time.Hour - time.Second, releasedTime: newWallTime(time.Unix(99, 0))}
+	require.Equal(t, expected, written)
+	written.releaseGarbage(cell.EntryTime{Cell: 2 * time.Hour, Wall: time.Unix(9000, 0)}, newWindow(24*time.Hour))
+	require.Equal(t, expected, written)
+}
+
+func TestBucketRestoreRefusesATimeThatALostIncarnationHasReleased(t *testing.T) {
+	b := newTestBackup(t)
+	b.addMark(mark{position: position{1, 9}, releasedTime: 100})
+	b.addMark(mark{position: position{2, 9}, releasedTime: 200})
+	snapshots := []snapshotName{{position: position{2, 1}}}
+	require.ErrorIs(t, b.checkLostMarks(t.Context(), snapshots, time.Unix(0, 99)), ErrNotRestorable)
+	require.NoError(t, b.checkLostMarks(t.Context(), snapshots, time.Unix(0, 100)))
+}
+
+func TestForkStopsTheExpiryAndTheReadsOfOtherCells(t *testing.T) {
+	b := newTestBackup(t)
+	for index := range uint64(9) {
+		b.addSnapshot(newVolume(1, 1, 1), index)
+	}
+	require.NoError(t, b.checkNotForked(t.Context()))
+	require.NoError(t, b.forks.writeEmptyBlob(t.Context(), b.cell.String()))
+	require.ErrorIs(t, b.checkNotForked(t.Context()), ErrNotRestorable)
+	require.NoError(t, b.deleteExpired(t.Context(), newWindow(1), position{1, 1}))
+	require.Len(t, b.listNames(b.snapshots), 9)
+}
