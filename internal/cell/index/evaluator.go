@@ -55,6 +55,7 @@ func (e *Evaluator) Evaluate(
 	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
 		bucket.discardOffer(offered, request.BucketID())
 	}
+	bucket.flushReleases()
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
 	return response, err
 }
@@ -78,7 +79,11 @@ func (e *Evaluator) Flush(writer kv.Writer) {
 // Reset ends the batch and drops its deferred writes.
 func (e *Evaluator) Reset() {
 	for _, bucket := range e.writers[:len(e.batch)] {
-		*bucket = bucketWriter{valueBuffer: bucket.valueBuffer, pendingGarbage: bucket.pendingGarbage[:0]}
+		*bucket = bucketWriter{
+			valueBuffer:     bucket.valueBuffer,
+			pendingGarbage:  bucket.pendingGarbage[:0],
+			pendingReleases: bucket.pendingReleases[:0],
+		}
 	}
 	clear(e.batch)
 	e.pendingGarbageSize = 0
@@ -122,6 +127,8 @@ type bucketWriter struct {
 	pendingChunk        sequence
 	pendingGarbage      []byte
 	pendingGarbageCount int
+	// pendingReleases is empty between mutations, because the next one may read them.
+	pendingReleases []release
 	// valueBuffer is empty. Values are encoded into its capacity and passed to set.
 	valueBuffer []byte
 }

@@ -181,7 +181,7 @@ func (b *bucketWriter) addGarbage(key string, item garbageItem) {
 		b.pendingChunk = b.allocateSequence()
 	}
 	item.ordinal, item.key = byte(b.pendingGarbageCount), []byte(key)
-	b.writer.Set(encodeReleaseKey(b.routingKey, b.pendingChunk, &item), nil)
+	b.pendingReleases = append(b.pendingReleases, newRelease(b.pendingChunk, &item))
 	b.pendingGarbage = item.encode(b.pendingGarbage)
 	b.usage.garbage.add(item.records)
 	b.pendingGarbageCount++

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -48,13 +49,34 @@ func encodeReleasePrefix(routingKey routing.Key, keyHash uint64, kind byte) []by
 	return append(binary.BigEndian.AppendUint64(prefix, keyHash), kind)
 }
 
-func encodeReleaseKey(routingKey routing.Key, chunk sequence, item *garbageItem) []byte {
+// release holds the fields of a release key that follow the routing key.
+type release struct {
+	keyHash, subject uint64
+	chunk            sequence
+	kind, ordinal    byte
+}
+
+func newRelease(chunk sequence, item *garbageItem) release {
 	kind, subject := uploadRelease, uint64(item.upload)
 	if item.upload == 0 {
 		kind, subject = locationRelease, xxhash.Sum64(item.location)
 	}
-	encoded := binary.BigEndian.AppendUint64(encodeReleasePrefix(routingKey, xxhash.Sum64(item.key), kind), subject)
-	return append(binary.BigEndian.AppendUint64(encoded, ^uint64(chunk)), ^item.ordinal)
+	return release{xxhash.Sum64(item.key), subject, chunk, kind, item.ordinal}
+}
+
+func (r release) encodeKey(routingKey routing.Key) []byte {
+	encoded := binary.BigEndian.AppendUint64(encodeReleasePrefix(routingKey, r.keyHash, r.kind), r.subject)
+	return append(binary.BigEndian.AppendUint64(encoded, ^uint64(r.chunk)), ^r.ordinal)
+}
+
+// flushReleases writes the keys in ascending order, and after the deletions that caused them. A memtable
+// inserts adjacent keys in constant time, and ascending ones along a path that is in the CPU's caches.
+func (b *bucketWriter) flushReleases() {
+	slices.SortFunc(b.pendingReleases, func(x, y release) int { return cmp.Compare(x.keyHash, y.keyHash) })
+	for _, pending := range b.pendingReleases {
+		b.writer.Set(pending.encodeKey(b.routingKey), nil)
+	}
+	b.pendingReleases = b.pendingReleases[:0]
 }
 
 // scanReleases visits the releases below prefix. subject is the location hash or the upload sequence.

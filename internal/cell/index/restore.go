@@ -251,6 +251,7 @@ func (e *Evaluator) ApplyRestore(
 	for i := 0; err == nil && i < len(step.Changes); i++ {
 		err = bucket.applyChange(&step.Changes[i])
 	}
+	bucket.flushReleases()
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
 	return err
 }
