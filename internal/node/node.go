@@ -13,7 +13,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,8 +71,6 @@ type Node struct {
 	moves     *move.Service
 	backups   *backup.Service
 	mapBackup control.MapBackup
-	// initialReplicaCount is set while the region is being created.
-	initialReplicaCount atomic.Uint32
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]
 
@@ -264,12 +261,11 @@ func (n *Node) openCrashLog() *crashlog.Log {
 
 func (n *Node) openHost() (err error) {
 	n.engine = storage.NewEngine(storage.EngineConfig{
-		Loop:              n.loop,
-		FS:                n.config.FS,
-		CacheSize:         n.config.CacheSizeBytes,
-		Crashes:           n.openCrashLog(),
-		PredictStoreCount: n.predictReplicaCount,
-		Logger:            n.config.Logger,
+		Loop:      n.loop,
+		FS:        n.config.FS,
+		CacheSize: n.config.CacheSizeBytes,
+		Crashes:   n.openCrashLog(),
+		Logger:    n.config.Logger,
 	})
 	n.runOnExit(n.engine.Close)
 	peers := gossip.NewPeerTable()

@@ -102,7 +102,6 @@ func (s *nodeService) BootstrapReplica(
 	if err := s.node.directory.BindRegion(ctx, request.RegionId); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	s.node.initialReplicaCount.Store(request.NodeReplicaCount)
 	if request.StagedStore != nil {
 		path := s.node.backups.GetStagedPath(request.StagedStore)
 		return &peerpb.BootstrapReplicaResponse{}, s.node.host.RestoreReplica(

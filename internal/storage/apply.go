@@ -75,6 +75,7 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 // limitUnflushedSize starts a flush at each threshold, after the previous one
 // has finished. At most two thresholds of effects are therefore unflushed.
 func (s *Store) limitUnflushedSize(addedSize int) (err error) {
+	s.memtables.recordEffects(addedSize)
 	s.sizeUntilFlush -= addedSize
 	if s.sizeUntilFlush >= 0 && !s.ingestions.isFlushDue() {
 		return nil
@@ -88,11 +89,11 @@ func (s *Store) limitUnflushedSize(addedSize int) (err error) {
 	if err := errors.Join(s.waitForCompactions(), s.rotateStagedFiles()); err != nil {
 		return err
 	}
-	threshold, state := s.drawFlushThreshold(), *s.state.Load()
+	s.ingestions.recordFlush()
+	s.lastFlush, err = s.flushAndResizeMemtable()
+	threshold, state := s.memtables.drawFlushThreshold(), *s.state.Load()
 	s.sizeUntilFlush, state.filter = threshold-addedSize, state.filter.rotate(threshold)
 	s.state.Store(&state)
-	s.ingestions.recordFlush()
-	s.lastFlush, err = s.startFlush()
 	return err
 }
 

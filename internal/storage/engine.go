@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,10 +28,7 @@ const (
 	// the block cache, so blocks get the rest and whatever the memtables leave unused.
 	rowCacheDivisor   = 5
 	rangeCacheDivisor = 16
-	memtableDivisor   = 3
 	maxOpenFileCount  = 8192
-	// typicalStoreCount is that of a node in a full region.
-	typicalStoreCount = 23
 )
 
 // EngineConfig configures an Engine. Each zero field selects a default.
@@ -44,10 +40,7 @@ type EngineConfig struct {
 	Crashes *crashlog.Log
 	// CacheSize is the size in bytes of all caches and memtables.
 	CacheSize int64
-	// PredictStoreCount returns the number of stores among which to divide the memory of
-	// memtables, or 0 for typicalStoreCount.
-	PredictStoreCount func() int
-	Logger            *slog.Logger
+	Logger    *slog.Logger
 }
 
 // Engine holds what the stores of one node share. It is safe for concurrent use.
@@ -60,7 +53,7 @@ type Engine struct {
 	compactions  *compactionPool
 	idle         scheduling.IdleWaiter
 	warmup       *warmup
-	storeCount   atomic.Int64
+	memtables    memtableBudget
 	blockReserve blockReserve
 }
 
@@ -68,12 +61,10 @@ type Engine struct {
 func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
-	if config.PredictStoreCount == nil {
-		config.PredictStoreCount = func() int { return 0 }
-	}
 	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
 	return &Engine{
 		config:      config,
+		memtables:   memtableBudget{cacheSize: config.CacheSize},
 		idle:        scheduling.IdleWaiter{Loop: config.Loop},
 		rows:        rowcache.New(rowCacheSize),
 		ranges:      rangecache.New(rangeCacheSize / 2), // The garbage collector needs as much again.

@@ -1,45 +1,107 @@
 package storage
 
 import (
-	"cmp"
 	"math/rand/v2"
+	"sync/atomic"
 )
 
 const (
-	// A memtable starts at 256 KiB and doubles up to its store's limit. Only a cache that
-	// would lose more than half of its size to them has limits below smallMemtableSize.
-	minMemtableSize   = 512 << 10
-	smallMemtableSize = 1 << 20
-	maxMemtableSize   = 48 << 20
+	// A memtable starts at 256 KiB and doubles up to its store's limit.
+	minMemtableSize = 512 << 10
+	maxMemtableSize = 48 << 20
 	// memtablesPerStore counts the active memtable, and one that is flushed or recycled.
 	memtablesPerStore = 2
-	// spareStoreCount leaves memory for the replicas that a repair adds to a node.
-	spareStoreCount = 2
+	// The divisors give shares of EngineConfig.CacheSize. A store gets its equal part of the
+	// first or its part of the second by written bytes, as far as all stores stay within the third.
+	equalMemtablesDivisor   = 3
+	writtenMemtablesDivisor = 6
+	allMemtablesDivisor     = 2
 	// memtableBytesPerEffectByte is the overhead of a skip list for typical effects.
 	memtableBytesPerEffectByte = 1.7
+	// typicalStoreCount is that of a node in a full region. A node with fewer keeps memory for the others.
+	typicalStoreCount = 25
 
 	// The effects applied since the last flush began are what a restart replays.
 	// A node's stores divide maxNodeUnflushedSize.
 	maxNodeUnflushedSize = 128 << 20
 )
 
-// chooseMemtableSize returns the limit for the memtables of a store that is about
-// to be opened. Pebble cannot change it afterwards.
-func (e *Engine) chooseMemtableSize(storeCount int64) int {
-	predictedCount := int64(cmp.Or(e.config.PredictStoreCount(), typicalStoreCount))
-	memtableCount := memtablesPerStore * (max(storeCount, predictedCount) + spareStoreCount)
-	size := max(
-		e.config.CacheSize/memtableDivisor/memtableCount,
-		min(e.config.CacheSize/2/memtableCount, smallMemtableSize),
+// memtableBudget divides memory among the memtables of a node's stores. Small memtables
+// multiply the work of compactions, so a store with most of the writes gets more than the
+// others. It is safe for concurrent use.
+type memtableBudget struct {
+	cacheSize int64
+	// assignedSize is the sum of the stores' limits, and appliedSize that of their effects.
+	storeCount, assignedSize, appliedSize atomic.Int64
+}
+
+// memtableShare is one store's part of a memtableBudget.
+type memtableShare struct {
+	budget *memtableBudget
+	// size is the limit of each memtable.
+	size int64
+	// appliedSize counts the store's effects since the budget's count was nodeAppliedSize.
+	appliedSize, nodeAppliedSize int64
+}
+
+// addStore expects that more stores follow.
+func (b *memtableBudget) addStore() *memtableShare {
+	share := &memtableShare{budget: b, nodeAppliedSize: b.appliedSize.Load()}
+	share.setSize(share.chooseSize(max(b.storeCount.Add(1), typicalStoreCount)))
+	return share
+}
+
+func (s *memtableShare) release() {
+	s.setSize(0)
+	s.budget.storeCount.Add(-1)
+}
+
+func (s *memtableShare) setSize(size int64) {
+	s.budget.assignedSize.Add(size - s.size)
+	s.size = size
+}
+
+func (s *memtableShare) recordEffects(size int) {
+	s.appliedSize += int64(size)
+	s.budget.appliedSize.Add(int64(size))
+}
+
+// chooseSize returns the limit that suits the writes since the previous call.
+func (s *memtableShare) chooseSize(storeCount int64) int64 {
+	nodeAppliedSize := s.budget.appliedSize.Load()
+	writeFraction := float64(s.appliedSize) / float64(max(nodeAppliedSize-s.nodeAppliedSize, 1))
+	s.appliedSize, s.nodeAppliedSize = 0, nodeAppliedSize
+
+	capacity := s.budget.cacheSize / memtablesPerStore
+	othersSize := s.budget.assignedSize.Load() - s.size + max(typicalStoreCount-storeCount, 0)*minMemtableSize
+	size := min(
+		max(capacity/equalMemtablesDivisor/storeCount, int64(writeFraction*float64(capacity/writtenMemtablesDivisor))),
+		capacity/allMemtablesDivisor-othersSize,
+		int64(memtableBytesPerEffectByte*float64(maxNodeUnflushedSize/storeCount)),
+		maxMemtableSize,
 	)
-	return int(min(max(size, minMemtableSize), maxMemtableSize))
+	return max(size, minMemtableSize)
 }
 
 // drawFlushThreshold returns the size of effects after which a store flushes
 // next. It is random so that a cell's replicas, which apply the same effects,
 // do not all flush and compact at the same moment.
-func (s *Store) drawFlushThreshold() int {
-	nodeShare := maxNodeUnflushedSize / int(s.engine.storeCount.Load())
-	limit := min(nodeShare, int(float64(s.memtableSize)/memtableBytesPerEffectByte))
+func (s *memtableShare) drawFlushThreshold() int {
+	limit := min(maxNodeUnflushedSize/int(s.budget.storeCount.Load()), int(float64(s.size)/memtableBytesPerEffectByte))
 	return limit - rand.IntN(limit/4)
+}
+
+// flushAndResizeMemtable is startFlush with a new limit for the following memtables.
+func (s *Store) flushAndResizeMemtable() (<-chan struct{}, error) {
+	size := s.memtables.chooseSize(s.engine.memtables.storeCount.Load())
+	sizing := accessMemtableSizing(s.db)
+	sizing.setLimit(size)
+	flushed, err := s.startFlush()
+	// After a memtable that is less than half full, Pebble allocates one of the same size.
+	if actualSize := sizing.getNextSize(); actualSize > size {
+		size = actualSize
+		sizing.setLimit(size)
+	}
+	s.memtables.setSize(size)
+	return flushed, err
 }

@@ -1,24 +1,61 @@
 package storage
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-func TestMemtableSizeFollowsThePredictedStoreCount(t *testing.T) {
-	for name, c := range map[string]struct {
-		cacheSize, openCount         int64
-		predictedCount, expectedSize int
-	}{
-		"few stores":                 {144 << 20, 1, 4, 4 << 20},
-		"more stores than predicted": {144 << 20, 10, 4, 2 << 20},
-		"no prediction":              {1200 << 20, 1, 0, 8 << 20},
-		"over a third of the cache":  {128 << 20, 1, 25, smallMemtableSize},
-		"half of the cache":          {96 << 20, 1, 30, 768 << 10},
-		"large cache":                {1 << 30, 1, 1, maxMemtableSize},
+func TestMemtableSizeDependsOnStoresAndWrites(t *testing.T) {
+	for name, c := range map[string]struct{ cacheSize, storeCount, writePercent, assignedSize, expectedSize int64 }{
+		"few stores":          {144 << 20, 2, 50, 0, 12 << 20},
+		"equal writes":        {120 << 20, 20, 5, 0, 1 << 20},
+		"all writes":          {120 << 20, 20, 100, 0, 10 << 20},
+		"memory is assigned":  {120 << 20, 25, 100, 27 << 20, 3 << 20},
+		"no memory is left":   {120 << 20, 20, 100, 31 << 20, minMemtableSize},
+		"bounded by a replay": {8 << 30, 128, 100, 0, 17 << 20 / 10},
+		"large cache":         {1 << 30, 1, 100, 0, maxMemtableSize},
 	} {
-		config := EngineConfig{CacheSize: c.cacheSize, PredictStoreCount: func() int { return c.predictedCount }}
-		require.Equal(t, c.expectedSize, (&Engine{config: config}).chooseMemtableSize(c.openCount), name)
+		share := memtableShare{budget: &memtableBudget{cacheSize: c.cacheSize}, appliedSize: c.writePercent}
+		share.budget.appliedSize.Store(100)
+		share.budget.assignedSize.Store(c.assignedSize)
+		require.Equal(t, c.expectedSize, share.chooseSize(c.storeCount), name)
+	}
+}
+
+func TestMemtablesFollowTheWrites(t *testing.T) {
+	t.Parallel()
+	const cacheSize, storeCount, equalSize, hotSize = 120 << 20, 5, 4 << 20, 10 << 20
+	engine := newEngineWithCache(t, vfs.NewMem(), cacheSize)
+	var stores []*Store
+	for number := range storeCount {
+		stores = append(stores, openStoreIn(t, engine, fmt.Sprint("/", number)))
+	}
+	writeInTurn := func(written []*Store, sizePerStore int) {
+		const keysPerEntry, effectSize = 100, 160
+		for entry := range sizePerStore / keysPerEntry / effectSize {
+			for _, store := range written {
+				applyNext(t, store, func(effects *kv.Batch) {
+					for number := range keysPerEntry {
+						effects.Set(makeKey(entry*keysPerEntry+number), make([]byte, effectSize-12))
+					}
+				})
+			}
+		}
+	}
+	getMemtableSize := func(store *Store) uint64 {
+		require.NoError(t, store.Flush())
+		return store.db.Metrics().MemTable.Size
+	}
+
+	writeInTurn(stores[:1], hotSize)
+	require.EqualValues(t, hotSize, getMemtableSize(stores[0]))
+	writeInTurn(stores, 3*hotSize/2)
+	for _, store := range stores {
+		require.EqualValues(t, equalSize, getMemtableSize(store))
 	}
 }

@@ -37,14 +37,14 @@ func (s *Store) newOptions() *pebble.Options {
 		Logger:             pebbleLogger{s.logger, s.health},
 		DisableWAL:         true,
 		FormatMajorVersion: formatVersion,
-		MemTableSize:       uint64(s.memtableSize),
+		MemTableSize:       uint64(s.memtables.size),
 		// Store.limitUnflushedSize waits first, because Pebble's waits cannot fail.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble counts each sublevel twice.
 		CompactionConcurrencyRange:  func() (usual, withBacklog int) { return 1, 2 },
 		// Each compaction of L0 rewrites the base level, so small memtables need a small one.
-		LBaseMaxBytes: min(16*int64(s.memtableSize), 128<<20),
+		LBaseMaxBytes: min(s.engine.config.CacheSize/8, 128<<20),
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
 			FlushEnd: func(info pebble.FlushInfo) {

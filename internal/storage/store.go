@@ -33,8 +33,7 @@ type Store struct {
 	metadata       metadataChecksums
 	tableChecksums tableChecksums
 
-	memtableSize int
-	state        atomic.Pointer[storeState]
+	state atomic.Pointer[storeState]
 	// ingestionEpoch gets a random value before each ingestion.
 	ingestionEpoch atomic.Uint64
 	isIngesting    atomic.Bool
@@ -42,6 +41,7 @@ type Store struct {
 	filterRamp     filterRamp
 
 	// Only Apply uses these. lastFlush is nil before its first flush.
+	memtables      *memtableShare
 	sizeUntilFlush int
 	lastFlush      <-chan struct{}
 	ingestions     ingestionOrder
@@ -75,9 +75,9 @@ func (e *Engine) Open(directory string) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w", directory, ErrCrashed)
 	}
 	s := &Store{engine: e, directory: directory, logger: e.config.Logger.With("store", directory), health: newHealth()}
-	s.memtableSize = e.chooseMemtableSize(e.storeCount.Add(1))
+	s.memtables = e.memtables.addStore()
 	if err := s.open(); err != nil {
-		e.storeCount.Add(-1)
+		s.memtables.release()
 		return nil, fmt.Errorf("open store %s: %w", directory, classifyError(err))
 	}
 	return s, nil
@@ -120,7 +120,7 @@ func (s *Store) getIncomingDirectory() string {
 func (s *Store) loadState() error {
 	applied, err := s.readApplied(&pebble.IterOptions{})
 	if err == nil {
-		s.sizeUntilFlush = s.drawFlushThreshold()
+		s.sizeUntilFlush = s.memtables.drawFlushThreshold()
 		filter := memtableFilter{}.rotate(s.sizeUntilFlush)
 		caches := s.engine.newCachePartitions(applied.index)
 		s.state.Store(&storeState{applied: applied, pin: s.newVersionPin(), caches: caches, filter: filter})
@@ -136,7 +136,7 @@ func (s *Store) readApplied(options *pebble.IterOptions) (position, error) {
 
 // Close discards unflushed writes. Close every View first.
 func (s *Store) Close() error {
-	defer s.engine.storeCount.Add(-1)
+	defer s.memtables.release()
 	s.health.beginClose()
 	s.publishStats(&Stats{})
 	s.refills.Wait()

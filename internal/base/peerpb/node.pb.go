@@ -928,11 +928,9 @@ type BootstrapReplicaRequest struct {
 	// The encoded key-value batch with the cell's initial state.
 	InitialEffects []byte `protobuf:"bytes,3,opt,name=initial_effects,json=initialEffects,proto3" json:"initial_effects,omitempty"`
 	// If present, initial_effects apply to this result of StageRestore instead of an empty store.
-	StagedStore *RestorePoint `protobuf:"bytes,20,opt,name=staged_store,json=stagedStore,proto3" json:"staged_store,omitempty"`
-	// The number of replicas with which the node starts, or 0 if the caller does not know it.
-	NodeReplicaCount uint32 `protobuf:"varint,21,opt,name=node_replica_count,json=nodeReplicaCount,proto3" json:"node_replica_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	StagedStore   *RestorePoint `protobuf:"bytes,20,opt,name=staged_store,json=stagedStore,proto3" json:"staged_store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BootstrapReplicaRequest) Reset() {
@@ -991,13 +989,6 @@ func (x *BootstrapReplicaRequest) GetStagedStore() *RestorePoint {
 		return x.StagedStore
 	}
 	return nil
-}
-
-func (x *BootstrapReplicaRequest) GetNodeReplicaCount() uint32 {
-	if x != nil {
-		return x.NodeReplicaCount
-	}
-	return 0
 }
 
 type BootstrapReplicaResponse struct {
@@ -1649,13 +1640,12 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\x88\x02\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xda\x01\n" +
 	"\x17BootstrapReplicaRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x125\n" +
 	"\x04cell\x18\x02 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12'\n" +
 	"\x0finitial_effects\x18\x03 \x01(\fR\x0einitialEffects\x12B\n" +
-	"\fstaged_store\x18\x14 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\vstagedStore\x12,\n" +
-	"\x12node_replica_count\x18\x15 \x01(\rR\x10nodeReplicaCount\"\x1a\n" +
+	"\fstaged_store\x18\x14 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\vstagedStore\"\x1a\n" +
 	"\x18BootstrapReplicaResponse\"\xae\a\n" +
 	"\x11ChangeCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +

@@ -300,7 +300,6 @@ func (m *BootstrapReplicaRequest) CloneVT() *BootstrapReplicaRequest {
 	r.RegionId = m.RegionId
 	r.Cell = m.Cell.CloneVT()
 	r.StagedStore = m.StagedStore.CloneVT()
-	r.NodeReplicaCount = m.NodeReplicaCount
 	if rhs := m.InitialEffects; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -969,9 +968,6 @@ func (this *BootstrapReplicaRequest) EqualVT(that *BootstrapReplicaRequest) bool
 		return false
 	}
 	if !this.StagedStore.EqualVT(that.StagedStore) {
-		return false
-	}
-	if this.NodeReplicaCount != that.NodeReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2163,13 +2159,6 @@ func (m *BootstrapReplicaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NodeReplicaCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeReplicaCount))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
 	if m.StagedStore != nil {
 		size, err := m.StagedStore.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3068,9 +3057,6 @@ func (m *BootstrapReplicaRequest) SizeVT() (n int) {
 	if m.StagedStore != nil {
 		l = m.StagedStore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.NodeReplicaCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NodeReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5585,25 +5571,6 @@ func (m *BootstrapReplicaRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NodeReplicaCount", wireType)
-			}
-			m.NodeReplicaCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NodeReplicaCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

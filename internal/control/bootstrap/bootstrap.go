@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -137,9 +136,7 @@ func createCells(
 	)
 	createReplicas := func(ctx context.Context, _ int, node initialNode) error {
 		name := node.report.Name
-		for _, shared := range plan.replicasByNode[name] {
-			replica := proto.CloneOf(shared)
-			replica.NodeReplicaCount = uint32(len(plan.replicasByNode[name]))
+		for _, replica := range plan.replicasByNode[name] {
 			if _, err := peerpb.NewNodeServiceClient(node.connection).BootstrapReplica(ctx, replica); err != nil {
 				return fmt.Errorf("create %s on %s: %w", routing.CellID(replica.Cell.CellId), name, err)
 			}
