@@ -36,7 +36,7 @@ func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *
 	}
 	view := b.importer.config.Store.NewView()
 	defer view.Close()
-	return b.current.AddSegment(view, segment)
+	return b.current.AddSegment(ctx, view.NewPacedReader(bulkUrgency), segment)
 }
 
 func (b *ImportBatch) beginBucket(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {

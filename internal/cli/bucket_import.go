@@ -11,19 +11,21 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell/bulk"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cli/bucketfile"
 )
 
 func newBucketImportCommand(env *environment) *cobra.Command {
-	var options bucketfile.Options
+	options := &cellindexv1.ImportOptions{}
 	importBucket := func(c *bulkCommand, ctx context.Context) error { return c.importBucket(ctx, options) }
 	command := &cobra.Command{
 		Use:   "import " + string(bucketAddress) + " FILE",
 		Short: "Create a bucket from versions in JSON Lines",
 		Long: `Create a bucket, or fill an empty one, from the output of 'bucket export' or from
 another system's versions in that format. - is the standard input. The lines may be
-in any order. All are checked, and sorted in TMPDIR, before anything is changed.
-A truncated export is refused, and so is a key without its latest version.
+in any order, and are sorted in TMPDIR. A truncated export is refused, and so are a
+key without its latest version, and locations that are shared or may have been freed.
+A refused import leaves nothing behind.
 
 The bucket appears only once it is complete. If the command is interrupted, run it
 again with the same input to continue, or run 'bucket cancel-import'.`,
@@ -33,7 +35,7 @@ again with the same input to continue, or run 'bucket cancel-import'.`,
 	}
 	flags := command.Flags()
 	flags.Func("confirm-count", "Import a filtered or edited export, which must have `COUNT` versions",
-		newOptionalIntegerSetter(&options.ConfirmedCount))
+		newOptionalIntegerSetter(&options.ConfirmedVersionCount))
 	flags.BoolVar(&options.AllowSharedLocations, "allow-shared-locations", false,
 		"Accept one location under several keys; the data plane must count references")
 	flags.BoolVar(&options.AllowMissingLocations, "allow-missing-locations", false,
@@ -53,14 +55,19 @@ func newBucketCancelImportCommand(env *environment) *cobra.Command {
 	}
 }
 
-func (c *bulkCommand) importBucket(ctx context.Context, options bucketfile.Options) error {
+func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.ImportOptions) error {
+	if err := index.ValidateBucketName(c.account, c.bucket); err != nil {
+		return err
+	}
 	file, err := c.readInput(ctx, options)
 	if err != nil {
 		return fmt.Errorf("read %s: %w. Nothing was changed", c.path, err)
 	}
 	defer file.Close()
+	options.ConfirmedVersionCount = &file.VersionCount // The cell does not get the lines of empty buckets.
 	source := bulk.Source{
-		Account: c.account, Bucket: c.bucket, ID: file.Digest, Versioning: file.Versioning, Versions: file.Versions,
+		Account: c.account, Bucket: c.bucket, ID: file.Digest, Options: options,
+		Versioning: file.Versioning, Versions: file.Versions,
 	}
 	var addedCount int64
 	err = c.bulk.Import(ctx, slices.Values([]bulk.Source{source}), func(result *cellindexv1.ImportResult) error {
@@ -75,7 +82,7 @@ func (c *bulkCommand) importBucket(ctx context.Context, options bucketfile.Optio
 		return c.confirmEarlierImport(ctx, file.VersionCount)
 	}
 	if errors.Is(err, cellindexv1.Error_LOCATION_COLLECTED) || errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) {
-		err = fmt.Errorf("%w. Run 'bucket cancel-import', and correct the input", err)
+		err = c.cancelRefusedImport(ctx, err)
 	} else if err != nil && addedCount > 0 {
 		err = fmt.Errorf("%w. Run the same command to continue, or 'bucket cancel-import'", err)
 	}
@@ -85,20 +92,26 @@ func (c *bulkCommand) importBucket(ctx context.Context, options bucketfile.Optio
 	return c.printSummary("Imported", file.VersionCount)
 }
 
-func (c *bulkCommand) readInput(ctx context.Context, options bucketfile.Options) (*bucketfile.SortedFile, error) {
-	options.ReportProgress = func(lineCount int64) { c.reportProgress("checked %s lines", lineCount) }
-	options.ScanGarbage = func(visit func(*cellindexv1.ExportGarbageResponse) error) error {
-		return simplifyRPCError(c.bulk.ExportGarbage(ctx, c.account, c.bucket, visit))
+func (c *bulkCommand) cancelRefusedImport(ctx context.Context, refusal error) error {
+	if _, err := c.bulk.CancelImport(ctx, c.account, c.bucket); err != nil {
+		return fmt.Errorf("%w. Run 'bucket cancel-import', which has failed: %w", refusal, err)
 	}
+	return fmt.Errorf("%w. Nothing was imported", refusal)
+}
+
+func (c *bulkCommand) readInput(
+	ctx context.Context, options *cellindexv1.ImportOptions,
+) (*bucketfile.SortedFile, error) {
+	reportProgress := func(lineCount int64) { c.reportProgress("checked %s lines", lineCount) }
 	if c.path == standardStreamPath {
-		return bucketfile.Read(ctx, os.Stdin, options)
+		return bucketfile.Read(ctx, os.Stdin, options, reportProgress)
 	}
 	input, err := os.Open(c.path)
 	if err != nil {
 		return nil, err
 	}
 	defer input.Close()
-	return bucketfile.Read(ctx, input, options)
+	return bucketfile.Read(ctx, input, options, reportProgress)
 }
 
 // confirmEarlierImport lets a command succeed whose previous run was interrupted after

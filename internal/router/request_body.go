@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"strings"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/router/apijson"
 	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 )
 
@@ -41,7 +41,7 @@ func decodeBody(request *http.Request, reservation *requestlimit.Reservation, me
 	body := limitedBody{reservation: reservation, maxSize: requestlimit.MaxIndexRequestSize}
 	decode := reservation.Decode
 	if getMediaType(request) == jsonMediaType {
-		body.maxSize, body.values, decode = maxJSONSize, new(jsonValueCounter), protojson.Unmarshal
+		body.maxSize, body.values, decode = maxJSONSize, new(jsonValueCounter), apijson.Unmarshal
 	}
 	encoded, err := body.readAll(request)
 	if err == nil {

@@ -254,3 +254,10 @@ func TestShutdownCompletesCallsInProgress(t *testing.T) {
 		return err != nil || conn.Close() != nil
 	}, time.Minute, time.Millisecond, "the listener is still open")
 }
+
+func TestJSONRejectsNonCanonicalBase64(t *testing.T) {
+	address, _ := startRouter(t, executeStub, nil)
+	status, response := newCaller(t, address, nil).postJSON("PutObject", `{"key":"k","location":"vol-12"}`, nil)
+	require.Equal(t, http.StatusBadRequest, status)
+	require.Contains(t, response, "expected canonical Base64")
+}

@@ -44,15 +44,18 @@ type ObjectVersion struct {
 	WriteId int64 `protobuf:"varint,16,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The remaining fields make the lines of a file independent of their order, and
 	// reveal missing lines. ImportBatch does not store them.
-	IsLatest bool `protobuf:"varint,13,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	IsLatest *bool `protobuf:"varint,13,opt,name=is_latest,json=isLatest,proto3,oneof" json:"is_latest,omitempty"`
 	// The number of versions and delete markers of the key that are newer than this one.
 	NewerVersionCount uint32 `protobuf:"varint,14,opt,name=newer_version_count,json=newerVersionCount,proto3" json:"newer_version_count,omitempty"`
 	// Set in the first version of an export.
 	BucketVersioning Bucket_Versioning `protobuf:"varint,15,opt,name=bucket_versioning,json=bucketVersioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"bucket_versioning,omitempty"`
-	// The number of versions in a file, in its first line. The only line of an empty bucket has 0, and no key.
+	// The number of versions in an export, in its first version. The counts in one import add up.
+	// In a file, the only line of an empty bucket has 0, and no key.
 	BucketVersionCount *int64 `protobuf:"varint,17,opt,name=bucket_version_count,json=bucketVersionCount,proto3,oneof" json:"bucket_version_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The number by which an import's errors name the version. The default is its position in the import, from 1.
+	LineNumber    int64 `protobuf:"varint,18,opt,name=line_number,json=lineNumber,proto3" json:"line_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectVersion) Reset() {
@@ -177,8 +180,8 @@ func (x *ObjectVersion) GetWriteId() int64 {
 }
 
 func (x *ObjectVersion) GetIsLatest() bool {
-	if x != nil {
-		return x.IsLatest
+	if x != nil && x.IsLatest != nil {
+		return *x.IsLatest
 	}
 	return false
 }
@@ -200,6 +203,13 @@ func (x *ObjectVersion) GetBucketVersioning() Bucket_Versioning {
 func (x *ObjectVersion) GetBucketVersionCount() int64 {
 	if x != nil && x.BucketVersionCount != nil {
 		return *x.BucketVersionCount
+	}
+	return 0
+}
+
+func (x *ObjectVersion) GetLineNumber() int64 {
+	if x != nil {
+		return x.LineNumber
 	}
 	return 0
 }
@@ -325,113 +335,6 @@ func (x *ExportBucketResponse) GetVersioning() Bucket_Versioning {
 	return Bucket_UNVERSIONED
 }
 
-type ExportGarbageResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Locations []*ReleasedLocation    `protobuf:"bytes,1,rep,name=locations,proto3" json:"locations,omitempty"`
-	// A version with a higher write_id has had no location delivered. 0 if the bucket has versions.
-	MaxCollectedWriteId int64 `protobuf:"varint,2,opt,name=max_collected_write_id,json=maxCollectedWriteId,proto3" json:"max_collected_write_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *ExportGarbageResponse) Reset() {
-	*x = ExportGarbageResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportGarbageResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportGarbageResponse) ProtoMessage() {}
-
-func (x *ExportGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportGarbageResponse.ProtoReflect.Descriptor instead.
-func (*ExportGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ExportGarbageResponse) GetLocations() []*ReleasedLocation {
-	if x != nil {
-		return x.Locations
-	}
-	return nil
-}
-
-func (x *ExportGarbageResponse) GetMaxCollectedWriteId() int64 {
-	if x != nil {
-		return x.MaxCollectedWriteId
-	}
-	return 0
-}
-
-// ReleasedLocation is the subject of a garbage record that is not acknowledged.
-type ReleasedLocation struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Location []byte                 `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	// The only key that may reference the location again. Empty if the location has been delivered.
-	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleasedLocation) Reset() {
-	*x = ReleasedLocation{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleasedLocation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleasedLocation) ProtoMessage() {}
-
-func (x *ReleasedLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleasedLocation.ProtoReflect.Descriptor instead.
-func (*ReleasedLocation) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReleasedLocation) GetLocation() []byte {
-	if x != nil {
-		return x.Location
-	}
-	return nil
-}
-
-func (x *ReleasedLocation) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
 // ImportSegment is consecutive versions of one import.
 type ImportSegment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -447,14 +350,16 @@ type ImportSegment struct {
 	// Completes the import, which makes the bucket exist.
 	IsLast bool `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// Only the first segment of a batch needs it.
-	Cell          uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Each segment of an import has the same.
+	Options       *ImportOptions `protobuf:"bytes,9,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportSegment) Reset() {
 	*x = ImportSegment{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +371,7 @@ func (x *ImportSegment) String() string {
 func (*ImportSegment) ProtoMessage() {}
 
 func (x *ImportSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +384,7 @@ func (x *ImportSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSegment.ProtoReflect.Descriptor instead.
 func (*ImportSegment) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ImportSegment) GetAccount() string {
@@ -538,6 +443,88 @@ func (x *ImportSegment) GetCell() uint32 {
 	return 0
 }
 
+func (x *ImportSegment) GetOptions() *ImportOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+// ImportOptions accept input that can lose objects or their bytes.
+type ImportOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of versions that the import must have. It replaces the checks for
+	// missing versions, except that of each key's latest version.
+	ConfirmedVersionCount *int64 `protobuf:"varint,1,opt,name=confirmed_version_count,json=confirmedVersionCount,proto3,oneof" json:"confirmed_version_count,omitempty"`
+	// Accepts one location under several keys.
+	AllowSharedLocations bool `protobuf:"varint,2,opt,name=allow_shared_locations,json=allowSharedLocations,proto3" json:"allow_shared_locations,omitempty"`
+	// Accepts a version with a size, no location and no parts.
+	AllowMissingLocations bool `protobuf:"varint,3,opt,name=allow_missing_locations,json=allowMissingLocations,proto3" json:"allow_missing_locations,omitempty"`
+	// Accepts a version that is older than garbage which the bucket has delivered, although
+	// its location has no garbage record any more.
+	ConfirmBytesExist bool `protobuf:"varint,4,opt,name=confirm_bytes_exist,json=confirmBytesExist,proto3" json:"confirm_bytes_exist,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ImportOptions) Reset() {
+	*x = ImportOptions{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportOptions) ProtoMessage() {}
+
+func (x *ImportOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportOptions.ProtoReflect.Descriptor instead.
+func (*ImportOptions) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ImportOptions) GetConfirmedVersionCount() int64 {
+	if x != nil && x.ConfirmedVersionCount != nil {
+		return *x.ConfirmedVersionCount
+	}
+	return 0
+}
+
+func (x *ImportOptions) GetAllowSharedLocations() bool {
+	if x != nil {
+		return x.AllowSharedLocations
+	}
+	return false
+}
+
+func (x *ImportOptions) GetAllowMissingLocations() bool {
+	if x != nil {
+		return x.AllowMissingLocations
+	}
+	return false
+}
+
+func (x *ImportOptions) GetConfirmBytesExist() bool {
+	if x != nil {
+		return x.ConfirmBytesExist
+	}
+	return false
+}
+
 type ImportBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each bucket, in order.
@@ -548,7 +535,7 @@ type ImportBatchResponse struct {
 
 func (x *ImportBatchResponse) Reset() {
 	*x = ImportBatchResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +547,7 @@ func (x *ImportBatchResponse) String() string {
 func (*ImportBatchResponse) ProtoMessage() {}
 
 func (x *ImportBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +560,7 @@ func (x *ImportBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatchResponse.ProtoReflect.Descriptor instead.
 func (*ImportBatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportBatchResponse) GetResults() []*ImportResult {
@@ -598,7 +585,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +597,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +610,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportResult) GetAccount() string {
@@ -672,7 +659,7 @@ type CancelImportRequest struct {
 
 func (x *CancelImportRequest) Reset() {
 	*x = CancelImportRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +671,7 @@ func (x *CancelImportRequest) String() string {
 func (*CancelImportRequest) ProtoMessage() {}
 
 func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +684,7 @@ func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportRequest.ProtoReflect.Descriptor instead.
 func (*CancelImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CancelImportRequest) GetAccount() string {
@@ -731,7 +718,7 @@ type CancelImportResponse struct {
 
 func (x *CancelImportResponse) Reset() {
 	*x = CancelImportResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +730,7 @@ func (x *CancelImportResponse) String() string {
 func (*CancelImportResponse) ProtoMessage() {}
 
 func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +743,7 @@ func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportResponse.ProtoReflect.Descriptor instead.
 func (*CancelImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CancelImportResponse) GetCanceled() bool {
@@ -770,7 +757,7 @@ var File_api_cellindex_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/cellindex/v1/bulk.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1dapi/cellindex/v1/object.proto\"\xa9\x06\n" +
+	"\x1bapi/cellindex/v1/bulk.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1dapi/cellindex/v1/object.proto\"\xdd\x06\n" +
 	"\rObjectVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -786,14 +773,18 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	" \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12(\n" +
 	"\x05parts\x18\v \x03(\v2\x12.cellindex.v1.PartR\x05parts\x12#\n" +
 	"\rdelete_marker\x18\f \x01(\bR\fdeleteMarker\x12\x19\n" +
-	"\bwrite_id\x18\x10 \x01(\x03R\awriteId\x12\x1b\n" +
-	"\tis_latest\x18\r \x01(\bR\bisLatest\x12.\n" +
+	"\bwrite_id\x18\x10 \x01(\x03R\awriteId\x12 \n" +
+	"\tis_latest\x18\r \x01(\bH\x00R\bisLatest\x88\x01\x01\x12.\n" +
 	"\x13newer_version_count\x18\x0e \x01(\rR\x11newerVersionCount\x12L\n" +
 	"\x11bucket_versioning\x18\x0f \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\x10bucketVersioning\x125\n" +
-	"\x14bucket_version_count\x18\x11 \x01(\x03H\x00R\x12bucketVersionCount\x88\x01\x01\x1a?\n" +
+	"\x14bucket_version_count\x18\x11 \x01(\x03H\x01R\x12bucketVersionCount\x88\x01\x01\x12\x1f\n" +
+	"\vline_number\x18\x12 \x01(\x03R\n" +
+	"lineNumber\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x17\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_is_latestB\x17\n" +
 	"\x15_bucket_version_count\"[\n" +
 	"\x13ExportBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
@@ -804,13 +795,7 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x13total_version_count\x18\x02 \x01(\x03R\x11totalVersionCount\x12?\n" +
 	"\n" +
 	"versioning\x18\x03 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
-	"versioning\"\x8a\x01\n" +
-	"\x15ExportGarbageResponse\x12<\n" +
-	"\tlocations\x18\x01 \x03(\v2\x1e.cellindex.v1.ReleasedLocationR\tlocations\x123\n" +
-	"\x16max_collected_write_id\x18\x02 \x01(\x03R\x13maxCollectedWriteId\"@\n" +
-	"\x10ReleasedLocation\x12\x1a\n" +
-	"\blocation\x18\x01 \x01(\fR\blocation\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x9d\x02\n" +
+	"versioning\"\xd4\x02\n" +
 	"\rImportSegment\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1b\n" +
@@ -821,7 +806,14 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x03R\x06offset\x127\n" +
 	"\bversions\x18\x06 \x03(\v2\x1b.cellindex.v1.ObjectVersionR\bversions\x12\x17\n" +
 	"\ais_last\x18\a \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04cell\x18\b \x01(\rR\x04cell\"K\n" +
+	"\x04cell\x18\b \x01(\rR\x04cell\x125\n" +
+	"\aoptions\x18\t \x01(\v2\x1b.cellindex.v1.ImportOptionsR\aoptions\"\x86\x02\n" +
+	"\rImportOptions\x12;\n" +
+	"\x17confirmed_version_count\x18\x01 \x01(\x03H\x00R\x15confirmedVersionCount\x88\x01\x01\x124\n" +
+	"\x16allow_shared_locations\x18\x02 \x01(\bR\x14allowSharedLocations\x126\n" +
+	"\x17allow_missing_locations\x18\x03 \x01(\bR\x15allowMissingLocations\x12.\n" +
+	"\x13confirm_bytes_exist\x18\x04 \x01(\bR\x11confirmBytesExistB\x1a\n" +
+	"\x18_confirmed_version_count\"K\n" +
 	"\x13ImportBatchResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.ImportResultR\aresults\"\xc0\x01\n" +
 	"\fImportResult\x12\x18\n" +
@@ -835,10 +827,9 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\rR\x04cell\"2\n" +
 	"\x14CancelImportResponse\x12\x1a\n" +
-	"\bcanceled\x18\x01 \x01(\bR\bcanceled2\xe9\x02\n" +
+	"\bcanceled\x18\x01 \x01(\bR\bcanceled2\x8e\x02\n" +
 	"\vBulkService\x12W\n" +
-	"\fExportBucket\x12!.cellindex.v1.ExportBucketRequest\x1a\".cellindex.v1.ExportBucketResponse0\x01\x12Y\n" +
-	"\rExportGarbage\x12!.cellindex.v1.ExportBucketRequest\x1a#.cellindex.v1.ExportGarbageResponse0\x01\x12O\n" +
+	"\fExportBucket\x12!.cellindex.v1.ExportBucketRequest\x1a\".cellindex.v1.ExportBucketResponse0\x01\x12O\n" +
 	"\vImportBatch\x12\x1b.cellindex.v1.ImportSegment\x1a!.cellindex.v1.ImportBatchResponse(\x01\x12U\n" +
 	"\fCancelImport\x12!.cellindex.v1.CancelImportRequest\x1a\".cellindex.v1.CancelImportResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
@@ -854,48 +845,45 @@ func file_api_cellindex_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_bulk_proto_rawDescData
 }
 
-var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_cellindex_v1_bulk_proto_goTypes = []any{
-	(*ObjectVersion)(nil),         // 0: cellindex.v1.ObjectVersion
-	(*ExportBucketRequest)(nil),   // 1: cellindex.v1.ExportBucketRequest
-	(*ExportBucketResponse)(nil),  // 2: cellindex.v1.ExportBucketResponse
-	(*ExportGarbageResponse)(nil), // 3: cellindex.v1.ExportGarbageResponse
-	(*ReleasedLocation)(nil),      // 4: cellindex.v1.ReleasedLocation
-	(*ImportSegment)(nil),         // 5: cellindex.v1.ImportSegment
-	(*ImportBatchResponse)(nil),   // 6: cellindex.v1.ImportBatchResponse
-	(*ImportResult)(nil),          // 7: cellindex.v1.ImportResult
-	(*CancelImportRequest)(nil),   // 8: cellindex.v1.CancelImportRequest
-	(*CancelImportResponse)(nil),  // 9: cellindex.v1.CancelImportResponse
-	nil,                           // 10: cellindex.v1.ObjectVersion.UserMetadataEntry
-	(*SystemMetadata)(nil),        // 11: cellindex.v1.SystemMetadata
-	(*Tag)(nil),                   // 12: cellindex.v1.Tag
-	(*Part)(nil),                  // 13: cellindex.v1.Part
-	(Bucket_Versioning)(0),        // 14: cellindex.v1.Bucket.Versioning
-	(*Error)(nil),                 // 15: cellindex.v1.Error
+	(*ObjectVersion)(nil),        // 0: cellindex.v1.ObjectVersion
+	(*ExportBucketRequest)(nil),  // 1: cellindex.v1.ExportBucketRequest
+	(*ExportBucketResponse)(nil), // 2: cellindex.v1.ExportBucketResponse
+	(*ImportSegment)(nil),        // 3: cellindex.v1.ImportSegment
+	(*ImportOptions)(nil),        // 4: cellindex.v1.ImportOptions
+	(*ImportBatchResponse)(nil),  // 5: cellindex.v1.ImportBatchResponse
+	(*ImportResult)(nil),         // 6: cellindex.v1.ImportResult
+	(*CancelImportRequest)(nil),  // 7: cellindex.v1.CancelImportRequest
+	(*CancelImportResponse)(nil), // 8: cellindex.v1.CancelImportResponse
+	nil,                          // 9: cellindex.v1.ObjectVersion.UserMetadataEntry
+	(*SystemMetadata)(nil),       // 10: cellindex.v1.SystemMetadata
+	(*Tag)(nil),                  // 11: cellindex.v1.Tag
+	(*Part)(nil),                 // 12: cellindex.v1.Part
+	(Bucket_Versioning)(0),       // 13: cellindex.v1.Bucket.Versioning
+	(*Error)(nil),                // 14: cellindex.v1.Error
 }
 var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
-	11, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	10, // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
-	12, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
-	13, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
-	14, // 4: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
+	10, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
+	9,  // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
+	11, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
+	12, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
+	13, // 4: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 5: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
-	14, // 6: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	4,  // 7: cellindex.v1.ExportGarbageResponse.locations:type_name -> cellindex.v1.ReleasedLocation
-	14, // 8: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	0,  // 9: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
-	7,  // 10: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
-	15, // 11: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
+	13, // 6: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	13, // 7: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	0,  // 8: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
+	4,  // 9: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
+	6,  // 10: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
+	14, // 11: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
 	1,  // 12: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
-	1,  // 13: cellindex.v1.BulkService.ExportGarbage:input_type -> cellindex.v1.ExportBucketRequest
-	5,  // 14: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
-	8,  // 15: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
-	2,  // 16: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
-	3,  // 17: cellindex.v1.BulkService.ExportGarbage:output_type -> cellindex.v1.ExportGarbageResponse
-	6,  // 18: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
-	9,  // 19: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
+	3,  // 13: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
+	7,  // 14: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
+	2,  // 15: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
+	5,  // 16: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
+	8,  // 17: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -910,13 +898,14 @@ func file_api_cellindex_v1_bulk_proto_init() {
 	file_api_cellindex_v1_error_proto_init()
 	file_api_cellindex_v1_object_proto_init()
 	file_api_cellindex_v1_bulk_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_cellindex_v1_bulk_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bulk_proto_rawDesc), len(file_api_cellindex_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

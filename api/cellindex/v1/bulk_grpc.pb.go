@@ -19,10 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	BulkService_ExportBucket_FullMethodName  = "/cellindex.v1.BulkService/ExportBucket"
-	BulkService_ExportGarbage_FullMethodName = "/cellindex.v1.BulkService/ExportGarbage"
-	BulkService_ImportBatch_FullMethodName   = "/cellindex.v1.BulkService/ImportBatch"
-	BulkService_CancelImport_FullMethodName  = "/cellindex.v1.BulkService/CancelImport"
+	BulkService_ExportBucket_FullMethodName = "/cellindex.v1.BulkService/ExportBucket"
+	BulkService_ImportBatch_FullMethodName  = "/cellindex.v1.BulkService/ImportBatch"
+	BulkService_CancelImport_FullMethodName = "/cellindex.v1.BulkService/CancelImport"
 )
 
 // BulkServiceClient is the client API for BulkService service.
@@ -34,12 +33,9 @@ const (
 type BulkServiceClient interface {
 	// ExportBucket streams one snapshot of every version, by key and then newest first.
 	ExportBucket(ctx context.Context, in *ExportBucketRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportBucketResponse], error)
-	// ExportGarbage streams one snapshot of the garbage records under a bucket's name, also if
-	// the bucket does not exist. It delivers none of them.
-	ExportGarbage(ctx context.Context, in *ExportBucketRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportGarbageResponse], error)
 	// ImportBatch commits all its segments or none. They belong to one cell and ascend
 	// by routing key and offset. Versions that an import already has are skipped, so
-	// a batch can be repeated. As with PutObject, the caller ensures that no two keys share a location.
+	// a batch can be repeated. The last batch of an import checks its completeness and its locations.
 	ImportBatch(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportSegment, ImportBatchResponse], error)
 	// CancelImport deletes what an incomplete import has stored.
 	CancelImport(ctx context.Context, in *CancelImportRequest, opts ...grpc.CallOption) (*CancelImportResponse, error)
@@ -72,28 +68,9 @@ func (c *bulkServiceClient) ExportBucket(ctx context.Context, in *ExportBucketRe
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BulkService_ExportBucketClient = grpc.ServerStreamingClient[ExportBucketResponse]
 
-func (c *bulkServiceClient) ExportGarbage(ctx context.Context, in *ExportBucketRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportGarbageResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &BulkService_ServiceDesc.Streams[1], BulkService_ExportGarbage_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ExportBucketRequest, ExportGarbageResponse]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type BulkService_ExportGarbageClient = grpc.ServerStreamingClient[ExportGarbageResponse]
-
 func (c *bulkServiceClient) ImportBatch(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportSegment, ImportBatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &BulkService_ServiceDesc.Streams[2], BulkService_ImportBatch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &BulkService_ServiceDesc.Streams[1], BulkService_ImportBatch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -123,12 +100,9 @@ func (c *bulkServiceClient) CancelImport(ctx context.Context, in *CancelImportRe
 type BulkServiceServer interface {
 	// ExportBucket streams one snapshot of every version, by key and then newest first.
 	ExportBucket(*ExportBucketRequest, grpc.ServerStreamingServer[ExportBucketResponse]) error
-	// ExportGarbage streams one snapshot of the garbage records under a bucket's name, also if
-	// the bucket does not exist. It delivers none of them.
-	ExportGarbage(*ExportBucketRequest, grpc.ServerStreamingServer[ExportGarbageResponse]) error
 	// ImportBatch commits all its segments or none. They belong to one cell and ascend
 	// by routing key and offset. Versions that an import already has are skipped, so
-	// a batch can be repeated. As with PutObject, the caller ensures that no two keys share a location.
+	// a batch can be repeated. The last batch of an import checks its completeness and its locations.
 	ImportBatch(grpc.ClientStreamingServer[ImportSegment, ImportBatchResponse]) error
 	// CancelImport deletes what an incomplete import has stored.
 	CancelImport(context.Context, *CancelImportRequest) (*CancelImportResponse, error)
@@ -144,9 +118,6 @@ type UnimplementedBulkServiceServer struct{}
 
 func (UnimplementedBulkServiceServer) ExportBucket(*ExportBucketRequest, grpc.ServerStreamingServer[ExportBucketResponse]) error {
 	return status.Error(codes.Unimplemented, "method ExportBucket not implemented")
-}
-func (UnimplementedBulkServiceServer) ExportGarbage(*ExportBucketRequest, grpc.ServerStreamingServer[ExportGarbageResponse]) error {
-	return status.Error(codes.Unimplemented, "method ExportGarbage not implemented")
 }
 func (UnimplementedBulkServiceServer) ImportBatch(grpc.ClientStreamingServer[ImportSegment, ImportBatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method ImportBatch not implemented")
@@ -185,17 +156,6 @@ func _BulkService_ExportBucket_Handler(srv interface{}, stream grpc.ServerStream
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BulkService_ExportBucketServer = grpc.ServerStreamingServer[ExportBucketResponse]
-
-func _BulkService_ExportGarbage_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ExportBucketRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(BulkServiceServer).ExportGarbage(m, &grpc.GenericServerStream[ExportBucketRequest, ExportGarbageResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type BulkService_ExportGarbageServer = grpc.ServerStreamingServer[ExportGarbageResponse]
 
 func _BulkService_ImportBatch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(BulkServiceServer).ImportBatch(&grpc.GenericServerStream[ImportSegment, ImportBatchResponse]{ServerStream: stream})
@@ -238,11 +198,6 @@ var BulkService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ExportBucket",
 			Handler:       _BulkService_ExportBucket_Handler,
-			ServerStreams: true,
-		},
-		{
-			StreamName:    "ExportGarbage",
-			Handler:       _BulkService_ExportGarbage_Handler,
 			ServerStreams: true,
 		},
 		{

@@ -98,7 +98,7 @@ func formatKey(index int) string { return fmt.Sprintf("key-%06d", index) }
 func newSource(name string, count int) Source {
 	versions := func(yield func(*cellindexv1.ObjectVersion, error) bool) {
 		for i := range count {
-			if !yield(&cellindexv1.ObjectVersion{Key: formatKey(i), Size: int64(i)}, nil) {
+			if !yield(&cellindexv1.ObjectVersion{Key: formatKey(i), Size: int64(i), Location: []byte(formatKey(i))}, nil) {
 				return
 			}
 		}
@@ -176,6 +176,25 @@ func TestInterruptedImportIsHiddenAndResumes(t *testing.T) {
 		require.EqualValues(t, versionCount, firstCount+secondCount)
 		require.Nil(t, r.getObject(0).Error)
 		r.requireVersions(bucket, versionCount)
+	})
+}
+
+func TestNewLeaderRefusesALocationOfAnEarlierBatch(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		_, err := r.importBucket(versionCount, interruptImport)
+		require.ErrorIs(t, err, errInterrupted)
+		r.WaitForLeader().Crash()
+
+		source := newSource(bucket, versionCount)
+		distinctVersions := source.Versions
+		source.Versions = func(yield func(*cellindexv1.ObjectVersion, error) bool) {
+			distinctVersions(yield)
+			yield(&cellindexv1.ObjectVersion{Key: "last", Location: []byte(formatKey(0))}, nil)
+		}
+		ignoreResult := func(*cellindexv1.ImportResult) error { return nil }
+		err = r.client.Import(t.Context(), slices.Values([]Source{source}), ignoreResult)
+		require.ErrorContains(t, err, fmt.Sprintf("line %d: a location has another key in line 1.", versionCount+1))
+		require.ErrorIs(t, r.getObject(0).Error, cellindexv1.Error_NO_SUCH_BUCKET)
 	})
 }
 

@@ -22,7 +22,9 @@ const (
 	outageTimeout = 2 * time.Minute
 	// attemptTimeout leaves the detection of a dead node to the connection's keepalive.
 	attemptTimeout = 90 * time.Second
-	retryDelay     = 200 * time.Millisecond
+	// timeoutPerVersion extends it for a batch that may check the locations of all earlier ones.
+	timeoutPerVersion = 10 * time.Microsecond
+	retryDelay        = 200 * time.Millisecond
 )
 
 // Router locates buckets. A *client.Client is one.
@@ -51,10 +53,12 @@ func NewClient(router Router, pool *transport.Pool) *Client {
 type serviceCall func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error
 
 // callLeader repeats call until the leader of a bucket's cell gives a final answer.
-func (c *Client) callLeader(ctx context.Context, account, bucket string, call serviceCall) error {
+func (c *Client) callLeader(
+	ctx context.Context, account, bucket string, timeout time.Duration, call serviceCall,
+) error {
 	for answerTime := time.Now(); ; {
 		target := peer.TargetIn(routing.MustParseMap(c.router.Map()), c.router.Locate(account, bucket))
-		target.AttemptTimeout, target.MaxAttemptCount = attemptTimeout, len(target.Nodes)
+		target.AttemptTimeout, target.MaxAttemptCount = timeout, len(target.Nodes)
 		sendRequest := func(ctx context.Context, node *grpc.ClientConn) (struct{}, error) {
 			return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
 		}
@@ -91,36 +95,19 @@ func (c *Client) callLeader(ctx context.Context, account, bucket string, call se
 func (c *Client) Export(
 	ctx context.Context, account, bucket string, visit func(*cellindexv1.ExportBucketResponse) error,
 ) error {
-	return receivePages(ctx, c, account, bucket, cellindexv1.BulkServiceClient.ExportBucket, visit)
-}
-
-// ExportGarbage is like Export, for the garbage records under the name of a bucket.
-func (c *Client) ExportGarbage(
-	ctx context.Context, account, bucket string, visit func(*cellindexv1.ExportGarbageResponse) error,
-) error {
-	return receivePages(ctx, c, account, bucket, cellindexv1.BulkServiceClient.ExportGarbage, visit)
-}
-
-type exportMethod[Page any] func(
-	cellindexv1.BulkServiceClient, context.Context, *cellindexv1.ExportBucketRequest, ...grpc.CallOption,
-) (grpc.ServerStreamingClient[Page], error)
-
-func receivePages[Page any](
-	ctx context.Context, c *Client, account, bucket string, method exportMethod[Page], visit func(*Page) error,
-) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var stream grpc.ServerStreamingClient[Page]
-	var page *Page
+	var stream cellindexv1.BulkService_ExportBucketClient
+	var page *cellindexv1.ExportBucketResponse
 	open := func(_ context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) (err error) {
 		request := &cellindexv1.ExportBucketRequest{Cell: uint32(cell), Account: account, Bucket: bucket}
-		stream, err = method(service, ctx, request)
+		stream, err = service.ExportBucket(ctx, request)
 		if err == nil {
 			page, err = stream.Recv()
 		}
 		return err
 	}
-	err := c.callLeader(ctx, account, bucket, open)
+	err := c.callLeader(ctx, account, bucket, attemptTimeout, open)
 	for ; err == nil; page, err = stream.Recv() {
 		if err := visit(page); err != nil {
 			return err
@@ -140,6 +127,6 @@ func (c *Client) CancelImport(ctx context.Context, account, bucket string) (isCa
 		isCanceled = response.GetCanceled()
 		return err
 	}
-	err := c.callLeader(ctx, account, bucket, call)
+	err := c.callLeader(ctx, account, bucket, attemptTimeout, call)
 	return isCanceled, err
 }

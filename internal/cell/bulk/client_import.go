@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -24,6 +25,7 @@ type Source struct {
 	// ID identifies the content. An import continues an earlier one with the same ID.
 	ID         string
 	Versioning cellindexv1.Bucket_Versioning
+	Options    *cellindexv1.ImportOptions
 	// Versions yields by key and then newest first. It may reuse the version that it has yielded.
 	Versions iter.Seq2[*cellindexv1.ObjectVersion, error]
 }
@@ -81,7 +83,8 @@ func (c *Client) sendSegments(
 		return err
 	}
 	for len(segments) > 0 && err == nil {
-		err = c.callLeader(ctx, segments[0].Account, segments[0].Bucket, sendRun)
+		timeout := attemptTimeout + time.Duration(segments[0].Offset)*timeoutPerVersion
+		err = c.callLeader(ctx, segments[0].Account, segments[0].Bucket, timeout, sendRun)
 	}
 	return results, err
 }
@@ -167,6 +170,7 @@ func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 		ImportId:   source.ID,
 		Versioning: source.Versioning,
 		Offset:     b.offset,
+		Options:    source.Options,
 	}
 	segment.ProtoReflect().SetUnknown(bytes.Clone(b.encoded))
 	b.segments, b.size, b.encoded = append(b.segments, segment), b.size+len(b.encoded), b.encoded[:0]

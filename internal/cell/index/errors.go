@@ -1,6 +1,8 @@
 package index
 
 import (
+	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -23,6 +25,14 @@ func quoteValue(value string) string {
 
 func newInvalidArgument(format string, arguments ...any) error {
 	return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT, format, arguments...)
+}
+
+// qualifyLine names the imported version that caused a rejection.
+func qualifyLine(lineNumber int64, err error) error {
+	if rejection, isRejection := errors.AsType[*cellindexv1.Error](err); isRejection {
+		rejection.Message = fmt.Sprintf("line %d: %s", lineNumber, rejection.Message)
+	}
+	return err
 }
 
 func newNoSuchBucket(account, bucket string) error {

@@ -44,11 +44,13 @@ func (e *BucketExport) ScanVersions(visit func(*cellindexv1.ObjectVersion) error
 		if err != nil {
 			return err
 		}
-		exported.IsLatest = exported.Key != previous.GetKey()
-		if previous == nil {
-			exported.BucketVersioning = e.bucket.versioning
-		} else if !exported.IsLatest {
+		if exported.Key == previous.GetKey() {
 			exported.NewerVersionCount = previous.NewerVersionCount + 1
+		} else {
+			exported.IsLatest = new(true)
+		}
+		if previous == nil {
+			exported.BucketVersioning, exported.BucketVersionCount = e.bucket.versioning, new(e.CountVersions())
 		}
 		if err := visit(exported); err != nil {
 			return err

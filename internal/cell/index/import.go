@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -21,7 +22,8 @@ type BucketImport struct {
 	// stored is the record from which the batch starts. The encoder holds the next one.
 	stored  importRecord
 	encoder importEncoder
-	garbage deliveryChecker
+	tally   importTally
+	claims  claimSet
 }
 
 // OpenImport begins or continues the import of segment, whose rows go to output.
@@ -49,8 +51,9 @@ func OpenImport(
 		wallTimeMs:   scope.WallTime.UnixMilli(),
 		sequences:    map[string]sequence{},
 	}
-	garbage := deliveryChecker{bucket: bucket}
-	return &BucketImport{scope.Key, segment.Account, segment.Bucket, stored, encoder, garbage}, nil
+	tally, err := bucket.readImportTally(next)
+	claims := claimSet{garbage: deliveryChecker{bucket: bucket}, storedCount: tally.claimCount}
+	return &BucketImport{scope.Key, segment.Account, segment.Bucket, stored, encoder, tally, claims}, err
 }
 
 func (b *bucketReader) needsImportPreparation() bool {
@@ -96,7 +99,7 @@ func (r *importRecord) checkOffset(segment *cellindexv1.ImportSegment) error {
 }
 
 // AddSegment encodes the versions of segment that the import lacks.
-func (i *BucketImport) AddSegment(view kv.Reader, segment *cellindexv1.ImportSegment) error {
+func (i *BucketImport) AddSegment(ctx context.Context, view kv.Reader, segment *cellindexv1.ImportSegment) error {
 	encoder := &i.encoder
 	if segment.ImportId != encoder.id {
 		return newInvalidArgument("import_id is %s, expected %q as in the previous segment",
@@ -105,24 +108,34 @@ func (i *BucketImport) AddSegment(view kv.Reader, segment *cellindexv1.ImportSeg
 	if err := encoder.checkOffset(segment); err != nil || encoder.isComplete {
 		return err
 	}
+	i.claims.garbage.bucket.reader, i.claims.options = view, segment.Options
 	for position := int(encoder.usage.countVersions() - segment.Offset); position < len(segment.Versions); position++ {
-		err := i.addVersion(view, segment.Versions[position])
-		if errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) {
-			return qualifyField("versions", position, err)
-		}
-		if err != nil {
-			return err
+		imported := segment.Versions[position]
+		lineNumber := cmp.Or(imported.LineNumber, segment.Offset+int64(position)+1)
+		if err := i.addVersion(view, imported, lineNumber, segment.Options); err != nil {
+			return qualifyLine(lineNumber, err)
 		}
 	}
-	encoder.isComplete = segment.IsLast
-	return nil
+	if !segment.IsLast {
+		return nil
+	}
+	encoder.isComplete = true
+	if err := i.tally.CheckCompleteness(segment.Options); err != nil {
+		return err
+	}
+	return i.claims.checkClaims(ctx)
 }
 
-func (i *BucketImport) addVersion(view kv.Reader, imported *cellindexv1.ObjectVersion) error {
+func (i *BucketImport) addVersion(
+	view kv.Reader, imported *cellindexv1.ObjectVersion, lineNumber int64, options *cellindexv1.ImportOptions,
+) error {
 	if err := ValidateVersion(imported); err != nil {
 		return err
 	}
-	if err := i.garbage.checkVersion(view, imported); err != nil {
+	if err := i.tally.AddVersion(imported, i.encoder.cursorKey, options); err != nil {
+		return err
+	}
+	if err := i.claims.addVersion(imported, lineNumber); err != nil {
 		return err
 	}
 	if imported.Key == i.stored.cursorKey {
@@ -145,6 +158,11 @@ func (i *BucketImport) addVersion(view kv.Reader, imported *cellindexv1.ObjectVe
 // Close writes the last rows, and describes the import as it will be once committed.
 func (i *BucketImport) Close() *cellindexv1.ImportResult {
 	i.encoder.finishKey()
+	if i.IsIncomplete() {
+		i.claims.writeClaims(i.encoder.output, i.stored.usage.countVersions())
+		i.tally.claimCount += i.claims.addedCount
+	}
+	i.claims.added = nil
 	count := i.encoder.usage.countVersions()
 	return &cellindexv1.ImportResult{
 		Account:           i.account,
@@ -221,6 +239,13 @@ func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) {
 		bucket.usage.current, bucket.usage.noncurrent = next.usage.current, next.usage.noncurrent
 		bucket.usage.deleteMarkerCount = next.usage.deleteMarkerCount
 		next.cursorKey = ""
+	}
+	switch {
+	case !next.isComplete:
+		bucket.set(encodeTallyKey(i.routingKey), i.tally.encode(bucket.valueBuffer))
+	case i.stored.isIncomplete():
+		bucket.writer.Delete(encodeTallyKey(i.routingKey))
+		bucket.writer.DeleteRange(encodeClaimRange(i.routingKey))
 	}
 	bucket.set(encodeImportKey(i.routingKey), next.encode(bucket.valueBuffer))
 }

@@ -58,9 +58,6 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 		)
 	}
 	if next.isLatest {
-		if err := ValidateNewestVersion(imported); err != nil {
-			return err
-		}
 		e.finishKey()
 		e.cursorKey, e.cursorSequence = imported.Key, latestMarkerSlot
 	}

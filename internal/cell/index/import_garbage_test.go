@@ -41,29 +41,45 @@ func TestImportInvalidatesAGarbagePageThatWasReadEarlier(t *testing.T) {
 	require.ErrorIs(t, err, pb.Error_UNAVAILABLE)
 }
 
-func TestGarbageExportOutlastsTheAcknowledgement(t *testing.T) {
-	h := buildHistory(t, "put:A")
-	exportGarbage := func() *pb.ExportGarbageResponse {
-		h.moveToNewStore()
-		export, err := OpenGarbageExport(h.store, h.getBucketScope().Key, testAccount, testBucket)
-		require.NoError(t, err)
-		page := export.NewPage()
-		require.NoError(t, export.ScanLocations(func(released *pb.ReleasedLocation) error {
-			page.Locations = append(page.Locations, released)
-			return nil
-		}))
-		return page
+func TestImportedLocationsAreCheckedAgainstGarbage(t *testing.T) {
+	const pending, delivered, acknowledged = 0, 1, 2
+	allowsSharing := &pb.ImportOptions{AllowSharedLocations: true}
+	for _, test := range []struct {
+		stage         int
+		key, location string
+		writeIDOffset int64
+		options       *pb.ImportOptions
+		expectedError string
+	}{
+		{pending, "k", "A", 0, nil, ""},
+		{pending, "other", "A", 0, nil, `line 1: location "A" is in a garbage record of another key, "k"`},
+		{pending, "other", "A", 0, allowsSharing, ""},
+		{delivered, "k", "A", 0, nil, "has been delivered as garbage"},
+		{delivered, "other", "A", 0, allowsSharing, `line 1: location "A" has been delivered as garbage`},
+		{delivered, "k", "B", 0, nil, ""},
+		{acknowledged, "k", "A", 0, nil, "line 1: a location may have been freed"},
+		{acknowledged, "k", "A", 0, &pb.ImportOptions{ConfirmBytesExist: true}, ""},
+		{acknowledged, "k", "A", 100, nil, ""},
+		{acknowledged, "k", "B", 0, nil, ""},
+	} {
+		for _, batchCount := range []int{1, 2} {
+			h := buildHistory(t, "put:A")
+			imported := &pb.ObjectVersion{
+				Key: test.key, Location: []byte(test.location), BucketVersionCount: new(int64(1)),
+				WriteId: h.getObject("k", "").WriteId + test.writeIDOffset,
+			}
+			h.applySteps("put:B")
+			if test.stage == delivered {
+				h.fetchGarbage(0)
+			} else if test.stage == acknowledged {
+				h.acknowledgeGarbage(h.fetchGarbage(0)...)
+			}
+			h.applySteps("delete")
+			segments := []*pb.ImportSegment{newLastSegment(0, imported)}
+			if batchCount == 2 {
+				segments = []*pb.ImportSegment{newSegment(0, imported), newLastSegment(1)}
+			}
+			requireErrorText(t, test.expectedError, h.importSegments(test.options, segments...))
+		}
 	}
-	collectedID := h.getObject("k", "").WriteId
-	h.applySteps("delete")
-	expected := &pb.ExportGarbageResponse{Locations: []*pb.ReleasedLocation{{Location: []byte("A"), Key: "k"}}}
-	requireEqualMessages(t, expected, exportGarbage())
-
-	delivered := h.fetchGarbage(0)
-	expected.Locations[0].Key, expected.MaxCollectedWriteId = "", collectedID+1
-	requireEqualMessages(t, expected, exportGarbage())
-
-	h.acknowledgeGarbage(delivered...)
-	expected.Locations = nil
-	requireEqualMessages(t, expected, exportGarbage())
 }

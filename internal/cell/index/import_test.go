@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -53,7 +54,7 @@ func (f *fixture) importSegment(segment *pb.ImportSegment, beforeCommit ...func(
 	if err != nil {
 		return err
 	}
-	if err := opened.AddSegment(f.store, segment); err != nil {
+	if err := opened.AddSegment(context.Background(), f.store, segment); err != nil {
 		return err
 	}
 	opened.Close()
@@ -120,9 +121,12 @@ func drawVersions(t *rapid.T, hasWriteIDs bool) (versions []*pb.ObjectVersion) {
 			if hasWriteIDs {
 				next.WriteId = 0x0006000000000004 - int64(rank)
 			}
-			next.IsLatest, next.NewerVersionCount = rank == 0, uint32(rank)
+			next.NewerVersionCount = uint32(rank)
+			if rank == 0 {
+				next.IsLatest = new(true)
+			}
 			versions = append(versions, next)
-			versions[0].BucketVersioning = pb.Bucket_ENABLED
+			versions[0].BucketVersioning, versions[0].BucketVersionCount = pb.Bucket_ENABLED, new(int64(len(versions)))
 		}
 	}
 	return versions
@@ -212,6 +216,10 @@ func TestImportRejectsInvalidSequences(t *testing.T) {
 		"expected a positive one below":   {Key: "b", VersionId: "v0", WriteId: maxWriteID},
 		"Unix time in milliseconds":       {Key: "c", LastModifiedMs: 1_800_000_000},
 		"expected valid UTF-8":            {Key: "c", UserMetadata: map[string]string{"name": "\xff"}},
+		"line 2: key \"c\" lacks":         {Key: "c", IsLatest: new(false)},
+		"already has a latest version":    {Key: "b", VersionId: "v0", IsLatest: new(true)},
+		"the input has 1 newer versions":  {Key: "b", VersionId: "v0", NewerVersionCount: 2},
+		"line 7: size is 1, but key":      {Key: "c", Size: 1, LineNumber: 7},
 		"repeats an earlier one":          {Key: "b", VersionId: "v1", DeleteMarker: true},
 		"the total of its parts":          {Key: "c", Parts: newMultipartVersion("c", "").Parts},
 		"delete_marker is set together":   {Key: "c", DeleteMarker: true, Location: []byte("lost")},

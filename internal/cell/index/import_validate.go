@@ -18,6 +18,9 @@ const (
 // maxWriteID allows for the writes that have followed a version with maxKeptSequence.
 const maxWriteID = 2 * int64(maxKeptSequence)
 
+// maxLineNumber is the largest integer of a JSON number.
+const maxLineNumber = 1 << 53
+
 // ValidateBucketName checks the names that address a bucket.
 func ValidateBucketName(account, bucket string) error {
 	return cmp.Or(checkAccount(account), checkBucketName(bucket))
@@ -39,6 +42,7 @@ func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
 		checkKey(imported.Key),
 		checkText("version_id", imported.VersionId, maxIdentifierSize),
 		checkImportedTime(imported.LastModifiedMs),
+		checkRange("line_number", imported.LineNumber, 0, maxLineNumber),
 		checkRange("write_id", imported.WriteId, 0, maxWriteID),
 		checkNoUnknownFields(imported.ProtoReflect().GetUnknown()))
 	if imported.DeleteMarker {
@@ -58,23 +62,6 @@ func checkImportedTime(lastModifiedMs int64) error {
 		return newInvalidArgument(
 			"last_modified_ms is %d, expected Unix time in milliseconds, from %d (the year 1973) to %d (2100)",
 			lastModifiedMs, minLastModifiedMs, maxLastModifiedMs)
-	}
-	return nil
-}
-
-// ValidateNewestVersion checks the version that an import would make the latest of its key.
-func ValidateNewestVersion(newest *cellindexv1.ObjectVersion) error {
-	if newest.NewerVersionCount > 0 && !newest.IsLatest {
-		return newInvalidArgument("key %s lacks its latest version: the newest has newer_version_count %d, expected 0",
-			quoteValue(newest.Key), newest.NewerVersionCount)
-	}
-	return nil
-}
-
-// ValidateWriteOrder checks the write IDs of two consecutive versions of a key.
-func ValidateWriteOrder(newer, older *cellindexv1.ObjectVersion) error {
-	if newer.WriteId != 0 && older.WriteId >= newer.WriteId && !hasImpliedWriteID(older) {
-		return newWriteOrderError(older, newer.WriteId)
 	}
 	return nil
 }

@@ -22,7 +22,9 @@ import (
 //	release     see release.go                  none
 //	release     one byte                        see restore_record.go
 //	import      none                            importRecord
+//	import      0x00                            importTally
 //	import      shifted key, 0x00, version ID   alias: a sequence
+//	import      0xff, offset, partition         claims; see import_claims.go
 //
 // Integers are big-endian. A shifted key has 1 added to each byte, which frees
 // 0x00 as a terminator and preserves the order. UTF-8 has no byte above 0xf4,

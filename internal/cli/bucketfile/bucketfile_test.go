@@ -11,15 +11,8 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-func newOptions(garbage *cellindexv1.ExportGarbageResponse) Options {
-	return Options{
-		ScanGarbage:    func(visit func(*cellindexv1.ExportGarbageResponse) error) error { return visit(garbage) },
-		ReportProgress: func(int64) {},
-	}
-}
-
 func readText(t *testing.T, text string) (*SortedFile, error) {
-	return readWithOptions(t, text, newOptions(&cellindexv1.ExportGarbageResponse{}))
+	return readWithOptions(t, text, &cellindexv1.ImportOptions{})
 }
 
 func writeText(t *testing.T, versions ...*cellindexv1.ObjectVersion) string {
@@ -33,8 +26,8 @@ func writeText(t *testing.T, versions ...*cellindexv1.ObjectVersion) string {
 	return output.String()
 }
 
-func readWithOptions(t *testing.T, text string, options Options) (*SortedFile, error) {
-	file, err := Read(t.Context(), strings.NewReader(text), options)
+func readWithOptions(t *testing.T, text string, options *cellindexv1.ImportOptions) (*SortedFile, error) {
+	file, err := Read(t.Context(), strings.NewReader(text), options, func(int64) {})
 	if err == nil {
 		t.Cleanup(func() { require.NoError(t, file.Close()) })
 	}
@@ -90,10 +83,8 @@ func TestErrorsNameTheirLines(t *testing.T) {
 		`{"key":"b","parts":[{"partNumber":1,"location":"vol-13"}]}`:                   "canonical Base64",
 		`{"key":"b","parts":[{"partNumber":1,"location":"bA","lastModifiedMs":18e8}]}`: "in milliseconds",
 
-		`{"key":"a","versionId":"1","writeId":6}`:     "line 3: write_id is 6, expected a positive one below 5",
 		`{"key":"b","size":-1}`:                       "line 3: size is -1",
-		`{"key":"a"}`:                                 `line 3: version "null" of key "a" is already in line 1`,
-		`{"key":"a","versionId":"1","isLatest":true}`: `line 3: the latest version of key "a" is already in line 1`,
+		`{"key":"a","versionId":"1","isLatest":true}`: `line 3: isLatest is true, but key "a" already has`,
 		`{"key":"b","bucketVersioning":"SUSPENDED"}`:  "line 3: bucketVersioning is SUSPENDED",
 		strings.Repeat("x", maxLineSize+1):            fmt.Sprint("line 3: it has over ", maxLineSize),
 	} {
@@ -148,67 +139,13 @@ func TestMissingLinesNeedTheExactCount(t *testing.T) {
 		`{"key":"a"}` + "\n" + `{"key":"a","versionId":"1","newerVersionCount":2}`: 2,
 	} {
 		_, err := readText(t, text)
-		require.ErrorContains(t, err, fmt.Sprint("pass --confirm-count ", count))
-		options := newOptions(&cellindexv1.ExportGarbageResponse{})
-		options.ConfirmedCount = new(count + 1)
+		require.Regexp(t, fmt.Sprintf("pass --confirm-count (%d$|with its number)", count), err)
+		options := &cellindexv1.ImportOptions{}
+		options.ConfirmedVersionCount = new(count + 1)
 		_, err = readWithOptions(t, text, options)
 		require.ErrorContains(t, err, "but --confirm-count is")
-		options.ConfirmedCount = &count
+		options.ConfirmedVersionCount = &count
 		_, err = readWithOptions(t, text, options)
 		require.NoError(t, err)
 	}
-}
-
-func TestLocationBelongsToOneKey(t *testing.T) {
-	const first = `{"key":"b","location":"bA=="}` + "\n" + `{"key":"b","versionId":"1","location":"bA=="}` + "\n"
-	require.Len(t, listVersions(t, first), 2)
-	options := newOptions(&cellindexv1.ExportGarbageResponse{})
-	options.AllowSharedLocations = true
-	for _, content := range []string{`"location":"bA"`, `"parts":[{"partNumber":1,"location":"bA=="}]`} {
-		text := first + `{"key":"a",` + content + "}"
-		_, err := readText(t, text)
-		require.ErrorContains(t, err, `line 3: location "bA==" of key "a" has another key in line 1`)
-		_, err = readWithOptions(t, text, options)
-		require.NoError(t, err)
-	}
-}
-
-func TestLocationsAreCheckedAgainstGarbage(t *testing.T) {
-	for name, test := range map[string]struct {
-		releasingKeys       []string
-		maxCollectedWriteID int64
-		expectedError       string
-	}{
-		"pending":                 {[]string{"a"}, 5, ""},
-		"newer than the garbage":  {nil, 4, ""},
-		"acknowledged":            {nil, 5, "may have been freed"},
-		"delivered":               {[]string{"a", "", "a"}, 5, "has been delivered as garbage"},
-		"pending for another key": {[]string{"a", "b", "a"}, 0, "is in a garbage record of another key"},
-	} {
-		garbage := &cellindexv1.ExportGarbageResponse{MaxCollectedWriteId: test.maxCollectedWriteID}
-		for _, key := range test.releasingKeys {
-			released := &cellindexv1.ReleasedLocation{Location: []byte("l"), Key: key}
-			garbage.Locations = append(garbage.Locations, released)
-		}
-		const text = `{"key":"a","location":"bA==","writeId":5,"bucketVersionCount":1}`
-		if _, err := readWithOptions(t, text, newOptions(garbage)); test.expectedError == "" {
-			require.NoError(t, err, name)
-		} else {
-			require.ErrorContains(t, err, `line 1: location "bA==" of key "a" `+test.expectedError, name)
-		}
-	}
-}
-
-func TestConflictIsFoundAcrossRunsOfClaims(t *testing.T) {
-	runs, err := createRunFile(claimFormat)
-	require.NoError(t, err)
-	defer runs.file.Close()
-	claims := claimSet{runs: runs}
-	for i := range uint64(maxRunClaimCount + 1) {
-		claims.addClaim(claim{subject: fingerprint{high: i % maxRunClaimCount}, owner: i, lineNumber: int64(i + 1)})
-	}
-	require.Len(t, claims.pending, 1)
-	actual, err := claims.findConflict(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, []int64{1, maxRunClaimCount + 1}, []int64{actual.first.lineNumber, actual.second.lineNumber})
 }

@@ -28,7 +28,7 @@ const (
 )
 
 // parseInput adds the lines of input to runs, and returns their digest.
-func parseInput(ctx context.Context, input io.Reader, runs *runFile[line], reportProgress func(int64)) (string, error) {
+func parseInput(ctx context.Context, input io.Reader, runs *runFile, reportProgress func(int64)) (string, error) {
 	reader := &lineReader{input: bufio.NewReaderSize(textfile.NewReader(input), maxLineSize)}
 	parsers, parserContext := errgroup.WithContext(ctx)
 	parsers.SetLimit(min(runtime.GOMAXPROCS(0), maxParserCount))
@@ -79,8 +79,8 @@ func (r *lineReader) readRun() (text []byte) {
 	return text
 }
 
-func parseRun(text []byte, firstNumber int64, runs *runFile[line]) error {
-	var lines []line
+func parseRun(text []byte, firstNumber int64, runs *runFile) error {
+	var lines []*line
 	number := firstNumber - 1
 	for encoded := range bytes.Lines(text) {
 		number++

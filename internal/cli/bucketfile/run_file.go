@@ -14,19 +14,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// recordFormat orders and stores the records of a runFile.
-type recordFormat[Record any] struct {
-	compare func(a, b Record) int
-	// encode appends to buffer. decode does not retain its argument.
-	encode func(buffer []byte, record Record) ([]byte, error)
-	decode func(encoded []byte) (Record, error)
-}
-
 // runFile is the temporary file of an external merge sort, which the system deletes
-// however the process ends. Each record is preceded by its size, as a varint.
-type runFile[Record any] struct {
-	format recordFormat[Record]
-	file   *os.File
+// however the process ends. Each line is preceded by its size, as a varint.
+type runFile struct {
+	file *os.File
 
 	mutex sync.Mutex
 	// runEnds holds the offset after each sorted run.
@@ -34,7 +25,7 @@ type runFile[Record any] struct {
 	size    int64
 }
 
-func createRunFile[Record any](format recordFormat[Record]) (*runFile[Record], error) {
+func createRunFile() (*runFile, error) {
 	file, err := os.CreateTemp("", "cellindex-import-")
 	if err != nil {
 		return nil, err
@@ -42,19 +33,19 @@ func createRunFile[Record any](format recordFormat[Record]) (*runFile[Record], e
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &runFile[Record]{format: format, file: file}, nil
+	return &runFile{file: file}, nil
 }
 
-// addRun sorts and stores records. It is safe for concurrent use.
-func (f *runFile[Record]) addRun(records []Record) (err error) {
-	slices.SortFunc(records, f.format.compare)
-	var run, encoded []byte
-	for _, record := range records {
-		encoded, err = f.format.encode(encoded[:0], record)
-		if err != nil {
+// addRun sorts and stores lines. It is safe for concurrent use.
+func (f *runFile) addRun(lines []*line) error {
+	slices.SortFunc(lines, compareLines)
+	var run []byte
+	for _, next := range lines {
+		size := next.SizeVT()
+		run = append(protowire.AppendVarint(run, uint64(size)), make([]byte, size)...)
+		if _, err := next.MarshalToSizedBufferVT(run); err != nil { // It fills the end of its buffer.
 			return err
 		}
-		run = protowire.AppendBytes(run, encoded)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -68,14 +59,14 @@ func (f *runFile[Record]) addRun(records []Record) (err error) {
 	return nil
 }
 
-// mergeRuns is an iterator over all records in order.
-func (f *runFile[Record]) mergeRuns(yield func(Record, error) bool) {
-	runs := &runHeap[Record]{compare: f.format.compare}
+// mergeRuns is an iterator over all lines in order.
+func (f *runFile) mergeRuns(yield func(*line, error) bool) {
+	runs := &runHeap{}
 	var start int64
 	for _, end := range f.runEnds {
 		input := bufio.NewReader(io.NewSectionReader(f.file, start, end-start))
-		reader := &runReader[Record]{input: input, decode: f.format.decode}
-		if err := reader.readRecord(); err != nil {
+		reader := &runReader{input: input}
+		if err := reader.readLine(); err != nil {
 			yield(reader.current, err)
 			return
 		}
@@ -83,7 +74,7 @@ func (f *runFile[Record]) mergeRuns(yield func(Record, error) bool) {
 		start = end
 	}
 	for runs.Len() > 0 && yield(runs.readers[0].current, nil) {
-		switch err := runs.readers[0].readRecord(); {
+		switch err := runs.readers[0].readLine(); {
 		case err == nil:
 			heap.Fix(runs, 0)
 		case errors.Is(err, io.EOF):
@@ -95,15 +86,14 @@ func (f *runFile[Record]) mergeRuns(yield func(Record, error) bool) {
 	}
 }
 
-type runReader[Record any] struct {
+type runReader struct {
 	input   *bufio.Reader
-	decode  func([]byte) (Record, error)
 	buffer  []byte
-	current Record
+	current *line
 }
 
-// readRecord returns io.EOF after the last record.
-func (r *runReader[Record]) readRecord() error {
+// readLine returns io.EOF after the last line.
+func (r *runReader) readLine() error {
 	size, err := binary.ReadUvarint(r.input)
 	if err != nil {
 		return err
@@ -112,27 +102,26 @@ func (r *runReader[Record]) readRecord() error {
 	if _, err := io.ReadFull(r.input, r.buffer); err != nil {
 		return err
 	}
-	r.current, err = r.decode(r.buffer)
-	return err
+	r.current = &line{}
+	return r.current.UnmarshalVT(r.buffer)
 }
 
 // runHeap is a heap.Interface, whose signatures require the type any.
-type runHeap[Record any] struct {
-	readers []*runReader[Record]
-	compare func(a, b Record) int
+type runHeap struct {
+	readers []*runReader
 }
 
-func (h *runHeap[Record]) Len() int      { return len(h.readers) }
-func (h *runHeap[Record]) Swap(i, j int) { h.readers[i], h.readers[j] = h.readers[j], h.readers[i] }
-func (h *runHeap[Record]) Push(reader any) {
-	h.readers = append(h.readers, reader.(*runReader[Record]))
+func (h *runHeap) Len() int      { return len(h.readers) }
+func (h *runHeap) Swap(i, j int) { h.readers[i], h.readers[j] = h.readers[j], h.readers[i] }
+func (h *runHeap) Push(reader any) {
+	h.readers = append(h.readers, reader.(*runReader))
 }
 
-func (h *runHeap[Record]) Less(i, j int) bool {
-	return h.compare(h.readers[i].current, h.readers[j].current) < 0
+func (h *runHeap) Less(i, j int) bool {
+	return compareLines(h.readers[i].current, h.readers[j].current) < 0
 }
 
-func (h *runHeap[Record]) Pop() any {
+func (h *runHeap) Pop() any {
 	last := h.readers[len(h.readers)-1]
 	h.readers = h.readers[:len(h.readers)-1]
 	return last

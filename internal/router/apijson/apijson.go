@@ -1,4 +1,4 @@
-// Package apijson encodes messages of the index API as protobuf JSON.
+// Package apijson encodes and decodes messages of the index API as protobuf JSON.
 //
 // It writes the frequent and the large responses field by field, because
 // protojson's reflection costs several times the rest of a listing; see

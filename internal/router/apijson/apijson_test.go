@@ -107,3 +107,40 @@ func BenchmarkListing(b *testing.B) {
 		}
 	})
 }
+
+func TestUnmarshalAcceptsWhatProtojsonWrites(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected, actual := &cellindexv1.GetObjectResponse{}, &cellindexv1.GetObjectResponse{}
+		fillMessage(t, expected.ProtoReflect())
+		format := protojson.MarshalOptions{
+			Multiline:       rapid.Bool().Draw(t, "multiline"),
+			UseProtoNames:   rapid.Bool().Draw(t, "proto names"),
+			EmitUnpopulated: rapid.Bool().Draw(t, "unpopulated"),
+		}
+		encoded, err := format.Marshal(expected)
+		require.NoError(t, err)
+		require.NoError(t, Unmarshal(encoded, actual))
+		require.True(t, proto.Equal(expected, actual))
+	})
+}
+
+func TestUnmarshalRejectsOnlyNonCanonicalBase64(t *testing.T) {
+	for text, isValid := range map[string]bool{
+		`{"location":"vol+1w=="}`:        true,
+		`{"location":"vol-1w"}`:          true,
+		`{"location":"\/w\u003d\u003d"}`: true,
+		`{"key":"location","userMetadata":{"location":"vol-12"},"etag":"vol-12"}`: true,
+		`{"location":"vol-12"}`:       false,
+		`{"loc\u0061tion" : "bB=="}`:  false,
+		`{"location":"bGxs\r\n\r\n"}`: false,
+		`{"key":"\"}\\","tags":[{}],"parts":[{"location":"bA"},{"location":"bB"}]}`: false,
+	} {
+		if err := Unmarshal([]byte(text), &cellindexv1.ObjectVersion{}); isValid {
+			require.NoError(t, err, text)
+		} else {
+			require.ErrorContains(t, err, "expected canonical Base64", text)
+		}
+	}
+	err := Unmarshal([]byte(`{"record_ids":["bA==","bB=="]}`), &cellindexv1.AcknowledgeGarbageRequest{})
+	require.ErrorContains(t, err, `recordIds is "bB=="`)
+}

@@ -144,9 +144,10 @@ func (t *tenant) importBucket(ctx context.Context) error {
 		id := t.allocateID()
 		versions[i] = &cellindexv1.ObjectVersion{
 			Key: formatKey(i), VersionId: "null", Size: 1, Etag: id, Location: []byte(id),
-			LastModifiedMs: time.Now().UnixMilli(), WriteId: int64(i + 1), IsLatest: true,
+			LastModifiedMs: time.Now().UnixMilli(), WriteId: int64(i + 1), IsLatest: new(true),
 		}
 	}
+	versions[0].BucketVersionCount = new(int64(len(versions)))
 	source := bulk.Source{Account: account, Bucket: bucket.name, ID: t.allocateID()}
 	source.Versioning = cellindexv1.Bucket_Versioning(t.random.IntN(len(cellindexv1.Bucket_Versioning_name)))
 	source.Versions = func(yield func(*cellindexv1.ObjectVersion, error) bool) {

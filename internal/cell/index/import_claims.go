@@ -1,0 +1,285 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// Each location of an import makes a claim. A batch that leaves the import incomplete stores
+// its claims as one row per partition of their fingerprints, after the rows of the earlier
+// batches, so that its table needs no compaction. The last batch loads a few partitions at
+// a time, and compares their claims with each other and with the bucket's garbage records.
+const (
+	claimKeyMarker      = 0xff
+	claimPartitionCount = 256
+	// maxUsualClaimSize leaves room for a partition that has a tenth more than its share.
+	maxUsualClaimSize = 19
+	// A pass loads about maxPassClaimCount claims, which fit in a CPU cache. If it must also scan
+	// the garbage records, it loads about maxGarbagePassClaimCount, which take 50 MiB.
+	maxPassClaimCount        = 1 << 13
+	maxGarbagePassClaimCount = 1 << 19
+
+	sharingHint = "Pass --allow-shared-locations only if the data plane counts references"
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// locationFingerprint has 80 bits. Two of 100 million collide with a probability of 4e-9, which refuses the import.
+type locationFingerprint struct {
+	hash uint64
+	// checksum is below 65,536. Its low byte is the partition.
+	checksum uint64
+}
+
+func (f locationFingerprint) getPartition() byte { return byte(f.checksum) }
+
+func computeLocationFingerprint(location []byte) locationFingerprint {
+	return locationFingerprint{xxhash.Sum64(location), uint64(uint16(crc32.Checksum(location, castagnoliTable)))}
+}
+
+// claimant is the version that references a location.
+type claimant struct {
+	lineNumber int64
+	keyHash    uint32
+	// needsRecord means that the version is older than delivered garbage. It was therefore
+	// deleted from this bucket, and only a pending garbage record shows that its bytes exist.
+	needsRecord bool
+}
+
+type claim struct {
+	locationFingerprint
+	claimant
+}
+
+func (c *claim) encode(buffer []byte) []byte {
+	buffer = append(binary.LittleEndian.AppendUint64(buffer, c.hash), byte(c.checksum>>8))
+	buffer = binary.LittleEndian.AppendUint32(buffer, c.keyHash)
+	return appendInteger(buffer, c.lineNumber<<1|int64(selectFlag(c.needsRecord, 1)))
+}
+
+func (d *decoder) readClaim(partition byte) claim {
+	fixed, number := d.readBytes(8+1+4), d.readInteger()
+	if d.failed {
+		return claim{}
+	}
+	return claim{
+		locationFingerprint{binary.LittleEndian.Uint64(fixed), uint64(fixed[8])<<8 | uint64(partition)},
+		claimant{number >> 1, binary.LittleEndian.Uint32(fixed[9:]), number&1 != 0},
+	}
+}
+
+func encodeClaimRange(routingKey routing.Key) kv.Range {
+	return kv.PrefixRange(append(encodeImportKey(routingKey), claimKeyMarker))
+}
+
+// encodeClaimKey takes the offset of a batch's first version in its import.
+func encodeClaimKey(routingKey routing.Key, offset uint64, partition byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append(encodeImportKey(routingKey), claimKeyMarker), offset), partition)
+}
+
+// claimSet holds the claims of one import during a batch.
+type claimSet struct {
+	garbage                 deliveryChecker
+	options                 *cellindexv1.ImportOptions
+	storedCount, addedCount int64
+	// added consists of chunks, so that its growth copies no claim.
+	added [][]claim
+}
+
+func (s *claimSet) addVersion(imported *cellindexv1.ObjectVersion, lineNumber int64) error {
+	needsRecord := imported.WriteId != 0 && sequence(imported.WriteId) <= s.garbage.bucket.delivered.last.chunk
+	owner := claimant{lineNumber, uint32(xxhash.Sum64String(imported.Key)), needsRecord}
+	err := s.addLocation(imported.Key, imported.Location, owner)
+	for _, part := range imported.Parts {
+		err = cmp.Or(err, s.addLocation(imported.Key, part.Location, owner))
+	}
+	return err
+}
+
+func (s *claimSet) addLocation(key string, location []byte, owner claimant) error {
+	if len(location) == 0 {
+		return nil
+	}
+	last := len(s.added) - 1
+	if last < 0 || len(s.added[last]) == cap(s.added[last]) {
+		s.added, last = append(s.added, make([]claim, 0, min(max(s.addedCount, 4), maxPassClaimCount))), last+1
+	}
+	s.added[last] = append(s.added[last], claim{computeLocationFingerprint(location), owner})
+	s.addedCount++
+	// A collector may acknowledge the record before the last batch.
+	return s.garbage.checkLocation(key, location)
+}
+
+func (s *claimSet) writeClaims(output RowWriter, offset int64) {
+	var rows [claimPartitionCount][]byte
+	expectedSize := int(s.addedCount) * maxUsualClaimSize / claimPartitionCount
+	for _, chunk := range s.added {
+		for _, added := range chunk {
+			row := &rows[added.getPartition()]
+			*row = added.encode(slices.Grow(*row, max(expectedSize-len(*row), 0)))
+		}
+	}
+	for partition, row := range rows {
+		if len(row) > 0 {
+			output.Set(encodeClaimKey(s.garbage.bucket.routingKey, uint64(offset), byte(partition)), row)
+		}
+	}
+}
+
+// checkClaims follows the last version of the import.
+func (s *claimSet) checkClaims(ctx context.Context) error {
+	claimCount, maxCount := int(s.storedCount+s.addedCount), maxPassClaimCount
+	if s.garbage.bucket.usage.garbage.count > 0 {
+		maxCount = maxGarbagePassClaimCount
+	}
+	passCount := min(1+claimCount/maxCount, claimPartitionCount)
+	pass := claimPass{claimSet: s, claimants: make(map[locationFingerprint]claimant, claimCount/passCount)}
+	for i := range passCount {
+		pass.first, pass.last = byte(i*claimPartitionCount/passCount), byte((i+1)*claimPartitionCount/passCount-1)
+		clear(pass.claimants)
+		if err := pass.checkPartitions(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// claimPass checks the claims in the partitions from first to last.
+type claimPass struct {
+	*claimSet
+	first, last byte
+	claimants   map[locationFingerprint]claimant
+	// needsRecords is set once any claimant has had needsRecord.
+	needsRecords bool
+}
+
+func (p *claimPass) checkPartitions(ctx context.Context) error {
+	if err := cmp.Or(ctx.Err(), p.loadStoredClaims(), p.loadAddedClaims()); err != nil {
+		return err
+	}
+	if err := p.checkGarbage(ctx); err != nil || !p.needsRecords || p.options.GetConfirmBytesExist() {
+		return err
+	}
+	for _, owner := range p.claimants {
+		if owner.needsRecord {
+			return newInvalidArgument("line %d: a location may have been freed: the bucket's garbage has been "+
+				"collected since the version was written. Pass --confirm-bytes-exist if you have restored or "+
+				"copied the bytes", owner.lineNumber)
+		}
+	}
+	return nil
+}
+
+func (p *claimPass) loadClaim(next claim) error {
+	if earlier, found := p.claimants[next.locationFingerprint]; found {
+		if earlier.keyHash != next.keyHash && !p.options.GetAllowSharedLocations() {
+			return newInvalidArgument("line %d: a location has another key in line %d. %s",
+				max(earlier.lineNumber, next.lineNumber), min(earlier.lineNumber, next.lineNumber), sharingHint)
+		}
+		if !next.needsRecord {
+			return nil
+		}
+	}
+	p.claimants[next.locationFingerprint], p.needsRecords = next.claimant, p.needsRecords || next.needsRecord
+	return nil
+}
+
+func (p *claimPass) loadAddedClaims() error {
+	for _, chunk := range p.added {
+		for i := range chunk {
+			if chunk[i].getPartition()-p.first > p.last-p.first { // The difference wraps below first.
+				continue
+			}
+			if err := p.loadClaim(chunk[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *claimPass) loadStoredClaims() (err error) {
+	if p.storedCount == 0 {
+		return nil
+	}
+	bucket := &p.garbage.bucket
+	rows, err := bucket.reader.NewIterator(encodeClaimRange(bucket.routingKey))
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(rows.Close(), err) }()
+	for valid := rows.SeekGE(encodeClaimKey(bucket.routingKey, 0, p.first)); valid && err == nil; {
+		suffix := rows.Key()[keyPrefixSize+1:]
+		if len(suffix) != 8+1 {
+			return newCorruptionError("claim key", rows.Key())
+		}
+		offset, partition := binary.BigEndian.Uint64(suffix), suffix[8]
+		if partition >= p.first && partition <= p.last {
+			err = p.loadRow(partition, rows.Value())
+		}
+		if partition < p.last {
+			valid = rows.SeekGE(encodeClaimKey(bucket.routingKey, offset, max(partition+1, p.first)))
+		} else {
+			valid = rows.SeekGE(encodeClaimKey(bucket.routingKey, offset+1, p.first))
+		}
+	}
+	return err
+}
+
+func (p *claimPass) loadRow(partition byte, row []byte) (err error) {
+	d := decoder{remaining: row}
+	for d.hasMore() && err == nil {
+		err = p.loadClaim(d.readClaim(partition))
+	}
+	if d.failed {
+		return newCorruptionError("claims", row)
+	}
+	return err
+}
+
+func (p *claimPass) checkGarbage(ctx context.Context) error {
+	if p.garbage.bucket.usage.garbage.count == 0 || len(p.claimants) == 0 {
+		return nil
+	}
+	var rejection error
+	visitRecord := func(key, location []byte, record recordPosition) {
+		if rejection == nil {
+			rejection = p.checkRecord(key, location, record)
+		}
+	}
+	beginChunk := func(sequence) error { return cmp.Or(rejection, ctx.Err()) }
+	err := p.garbage.bucket.scanGarbage(0, endOfChunks, visitRecord, beginChunk)
+	return cmp.Or(err, rejection)
+}
+
+func (p *claimPass) checkRecord(key, location []byte, record recordPosition) error {
+	fingerprint := computeLocationFingerprint(location)
+	owner, isClaimed := p.claimants[fingerprint]
+	if !isClaimed {
+		return nil
+	}
+	switch isDelivered, err := p.garbage.isDelivered(string(key), location, record); {
+	case err != nil:
+		return err
+	case isDelivered:
+		return cellindexv1.Errorf(cellindexv1.Error_LOCATION_COLLECTED,
+			"line %d: location %s has been delivered as garbage; write the bytes to a new location",
+			owner.lineNumber, quoteValue(string(location)))
+	// A keylessSearch finds the reference of any key.
+	case len(key) > 0 && uint32(xxhash.Sum64(key)) != owner.keyHash && !p.options.GetAllowSharedLocations():
+		return newInvalidArgument("line %d: location %s is in a garbage record of another key, %s. %s",
+			owner.lineNumber, quoteValue(string(location)), quoteValue(string(key)), sharingHint)
+	}
+	owner.needsRecord = false
+	p.claimants[fingerprint] = owner
+	return nil
+}
