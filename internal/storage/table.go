@@ -64,8 +64,8 @@ func (e *TableEncoder) Close() error { return e.writer.Close() }
 func (e *TableEncoder) TakeOutput() []byte {
 	e.output.mutex.Lock()
 	defer e.output.mutex.Unlock()
-	taken := bytes.Clone(e.output.data)
-	e.output.data = e.output.data[:0]
+	taken := bytes.Clone(e.output.data.Bytes())
+	e.output.data.Reset()
 	return taken
 }
 
@@ -73,13 +73,13 @@ func (e *TableEncoder) TakeOutput() []byte {
 // goroutine of its own.
 type tableBuffer struct {
 	mutex sync.Mutex
-	data  []byte
+	data  bytes.Buffer // It doubles, whereas append would copy a large table four times.
 }
 
 func (b *tableBuffer) Write(data []byte) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.data = append(b.data, data...)
+	b.data.Write(data)
 	return nil
 }
 
