@@ -51,6 +51,9 @@ type garbageFetch struct {
 	limit int
 	// Chunks up to dueTime have passed their grace period.
 	dueTime time.Duration
+	// owner is that of the last record.
+	owner     bucketID
+	ownerText string
 }
 
 // FetchGarbage reads the page of a valid request from view, which must be a consistent
@@ -86,61 +89,27 @@ func FetchGarbage(
 
 // markObsoleteRecords reads each key once, however many records it has in the page.
 func (f *garbageFetch) markObsoleteRecords(scope Scope, isOverdue func() bool) error {
-	type objectAddress struct {
-		routingKey routing.Key
-		key        string
-	}
-	unchecked := map[objectAddress][]*dueRecord{}
-	for _, record := range f.records {
-		address := objectAddress{record.id.routingKey, record.key}
-		unchecked[address] = append(unchecked[address], record)
-	}
-	var bucket bucketReader
+	var check garbageCheck
 	for i, record := range f.records {
-		address := objectAddress{record.id.routingKey, record.key}
-		if unchecked[address] == nil {
+		beginsBucket := i == 0 || record.id.routingKey != check.bucket.routingKey
+		if !beginsBucket && check.unchecked[record.key] == nil {
 			continue
 		}
 		if i > 0 && isOverdue() {
 			f.truncateRecords(i)
 			return nil
 		}
-		if !bucket.isStored() || bucket.routingKey != address.routingKey {
-			if err := bucket.load(f.view, address.routingKey); err != nil {
-				return err
-			}
-			// DeliverGarbage, for which the cell's writes wait, then finds the row in the cache.
-			if _, err := bucket.readDeliveredChunk(); err != nil {
+		if beginsBucket {
+			if err := check.beginBucket(f.view, f.records[i:]); err != nil {
 				return err
 			}
 		}
-		var err error
-		isComplete := true
-		if record.key == "" {
-			isComplete, err = bucket.markKeylessRecords(unchecked[address], scope, isOverdue)
-		} else {
-			err = bucket.markObsoleteRecords(record.key, unchecked[address])
-		}
-		if err != nil || !isComplete {
+		if isComplete, err := check.markKey(record.key, scope, isOverdue); err != nil || !isComplete {
 			f.truncateRecords(i)
 			return err
 		}
-		delete(unchecked, address)
 	}
 	return nil
-}
-
-// markObsoleteRecords checks records, which all belong to key.
-func (b *bucketReader) markObsoleteRecords(key string, records []*dueRecord) error {
-	states := locationStates{}
-	for _, record := range records {
-		states.trackLocation(record.message.Location)
-	}
-	err := cmp.Or(b.findReferences(key, states), b.findReleases(key, states))
-	for _, record := range records {
-		record.isObsolete = states[string(record.message.Location)].supersedes(record.id.position())
-	}
-	return err
 }
 
 func parseGarbagePosition(request *cellindexv1.FetchGarbageRequest) (routing.Span, recordID, error) {
@@ -170,18 +139,18 @@ func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 	startKey := encodeSequenceKey(garbageKeyspace, f.start.routingKey, f.start.chunk)
 	for valid := chunks.SeekGE(startKey); valid && !f.hasEnded(); {
 		routingKey, number, err := decodeSequenceKey(chunks.Key())
-		if err := cmp.Or(err, chunk.decode(chunks.Value())); err != nil {
+		if err != nil {
 			return err
 		}
 		first := recordID{routingKey: routingKey, chunk: number}
 		if routingKey == f.start.routingKey && number == f.start.chunk {
 			first = f.start
 		}
-		switch isDue, err := f.isChunkDue(routingKey, &chunk); {
+		switch isDue, err := f.isChunkDue(routingKey, chunks.Value()); {
 		case err != nil:
 			return err
 		case isDue:
-			if err := f.addChunk(first, &chunk); err != nil {
+			if err := cmp.Or(chunk.decode(chunks.Value()), f.addChunk(first, &chunk)); err != nil {
 				return err
 			}
 			valid = chunks.Next()
@@ -195,9 +164,15 @@ func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 	return nil
 }
 
-func (f *garbageFetch) isChunkDue(routingKey routing.Key, chunk *garbageChunk) (bool, error) {
+// isChunkDue decodes only the header, and reads the import record once per bucket.
+func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool, error) {
+	var chunk garbageChunk
+	chunk.readHeader(&decoder{remaining: encoded})
 	if chunk.spanTime > f.dueTime {
 		return false, nil
+	}
+	if len(f.records) > 0 && f.records[len(f.records)-1].id.routingKey == routingKey {
+		return true, nil
 	}
 	isWithheld, err := hasIncompleteImport(f.view, routingKey)
 	return !isWithheld, err
@@ -209,7 +184,10 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 		if item.ordinal < first.ordinal || f.hasEnded() {
 			continue
 		}
-		owner, key := bucketID{first.routingKey, item.generation}.String(), string(item.key)
+		if owner := (bucketID{first.routingKey, item.generation}); owner != f.owner || f.ownerText == "" {
+			f.owner, f.ownerText = owner, owner.String()
+		}
+		key := string(item.key)
 		addRecord := func(partNumber int32, location []byte, size int64) {
 			id := recordID{first.routingKey, first.chunk, item.ordinal, partNumber}
 			if len(f.records) == f.limit {
@@ -218,7 +196,7 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 			}
 			f.records = append(f.records, &dueRecord{id: id, key: key, message: &cellindexv1.GarbageRecord{
 				RecordId:       id.encode(),
-				BucketId:       owner,
+				BucketId:       f.ownerText,
 				Location:       bytes.Clone(location),
 				Size:           size,
 				CreationTimeMs: chunk.wallTimeMs,

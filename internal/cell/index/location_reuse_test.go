@@ -171,3 +171,33 @@ func TestResolveLocationCostIgnoresOtherGarbage(t *testing.T) {
 	}
 	require.Equal(t, expected, h.measureCost(h.newResolution("Z")))
 }
+
+func TestNewerRecordIsFoundByAScanAndByTheIndex(t *testing.T) {
+	for _, otherRecordCount := range []int{0, maxScannedRecordRatio} {
+		h := buildHistory(t, "put:A delete")
+		for i := range otherRecordCount + 1 {
+			h.putObject("other", fmt.Sprint(i))
+		}
+		h.applySteps("put:A delete")
+		page := h.executeRequest(&pb.FetchGarbageRequest{MaxRecords: 1}).GetFetchGarbage()
+		require.Empty(t, page.Records, "the first record of A is obsolete")
+		require.Contains(t, h.listGarbageLocations(), "A")
+	}
+}
+
+func TestFetchOfABucketsWholeGarbageSeeksNoRecord(t *testing.T) {
+	measureFetch := func(recordCount int) storageCost {
+		f := newFixture(t)
+		for i := range recordCount + 1 {
+			f.putObject("k", fmt.Sprint(i))
+			f.evaluator.Flush(f.store)
+		}
+		store := &instrumentedStore{Transaction: f.store}
+		page, err := FetchGarbage(store, f.scope, &pb.FetchGarbageRequest{}, func() bool { return false })
+		require.NoError(t, err)
+		require.Len(t, page.records, recordCount)
+		store.nextCount = 0
+		return store.storageCost
+	}
+	require.Equal(t, measureFetch(1), measureFetch(100))
+}
