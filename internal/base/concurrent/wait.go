@@ -14,6 +14,9 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// SleepUntil is Sleep until instant.
+func SleepUntil(ctx context.Context, instant time.Time) bool { return Sleep(ctx, time.Until(instant)) }
+
 // WaitForClose waits until signal is closed. It returns ctx.Err() if ctx ends first.
 func WaitForClose(ctx context.Context, signal <-chan struct{}) error {
 	select {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
@@ -53,7 +54,7 @@ func NewGarbageCollector(routes *routing.Map, dataset *workload.Dataset, share S
 func (c *GarbageCollector) run(ctx context.Context, target Target, end time.Time) (result GarbageResult) {
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
-	for i, next := 0, time.Now(); len(c.spans) > 0 && sleepUntil(ctx, next); i++ {
+	for i, next := 0, time.Now(); len(c.spans) > 0 && concurrent.SleepUntil(ctx, next); i++ {
 		next = time.Now().Add(garbageScanInterval / time.Duration(len(c.spans)))
 		acknowledgedCount, err := c.collectSpan(ctx, target, c.spans[i%len(c.spans)])
 		result.ScanCount++

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
@@ -124,7 +125,7 @@ func listCellAccounts(dataset *workload.Dataset, bucketCells []routing.CellID, s
 // run probes until end. Outages count from start.
 func (p *prober) run(ctx context.Context, start, end time.Time) ProbeResult {
 	var pending sync.WaitGroup
-	for i, next := 0, time.Now(); len(p.cells) > 0 && next.Before(end) && sleepUntil(ctx, next); i++ {
+	for i, next := 0, time.Now(); len(p.cells) > 0 && next.Before(end) && concurrent.SleepUntil(ctx, next); i++ {
 		cell := p.cells[i%len(p.cells)]
 		if !next.Before(start) {
 			p.beginOutage(cell)

@@ -141,7 +141,7 @@ func (p *PreparedRun) RunAt(ctx context.Context, startTime time.Time) (*Result, 
 	}
 	result, end := &recorder.result, start.Add(config.Duration)
 	result.StartTime = start
-	sleepUntil(ctx, start.Add(-config.Warmup))
+	concurrent.SleepUntil(ctx, start.Add(-config.Warmup))
 
 	var workers sync.WaitGroup
 	workers.Go(func() { result.GeneratorCPUSeconds = MeasureOwnCPUSeconds(ctx, start, end) })
@@ -159,9 +159,4 @@ func (p *PreparedRun) RunAt(ctx context.Context, startTime time.Time) (*Result, 
 	}
 	workers.Wait()
 	return result, ctx.Err()
-}
-
-// sleepUntil reports whether ctx is still live at instant.
-func sleepUntil(ctx context.Context, instant time.Time) bool {
-	return concurrent.Sleep(ctx, time.Until(instant))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/node/resources"
 )
 
@@ -22,9 +23,9 @@ type ServerUsage struct {
 
 // MeasureOwnCPUSeconds returns the user and system time of this process between start and end.
 func MeasureOwnCPUSeconds(ctx context.Context, start, end time.Time) float64 {
-	sleepUntil(ctx, start)
+	concurrent.SleepUntil(ctx, start)
 	before := resources.GetProcessUsage().CPUTime.Seconds()
-	sleepUntil(ctx, end)
+	concurrent.SleepUntil(ctx, end)
 	return resources.GetProcessUsage().CPUTime.Seconds() - before
 }
 
@@ -39,7 +40,7 @@ func MeasureServerUsage(
 ) *ServerUsage {
 	var statuses [2]*cellindexv1.RegionStatus
 	for i, instant := range []time.Time{start, end} {
-		sleepUntil(ctx, instant)
+		concurrent.SleepUntil(ctx, instant)
 		status, err := getStatus(ctx)
 		if err != nil {
 			return nil

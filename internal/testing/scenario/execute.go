@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/testing/bench"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
@@ -220,7 +221,7 @@ func (e *executor) runAction(ctx context.Context, actionIndex int, action Action
 	if err == nil && !isPerformer {
 		return nil
 	}
-	sleepUntil(ctx, scheduledTime)
+	concurrent.SleepUntil(ctx, scheduledTime)
 	start, output := time.Now(), ""
 	if err == nil && ctx.Err() == nil {
 		output, err = e.performAction(ctx, action)

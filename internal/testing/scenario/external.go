@@ -53,14 +53,14 @@ func (e *executor) observeFault(ctx context.Context, actionIndex int, action Act
 	deadline := end.Add(maxFaultOffset)
 	switch {
 	case action.Kind == kindSlowDisk:
-		sleepUntil(ctx, end) // A measurement of the disk would disturb the node.
+		concurrent.SleepUntil(ctx, end) // A measurement of the disk would disturb the node.
 	case action.Kind == kindPartition:
 		start, end, isObserved = e.observePartition(ctx, action.Duration, scheduledTime, deadline)
 	case actionIndex == e.findEndedPowerLoss():
 		loadStartTime := scheduledTime.Add(-action.At)
 		end, isObserved = e.startTime, e.startTime.After(loadStartTime)
 	default:
-		sleepUntil(ctx, deadline) // The power loss ends this process.
+		concurrent.SleepUntil(ctx, deadline) // The power loss ends this process.
 		isObserved = false
 	}
 	event := Event{ActionIndex: actionIndex, Host: e.self.Name, Start: start, End: end}
@@ -87,7 +87,7 @@ func (e *executor) findEndedPowerLoss() int {
 func (e *executor) observePartition(
 	ctx context.Context, duration time.Duration, scheduledTime, deadline time.Time,
 ) (start, end time.Time, isObserved bool) {
-	sleepUntil(ctx, scheduledTime.Add(-duration))
+	concurrent.SleepUntil(ctx, scheduledTime.Add(-duration))
 	e.partitionMutex.Lock()
 	defer e.partitionMutex.Unlock()
 	for start = time.Now(); time.Now().Before(deadline) && concurrent.Sleep(ctx, partitionProbeInterval); {

@@ -15,6 +15,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/bench"
 )
@@ -163,7 +164,7 @@ func (e *executor) runSources(ctx context.Context, step Action, sources []traffi
 	var end time.Time
 	tasks.Go(func() (err error) {
 		end, err = e.followSchedule(ctx, step, start)
-		if err == nil && len(step.During) > 0 && sleepUntil(ctx, end) {
+		if err == nil && len(step.During) > 0 && concurrent.SleepUntil(ctx, end) {
 			endTraffic()
 		}
 		return err

@@ -23,10 +23,6 @@ const (
 	powerLossSettleDuration = 15 * time.Second
 )
 
-func sleepUntil(ctx context.Context, instant time.Time) bool {
-	return concurrent.Sleep(ctx, time.Until(instant))
-}
-
 // runLoad performs a load step on any host.
 func (e *executor) runLoad(ctx context.Context, step Action) error {
 	if e.self.Role == roleGenerator {
@@ -40,7 +36,7 @@ func (e *executor) runLoad(ctx context.Context, step Action) error {
 	if err != nil {
 		return err
 	}
-	sleepUntil(ctx, end)
+	concurrent.SleepUntil(ctx, end)
 	if crash := e.checkServer(); crash != nil {
 		// The scenario fails, but the generators still report, and the next scenario starts the server.
 		e.expectsServer.Store(false)
@@ -81,7 +77,7 @@ func (e *executor) followSchedule(ctx context.Context, step Action, start time.T
 		scheduledTime := start.Add(action.At)
 		err := e.runScheduledAction(ctx, i+1, action, scheduledTime)
 		if err == nil && e.coordinator != nil {
-			sleepUntil(ctx, scheduledTime.Add(action.Duration)) // No host is overdue before then.
+			concurrent.SleepUntil(ctx, scheduledTime.Add(action.Duration)) // No host is overdue before then.
 		}
 		return err
 	}
@@ -109,7 +105,7 @@ func (e *executor) runScheduledAction(ctx context.Context, index int, action Act
 	case e.rejoin.IsRejoin && scheduledTime.Before(e.startTime):
 		return nil
 	}
-	sleepUntil(ctx, scheduledTime.Add(-selectionLead))
+	concurrent.SleepUntil(ctx, scheduledTime.Add(-selectionLead))
 	return e.runAction(ctx, index, action, scheduledTime)
 }
 

@@ -141,7 +141,7 @@ func (c *controller) injectFaults(ctx context.Context, faults []ExternalFault, s
 		index := slices.IndexFunc(begun, func(other ExternalFault) bool {
 			return fault.Operation == endPrefix+other.Operation && slices.Equal(fault.Hosts, other.Hosts)
 		})
-		isDue := err == nil && sleepUntil(ctx, start.Add(fault.At))
+		isDue := err == nil && concurrent.SleepUntil(ctx, start.Add(fault.At))
 		if index >= 0 {
 			begun = slices.Delete(begun, index, index+1)
 			err = errors.Join(err, c.injectFault(context.WithoutCancel(ctx), fault))
