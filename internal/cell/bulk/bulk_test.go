@@ -98,7 +98,8 @@ func formatKey(index int) string { return fmt.Sprintf("key-%06d", index) }
 func newSource(name string, count int) Source {
 	versions := func(yield func(*cellindexv1.ObjectVersion, error) bool) {
 		for i := range count {
-			if !yield(&cellindexv1.ObjectVersion{Key: formatKey(i), Size: int64(i), Location: []byte(formatKey(i))}, nil) {
+			key := formatKey(i)
+			if !yield(&cellindexv1.ObjectVersion{Key: key, Size: int64(i), Location: []byte(key)}, nil) {
 				return
 			}
 		}

@@ -27,7 +27,9 @@ func (s *Service) ExportBucket(
 }
 
 // sendPages sends at least one page.
-func sendPages(ctx context.Context, stream cellindexv1.BulkService_ExportBucketServer, export *index.BucketExport) error {
+func sendPages(
+	ctx context.Context, stream cellindexv1.BulkService_ExportBucketServer, export *index.BucketExport,
+) error {
 	var versions []*cellindexv1.ObjectVersion
 	size := 0
 	flush := func() error {

@@ -62,7 +62,8 @@ func (c *ImportChecker) CheckCompleteness(options *cellindexv1.ImportOptions) er
 	const hint = ". To import it as it is, pass --confirm-count %[1]d"
 	switch confirmedCount := options.GetConfirmedVersionCount(); {
 	case hasConfirmedCount(options) && confirmedCount != c.VersionCount:
-		return newInvalidArgument("the input has %d versions, but --confirm-count is %d", c.VersionCount, confirmedCount)
+		return newInvalidArgument("the input has %d versions, but --confirm-count is %d",
+			c.VersionCount, confirmedCount)
 	case hasConfirmedCount(options):
 		return nil
 	case c.hasStatedCount && c.statedCount != c.VersionCount:

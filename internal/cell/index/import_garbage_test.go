@@ -69,9 +69,10 @@ func TestImportedLocationsAreCheckedAgainstGarbage(t *testing.T) {
 				WriteId: h.getObject("k", "").WriteId + test.writeIDOffset,
 			}
 			h.applySteps("put:B")
-			if test.stage == delivered {
+			switch test.stage {
+			case delivered:
 				h.fetchGarbage(0)
-			} else if test.stage == acknowledged {
+			case acknowledged:
 				h.acknowledgeGarbage(h.fetchGarbage(0)...)
 			}
 			h.applySteps("delete")

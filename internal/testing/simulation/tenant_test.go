@@ -147,8 +147,8 @@ func (t *tenant) importBucket(ctx context.Context) error {
 			LastModifiedMs: time.Now().UnixMilli(), WriteId: int64(i + 1), IsLatest: new(true),
 		}
 	}
-	versions[0].BucketVersionCount = new(int64(len(versions)))
 	source := bulk.Source{Account: account, Bucket: bucket.name, ID: t.allocateID()}
+	source.Options = &cellindexv1.ImportOptions{ConfirmedVersionCount: new(int64(len(versions)))}
 	source.Versioning = cellindexv1.Bucket_Versioning(t.random.IntN(len(cellindexv1.Bucket_Versioning_name)))
 	source.Versions = func(yield func(*cellindexv1.ObjectVersion, error) bool) {
 		for i := 0; i < len(versions) && yield(versions[i], nil); i++ {
