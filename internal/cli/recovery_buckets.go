@@ -36,5 +36,8 @@ func tabulateAffectedBuckets(affected *cellindexv1.AffectedBuckets) []table {
 	if omittedCount := affected.BucketCount - printedCount; omittedCount > 0 {
 		summary.addRow(fmt.Sprintf("The table omits %d of them; see --output json.", omittedCount))
 	}
+	if affected.IsIncomplete {
+		summary.addRow("The list is incomplete: it can lack buckets that have moved into the cell.")
+	}
 	return []table{rows, summary}
 }

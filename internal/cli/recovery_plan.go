@@ -76,6 +76,9 @@ func (o *recoveryOptions) printPlan(env *environment, plan *cellindexv1.CellReco
 func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) error {
 	sections := []table{tabulateInspectedReplicas(plan.Replicas)}
 	sections = append(sections, tabulateAffectedBuckets(plan.AffectedBuckets)...)
+	if plan.AffectedBuckets == nil && len(plan.Spans) > 0 {
+		sections = append(sections, table{{"The affected buckets are unknown: all in these spans can lose writes."}})
+	}
 	if len(plan.Spans) > 0 {
 		spans, err := tabulateRecoveredSpans(plan.Spans)
 		if err != nil {

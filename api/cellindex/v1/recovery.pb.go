@@ -413,7 +413,9 @@ type AffectedBuckets struct {
 	AccountCount uint64                 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
 	BucketCount  uint64                 `protobuf:"varint,3,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
 	// Sorted by name, with at most 30,000 buckets of the cell and of each moved span.
-	Accounts      []*AffectedBuckets_Account `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Accounts []*AffectedBuckets_Account `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// Set if the lists and counts can lack buckets that have moved into the cell, because no other cell could name them.
+	IsIncomplete  bool `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +476,13 @@ func (x *AffectedBuckets) GetAccounts() []*AffectedBuckets_Account {
 		return x.Accounts
 	}
 	return nil
+}
+
+func (x *AffectedBuckets) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 type SpanRecovery struct {
@@ -924,12 +933,13 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x18\n" +
-	"\aarchive\x18\a \x01(\tR\aarchive\"\x87\x02\n" +
+	"\aarchive\x18\a \x01(\tR\aarchive\"\xac\x02\n" +
 	"\x0fAffectedBuckets\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12#\n" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12!\n" +
 	"\fbucket_count\x18\x03 \x01(\x04R\vbucketCount\x12A\n" +
-	"\baccounts\x18\x04 \x03(\v2%.cellindex.v1.AffectedBuckets.AccountR\baccounts\x1a7\n" +
+	"\baccounts\x18\x04 \x03(\v2%.cellindex.v1.AffectedBuckets.AccountR\baccounts\x12#\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\x1a7\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\tR\abuckets\"\xfe\x01\n" +

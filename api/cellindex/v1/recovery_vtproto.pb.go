@@ -214,6 +214,7 @@ func (m *AffectedBuckets) CloneVT() *AffectedBuckets {
 	r.Since = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Since).CloneVT())
 	r.AccountCount = m.AccountCount
 	r.BucketCount = m.BucketCount
+	r.IsIncomplete = m.IsIncomplete
 	if rhs := m.Accounts; rhs != nil {
 		tmpContainer := make([]*AffectedBuckets_Account, len(rhs))
 		for k, v := range rhs {
@@ -621,6 +622,9 @@ func (this *AffectedBuckets) EqualVT(that *AffectedBuckets) bool {
 				return false
 			}
 		}
+	}
+	if this.IsIncomplete != that.IsIncomplete {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1258,6 +1262,16 @@ func (m *AffectedBuckets) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Accounts) > 0 {
 		for iNdEx := len(m.Accounts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Accounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1696,6 +1710,9 @@ func (m *AffectedBuckets) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsIncomplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3212,6 +3229,26 @@ func (m *AffectedBuckets) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -24,6 +26,9 @@ func (r Region) addMovedBuckets(
 	}
 	summary.AffectedBuckets = summary.AffectedBuckets.CloneVT()
 	for _, recovered := range summary.Spans {
+		if recovered.Outcome == cellindexv1.SpanRecovery_EMPTY {
+			summary.AffectedBuckets.IsIncomplete = true
+		}
 		if recovered.AwaitedCell == "" || recovered.Outcome == cellindexv1.SpanRecovery_RELINQUISHED {
 			continue
 		}
@@ -41,6 +46,7 @@ func (r Region) addMovedBuckets(
 }
 
 // addStoredBuckets adds the buckets in span that any readable replica of cell id has.
+// Only a majority is sure to have all.
 func (r Region) addStoredBuckets(
 	ctx context.Context, affected *cellindexv1.AffectedBuckets, id routing.CellID, span routing.Span,
 ) {
@@ -48,15 +54,35 @@ func (r Region) addStoredBuckets(
 		host peerpb.HostServiceClient, ctx context.Context, target *peerpb.HostTarget, options ...grpc.CallOption,
 	) (*peerpb.InspectReplicasResponse, error) {
 		target.ContentSpan = span.Proto()
-		return host.InspectReplicas(ctx, target, options...)
+		response, err := host.InspectReplicas(ctx, target, options...)
+		if grpcstatus.Code(err) == codes.FailedPrecondition {
+			// A node of the second release refuses content_span, and lists the buckets of the whole cell.
+			target.ContentSpan = nil
+			return host.InspectReplicas(ctx, target, options...)
+		}
+		return response, err
 	}
-	for _, inspected := range r.inspectDirectories(ctx, id, r.Map.CellNodes(id), inspectSpan).copies {
-		for _, account := range inspected.Content.GetAccounts() {
-			for _, bucket := range account.Buckets {
+	nodes, completeNodes := r.Map.CellNodes(id), map[string]bool{}
+	for _, inspected := range r.inspectDirectories(ctx, id, nodes, inspectSpan).copies {
+		if inspected.Content != nil && r.addListedBuckets(affected, inspected.Content, span) {
+			completeNodes[inspected.node.Name] = true
+		}
+	}
+	affected.IsIncomplete = affected.IsIncomplete || len(completeNodes) <= len(nodes)/2
+}
+
+// addListedBuckets adds the buckets of content that are in span, and reports whether content lists all that it counts.
+func (r Region) addListedBuckets(affected, content *cellindexv1.AffectedBuckets, span routing.Span) (isComplete bool) {
+	var listedCount uint64
+	for _, account := range content.Accounts {
+		listedCount += uint64(len(account.Buckets))
+		for _, bucket := range account.Buckets {
+			if span.Contains(r.Map.Hasher().Key(account.Name, bucket)) {
 				insertBucket(affected, account.Name, bucket)
 			}
 		}
 	}
+	return listedCount == content.BucketCount
 }
 
 // insertBucket keeps affected sorted, and ignores a bucket that it lists.

@@ -29,18 +29,30 @@ func (h fakeHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*peerpb.
 	return &peerpb.InspectReplicasResponse{Replicas: []*peerpb.ReplicaInspection{h.replica}}, nil
 }
 
-func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
-	hasher := routingtest.NewHasher(t, 1)
+// startRegion returns a region of two data cells, whose only node runs host.
+func startRegion(t *testing.T, host peerpb.HostServiceServer) Region {
 	nodes := []string{"node-1"}
 	routingMap, err := routing.NewMap(routing.MapConfig{
 		RegionID: "test",
 		Version:  routing.Version{ControlEpoch: 1, Sequence: 1},
-		Hasher:   hasher,
+		Hasher:   routingtest.NewHasher(t, 1),
 		Routes:   routing.InitialRoutes(1),
 		Nodes:    []routing.Node{{Name: "node-1", Address: "node-1:1"}},
 		Cells:    []routing.Cell{{ID: 0, Nodes: nodes}, {ID: 1, Nodes: nodes}, {ID: 2, Nodes: nodes}},
 	})
 	require.NoError(t, err)
+	network, server := transporttest.NewNetwork(), grpc.NewServer()
+	peerpb.RegisterHostServiceServer(server, host)
+	listener, err := network.Listen("node-1:1")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	pool := transport.NewPool(transport.Dialer{Network: network})
+	t.Cleanup(pool.Close)
+	return Region{Pool: pool, Map: routingMap, Cells: status.ObserveCells(routingMap, nil)}
+}
+
+func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
 	owner := &ownership.State{Cell: 2, Records: []ownership.Record{{Span: routing.FullSpan, Cell: 2, Epoch: 3}}}
 	initialState, err := cell.InitialEffects(2, time.Hour)
 	require.NoError(t, err)
@@ -48,20 +60,9 @@ func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
 	require.NoError(t, err)
 	state := slices.Concat(initialState, ownerEffects)
 
-	network, server := transporttest.NewNetwork(), grpc.NewServer()
 	manifest := &peerpb.ReplicaManifest{Cell: &peerpb.CellDescriptor{}}
-	peerpb.RegisterHostServiceServer(
-		server,
-		fakeHost{replica: &peerpb.ReplicaInspection{Manifest: manifest, LastIndex: 9, State: state}},
-	)
-	listener, err := network.Listen("node-1:1")
-	require.NoError(t, err)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	pool := transport.NewPool(transport.Dialer{Network: network})
-	defer pool.Close()
-
-	region := Region{Pool: pool, Map: routingMap, Cells: status.ObserveCells(routingMap, nil)}
+	inspection := &peerpb.ReplicaInspection{Manifest: manifest, LastIndex: 9, State: state}
+	region := startRegion(t, fakeHost{replica: inspection})
 	effects, err := region.correctOwnership(t.Context(), newEmptyState(1), &cellindexv1.CellRecoveryPlan{})
 	require.NoError(t, err)
 	recovered, err := cell.ParseReplicaState(slices.Concat(initialState, effects), 1)
