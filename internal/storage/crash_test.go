@@ -24,33 +24,71 @@ func newEngineWithCrashLog(t *testing.T, directory string) *Engine {
 	return engine
 }
 
-func crashInFlush(t *testing.T, directory string) {
-	engine := newEngineWithCrashLog(t, directory)
-	for _, name := range []string{"healthy", "crashing"} {
-		store := openStoreIn(t, engine, filepath.Join(directory, name))
-		if name == "crashing" {
-			store.options.EventListener.FlushEnd = func(pebble.FlushInfo) { panic("injected panic") }
-		}
-		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), nil) })
-		require.NoError(t, store.Flush())
+// crashInCompaction panics before the compaction has read or created a table.
+func crashInCompaction(t *testing.T, engine *Engine, directory string) {
+	store := openStoreIn(t, engine, directory)
+	recordJob := store.options.EventListener.CompactionBegin
+	store.options.EventListener.CompactionBegin = func(info pebble.CompactionInfo) {
+		recordJob(info)
+		panic("injected panic")
+	}
+	flushKey(t, store)
+	require.NoError(t, store.db.Compact(t.Context(), makeKey(0), makeKey(2), false))
+}
+
+func crashInFlush(t *testing.T, engine *Engine, directory string) {
+	store := openStoreIn(t, engine, directory)
+	store.options.EventListener.FlushEnd = func(pebble.FlushInfo) { panic("injected panic") }
+	flushKey(t, store)
+}
+
+func flushKey(t *testing.T, store *Store) {
+	applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), nil) })
+	require.NoError(t, store.Flush())
+}
+
+// crashProcess runs the test in crashCount child processes, in which crash ends it. It returns their directory.
+func crashProcess(t *testing.T, crashCount int, crash func(*testing.T, *Engine, string)) string {
+	if directory := os.Getenv(crashDirectoryVariable); directory != "" {
+		engine := newEngineWithCrashLog(t, directory)
+		flushKey(t, openStoreIn(t, engine, filepath.Join(directory, "healthy")))
+		engine.config.Crashes.TakeCrash(filepath.Join(directory, "crashing")) // As by a replica that then restarts.
+		crash(t, engine, filepath.Join(directory, "crashing"))
+		t.Fatal("the process has not ended")
+	}
+	directory := t.TempDir()
+	for range crashCount {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+		child.Env = append(os.Environ(), crashDirectoryVariable+"="+directory)
+		output, err := child.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "injected panic")
+	}
+	return directory
+}
+
+func TestStoreWhoseJobEndedTheProcessFailsToOpenOnce(t *testing.T) {
+	for name, crash := range map[string]func(*testing.T, *Engine, string){
+		"flush": crashInFlush, "compaction": crashInCompaction,
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := crashProcess(t, 1, crash)
+			engine := newEngineWithCrashLog(t, directory)
+			openStoreIn(t, engine, filepath.Join(directory, "healthy"))
+			_, err := engine.Open(filepath.Join(directory, "crashing"))
+			require.ErrorIs(t, err, ErrCrashed)
+			openStoreIn(t, engine, filepath.Join(directory, "crashing"))
+		})
 	}
 }
 
-func TestStoreWhoseFlushEndedTheProcessFailsToOpenOnce(t *testing.T) {
-	if directory := os.Getenv(crashDirectoryVariable); directory != "" {
-		crashInFlush(t, directory)
-		return
-	}
-	directory := t.TempDir()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
-	child.Env = append(os.Environ(), crashDirectoryVariable+"="+directory)
-	output, err := child.CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(output), "injected panic")
-
+func TestStoreThatEndedTwoProcessesStaysClosedUntilTheNextOne(t *testing.T) {
+	directory := crashProcess(t, 2, crashInFlush)
 	engine := newEngineWithCrashLog(t, directory)
 	openStoreIn(t, engine, filepath.Join(directory, "healthy"))
-	_, err = engine.Open(filepath.Join(directory, "crashing"))
-	require.ErrorIs(t, err, ErrCrashed)
-	openStoreIn(t, engine, filepath.Join(directory, "crashing"))
+	for range 3 {
+		_, err := engine.Open(filepath.Join(directory, "crashing"))
+		require.ErrorIs(t, err, ErrCrashed)
+	}
+	openStoreIn(t, newEngineWithCrashLog(t, directory), filepath.Join(directory, "crashing"))
 }

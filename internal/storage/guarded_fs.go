@@ -62,7 +62,6 @@ func (fs guardedFS) createTable(path string, category vfs.DiskWriteCategory) (_ 
 	if err != nil {
 		return nil, err
 	}
-	fs.store.engine.config.Crashes.RecordJob(fs.store.directory)
 	return fs.store.newPacedFile(file, category), nil
 }
 

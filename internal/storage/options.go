@@ -47,6 +47,9 @@ func (s *Store) newOptions() *pebble.Options {
 		LBaseMaxBytes: min(s.engine.config.CacheSize/8, 128<<20),
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
+			// Pebble calls these two on the job's goroutine, before it reads any input.
+			FlushBegin:      func(pebble.FlushInfo) { s.engine.config.Crashes.RecordJob(s.directory) },
+			CompactionBegin: func(pebble.CompactionInfo) { s.engine.config.Crashes.RecordJob(s.directory) },
 			FlushEnd: func(info pebble.FlushInfo) {
 				s.health.recordFlush(info.Err)
 				s.scheduler.signalChange()

@@ -13,8 +13,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-// ErrCrashed is the result of the first attempt to open a store after it has ended the process.
-var ErrCrashed = errors.New("a panic in its flush or compaction ended the previous process")
+// ErrCrashed is the result of the first attempt to open a store after it has ended the process,
+// and of every attempt after it has done so twice.
+var ErrCrashed = errors.New("a panic in its flush or compaction ended an earlier process")
 
 // Store is the applied state of one replica. Calls of Apply must not overlap;
 // the other methods are safe for concurrent use.

@@ -6,6 +6,7 @@
 package crashlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 )
 
@@ -24,27 +26,50 @@ var (
 	// panicPattern captures the first stack of a report, which names its goroutine and that one's creator.
 	panicPattern  = regexp.MustCompile(`(?ms)^panic: .*?^(goroutine \d+ .*?)(?:\n\n|\z)`)
 	recordPattern = regexp.MustCompile(`(?m)^job (\d+) (.*)$`)
+	crashPattern  = regexp.MustCompile(`(?m)^crash (.*)$`)
 )
 
 // Log is the crash output of the process. It is safe for concurrent use. A nil Log records nothing.
 type Log struct {
-	file         *os.File
-	recordCount  atomic.Int64
-	crashedStore string
-	isReported   atomic.Bool
+	file        *os.File
+	recordCount atomic.Int64
+	// crashes lists the stores that have ended the preceding processes, since one ended for another reason.
+	crashes    []string
+	isReported atomic.Bool
 }
 
-// Open reads and then empties the file at path, which it creates if necessary.
+// Open reads the file at path, which it creates if necessary, and removes all but the list of crashes.
 func Open(path string) (*Log, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	content, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Truncate(0), debug.SetCrashOutput(file, debug.CrashOptions{})); err != nil {
+	l := &Log{file: file, crashes: listCrashes(string(content))}
+	if err = errors.Join(err, l.resetFile(), debug.SetCrashOutput(file, debug.CrashOptions{})); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Log{file: file, crashedStore: findCrashedStore(string(content))}, nil
+	return l, nil
+}
+
+func (l *Log) resetFile() error {
+	err := l.file.Truncate(0)
+	for _, directory := range l.crashes {
+		_, writeErr := fmt.Fprintf(l.file, "crash %s\n", directory)
+		err = cmp.Or(err, writeErr)
+	}
+	return err
+}
+
+func listCrashes(content string) (directories []string) {
+	last := findCrashedStore(content)
+	if last == "" {
+		return nil
+	}
+	for _, earlier := range crashPattern.FindAllStringSubmatch(content, -1) {
+		directories = append(directories, earlier[1])
+	}
+	return append(directories, last)
 }
 
 func findCrashedStore(content string) (directory string) {
@@ -72,7 +97,7 @@ func (l *Log) RecordJob(directory string) {
 	}
 	recordNumber := l.recordCount.Add(1)
 	if recordNumber%maxRecordCount == 0 {
-		_ = l.file.Truncate(0)
+		_ = l.resetFile()
 	}
 	const includesAllGoroutines = false
 	header := make([]byte, 64)
@@ -83,8 +108,16 @@ func (l *Log) RecordJob(directory string) {
 }
 
 // TakeCrash reports, only once, whether the store in directory has ended the previous process.
+// It always reports a store with two crashes, since a third would stop the other stores again.
 func (l *Log) TakeCrash(directory string) bool {
-	return l != nil && directory == l.crashedStore && !l.isReported.Swap(true)
+	if l == nil {
+		return false
+	}
+	first := slices.Index(l.crashes, directory)
+	if first == len(l.crashes)-1 && first >= 0 {
+		return !l.isReported.Swap(true)
+	}
+	return first >= 0 && slices.Contains(l.crashes[first+1:], directory)
 }
 
 // Close ends the recording.
