@@ -24,7 +24,7 @@ TEST_BINARY := $(CURDIR)/bin/test/cellindex
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build build-test-binary check-alerts dist dist-files generate install-s3-server lint tidy
+.PHONY: bench-etcd build build-test-binary check-alerts check-unit dist dist-files generate install-s3-server lint tidy
 .PHONY: test test-long test-mutation test-processes test-s3gateway test-simulation test-synctest test-unit
 
 build:
@@ -88,6 +88,13 @@ generate:
 check-alerts:
 	promtool check rules deploy/alerts.yaml
 	promtool test rules deploy/alerts_test.yaml
+
+# verify needs an installed command, and exits 0 after most of its warnings.
+check-unit:
+	unit=$$(mktemp --suffix=.service) && trap 'rm $$unit' EXIT && \
+		sed 's,/usr/local/bin/cellindex,/bin/true,' deploy/cellindex-node.service > $$unit && \
+		warnings=$$(systemd-analyze verify $$unit 2>&1; echo $$?) && echo "$$warnings" && test "$$warnings" = 0
+	systemd-analyze security --offline=true --threshold=25 deploy/cellindex-node.service > /dev/null
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = cellindex-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
