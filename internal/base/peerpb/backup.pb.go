@@ -700,9 +700,11 @@ type BackupSegment struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// The effects of each entry. They are empty for a system entry.
-	Entries       [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The lengths of the segments from which this one was merged, or none.
+	PartEntryCounts []uint32 `protobuf:"varint,3,rep,packed,name=part_entry_counts,json=partEntryCounts,proto3" json:"part_entry_counts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupSegment) Reset() {
@@ -745,6 +747,13 @@ func (x *BackupSegment) GetFirstIndex() uint64 {
 func (x *BackupSegment) GetEntries() [][]byte {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *BackupSegment) GetPartEntryCounts() []uint32 {
+	if x != nil {
+		return x.PartEntryCounts
 	}
 	return nil
 }
@@ -979,11 +988,12 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x12\n" +
-	"\x04blob\x18\x04 \x01(\tR\x04blob\"J\n" +
+	"\x04blob\x18\x04 \x01(\tR\x04blob\"v\n" +
 	"\rBackupSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries2\xce\x04\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\x12*\n" +
+	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts2\xce\x04\n" +
 	"\x11CellBackupService\x12_\n" +
 	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12R\n" +
 	"\x0eDescribeMember\x12\x1a.cellindex.peer.v1.CellLog\x1a$.cellindex.peer.v1.MemberDescription\x12\\\n" +

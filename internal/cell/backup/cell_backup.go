@@ -59,13 +59,15 @@ func (b cellBackup) listSnapshots(ctx context.Context) ([]snapshotName, error) {
 // inventory is the snapshots of a cell's backup, oldest first, and a later listing of its files.
 type inventory struct {
 	snapshots []snapshotName
-	files     listing
+	// fileLists is the listing from which snapshots was parsed.
+	fileLists, files listing
 }
 
 func (b cellBackup) takeInventory(ctx context.Context) (stored inventory, err error) {
-	if stored.snapshots, err = b.listSnapshots(ctx); err != nil {
+	if stored.fileLists, err = b.snapshots.listEntries(ctx, ""); err != nil {
 		return stored, err
 	}
+	stored.snapshots = parseNames(stored.fileLists, parseSnapshotName)
 	stored.files, err = b.files.listEntries(ctx, "")
 	return stored, err
 }
@@ -73,7 +75,7 @@ func (b cellBackup) takeInventory(ctx context.Context) (stored inventory, err er
 func (b cellBackup) readFileList(ctx context.Context, name snapshotName) ([]*peerpb.BackupSnapshot_File, error) {
 	var snapshot peerpb.BackupSnapshot
 	err := b.snapshots.readMessage(ctx, name.String(), &snapshot)
-	return snapshot.Files, err
+	return snapshot.Files, b.snapshots.recordOutcome(name.String(), err)
 }
 
 // checkSnapshot compares a snapshot with a listing of the files, and reads none of them.
@@ -106,11 +108,24 @@ func (b cellBackup) verifyFile(ctx context.Context, file *peerpb.BackupSnapshot_
 	return b.files.recordOutcome(file.Blob, err)
 }
 
+// hashSegment returns for a merged segment the hash of its last part.
 func hashSegment(previousHash uint64, segment *peerpb.BackupSegment) uint64 {
+	firstIndex, entries := segment.FirstIndex, segment.Entries
+	for _, entryCount := range segment.PartEntryCounts {
+		if int(entryCount) >= len(entries) {
+			break
+		}
+		previousHash = hashEntries(previousHash, firstIndex, entries[:entryCount])
+		firstIndex, entries = firstIndex+uint64(entryCount), entries[entryCount:]
+	}
+	return hashEntries(previousHash, firstIndex, entries)
+}
+
+func hashEntries(previousHash, firstIndex uint64, entries [][]byte) uint64 {
 	hash := xxhash.NewWithSeed(previousHash)
 	var buffer [8]byte
-	_, _ = hash.Write(binary.BigEndian.AppendUint64(buffer[:0], segment.FirstIndex))
-	for _, effects := range segment.Entries {
+	_, _ = hash.Write(binary.BigEndian.AppendUint64(buffer[:0], firstIndex))
+	for _, effects := range entries {
 		_, _ = hash.Write(binary.BigEndian.AppendUint64(buffer[:0], uint64(len(effects))))
 		_, _ = hash.Write(effects)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -20,11 +21,11 @@ import (
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
-// testStore counts the entries that it lists, and syncs nothing.
+// testStore counts its reads and the entries that it lists, and syncs nothing.
 type testStore struct {
 	blob.Store
-	root        string
-	listedCount atomic.Int64
+	root                      string
+	listedCount, requestCount atomic.Int64
 }
 
 func (s *testStore) Put(_ context.Context, path string, content blob.Content) error {
@@ -37,7 +38,18 @@ func (s *testStore) Put(_ context.Context, path string, content blob.Content) er
 func (s *testStore) List(ctx context.Context, directory, startAfter string) ([]blob.Entry, error) {
 	page, err := s.Store.List(ctx, directory, startAfter)
 	s.listedCount.Add(int64(len(page)))
+	s.requestCount.Add(1)
 	return page, err
+}
+
+func (s *testStore) ListTree(ctx context.Context, directory, startAfter string) ([]blob.Entry, error) {
+	s.requestCount.Add(1)
+	return s.Store.ListTree(ctx, directory, startAfter)
+}
+
+func (s *testStore) Get(ctx context.Context, path string) (io.ReadCloser, error) {
+	s.requestCount.Add(1)
+	return s.Store.Get(ctx, path)
 }
 
 // testBackup holds entries whose time is their index.

@@ -91,6 +91,8 @@ func (c chain) measureSilence(instant wallTime) time.Duration {
 	for _, segment := range c.segments {
 		if segment.time <= instant {
 			latest = max(latest, segment.time)
+		} else if segment.isMerged() && segment.firstTime <= instant {
+			return 0 // It has no jump.
 		}
 	}
 	return time.Duration(instant - latest)

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,22 +13,17 @@ const (
 	minCheckInterval = time.Second
 	maxCheckInterval = 40 * time.Second
 	checksPerWindow  = 60
-	// maxIntervalsPerCheck keeps the requests of the checks below those of the uploads.
-	maxIntervalsPerCheck = 3
 )
 
 // checker compares listings of the store with what its leader has written. Each check covers the
-// newest snapshot and its log, and continues a rotation through the earlier intervals.
+// whole restore window.
 type checker struct {
 	shipper *shipper
-	// damageBySnapshot holds the result of the last check of each interval, by its start.
-	damageBySnapshot map[snapshotName]error
-	// rotationIndex is that of the interval that the rotation checked last.
-	rotationIndex int
+	history *history
 }
 
 func newChecker(s *shipper) *checker {
-	return &checker{shipper: s, damageBySnapshot: map[snapshotName]error{}}
+	return &checker{shipper: s, history: newHistory(s.target)}
 }
 
 // run returns once ctx ends, or once the log must be resumed from the store.
@@ -94,65 +88,29 @@ func (c *checker) checkBackup(ctx context.Context) error {
 	return c.checkHistory(ctx, stored, getWindowStart(s.leader.Retention.Settings(), newest.lastTime))
 }
 
-// checkHistory checks some intervals before the last snapshot of stored, and publishes the latest damage.
+// checkHistory checks the intervals before the last snapshot of stored, and publishes the latest damage.
 func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStart wallTime) error {
-	b := c.shipper.target
 	stored.snapshots = dropExpired(stored.snapshots, windowStart)
-	intervals := listIntervals(stored.snapshots)
-	for _, index := range c.chooseIntervals(intervals) {
-		err := b.checkInterval(ctx, intervals[index], stored.files)
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return err
-		}
-		if err != nil && index > 0 && c.removeIfRedundant(ctx, intervals[index-1], intervals[index], stored) {
-			delete(c.damageBySnapshot, intervals[index-1].start)
-			c.shipper.checkRequests.addRequest()
-			return nil
-		}
-		c.damageBySnapshot[intervals[index].start] = err
+	if err := c.history.checkIntervals(ctx, stored); err != nil {
+		return err
 	}
-	maps.DeleteFunc(c.damageBySnapshot, func(name snapshotName, _ error) bool {
-		return !slices.Contains(stored.snapshots, name)
-	})
-	damage, intactSince := b.checkFirstSnapshot(stored.snapshots[0], windowStart), stored.snapshots[0].time
-	for _, next := range intervals {
+	if c.history.removeRedundantSnapshot(ctx, stored) {
+		c.shipper.checkRequests.addRequest()
+		return nil
+	}
+	first, newest := stored.snapshots[0], stored.snapshots[len(stored.snapshots)-1]
+	damage, intactSince := c.history.checkFirstSnapshot(first, windowStart), first.time
+	for _, next := range listIntervals(stored.snapshots) {
 		intactSince = min(intactSince, next.end.time) // The clock may have gone back.
-		if err := c.damageBySnapshot[next.start]; err != nil {
+		if err := c.history.damageByInterval[next]; err != nil {
 			damage, intactSince = err, next.end.time
 		}
 	}
 	c.shipper.progress.updateState(func(state *progressState) {
 		// A later snapshot may have expired a blob during the check.
-		if state.snapshot != nil && *state.snapshot == stored.snapshots[len(intervals)] {
+		if state.snapshot != nil && *state.snapshot == newest {
 			state.damage, state.intactSince = damage, intactSince
 		}
 	})
 	return nil
-}
-
-// chooseIntervals returns the next indexes of the rotation, and that of the last interval if it is unchecked.
-func (c *checker) chooseIntervals(intervals []interval) (indexes []int) {
-	// An operator who lengthens the upload interval wants fewer requests.
-	uploadInterval := getUploadInterval(c.shipper.leader.Retention.Settings())
-	count := max(int(maxIntervalsPerCheck*minUploadInterval/uploadInterval), 1)
-	for range min(count, len(intervals)) {
-		c.rotationIndex = (c.rotationIndex + 1) % len(intervals)
-		indexes = append(indexes, c.rotationIndex)
-	}
-	if last := len(intervals) - 1; last >= 0 && !slices.Contains(indexes, last) {
-		if _, isChecked := c.damageBySnapshot[intervals[last].start]; !isChecked {
-			indexes = append(indexes, last)
-		}
-	}
-	return indexes
-}
-
-// removeIfRedundant deletes the snapshot between two intervals if a restore can replay the log across it.
-func (c *checker) removeIfRedundant(ctx context.Context, previous, damaged interval, stored inventory) bool {
-	b, merged := c.shipper.target, interval{previous.start, damaged.end}
-	if !merged.isContinuous() {
-		return false
-	}
-	err := b.checkInterval(ctx, merged, stored.files)
-	return err == nil && b.snapshots.deleteBlob(ctx, damaged.start.String()) == nil
 }

@@ -42,6 +42,8 @@ type directory struct {
 type damageRecord struct {
 	mutex       sync.Mutex
 	errorByPath map[string]error
+	// deletedPaths lists the blobs whose absence is no damage, until takeDeletedPaths.
+	deletedPaths []string
 }
 
 func newRootDirectory(store blob.Store) directory {
@@ -141,9 +143,22 @@ func (d directory) readMessage(ctx context.Context, name string, stored message)
 
 // scanPages visits the entries after startAfter, until visit returns an error or kv.ErrStopScan.
 func (d directory) scanPages(ctx context.Context, startAfter string, visit func([]blob.Entry) error) error {
+	return d.scanListing(ctx, d.store.List, startAfter, visit)
+}
+
+// scanTree is like scanPages for the blobs of all subdirectories.
+func (d directory) scanTree(ctx context.Context, visit func([]blob.Entry) error) error {
+	return d.scanListing(ctx, d.store.ListTree, "", visit)
+}
+
+type listFunc func(ctx context.Context, directory, startAfter string) ([]blob.Entry, error)
+
+func (d directory) scanListing(
+	ctx context.Context, listPage listFunc, startAfter string, visit func([]blob.Entry) error,
+) error {
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, readTimeout)
-		page, err := d.store.List(pageContext, d.path, startAfter)
+		page, err := listPage(pageContext, d.path, startAfter)
 		cancel()
 		if err != nil || len(page) == 0 {
 			return err
@@ -175,23 +190,38 @@ func (d directory) listEntries(ctx context.Context, startAfter string) (entries 
 	return entries, err
 }
 
-// listParsedNames omits the files of other programs, whose names do not parse.
 func listParsedNames[Name fmt.Stringer](
 	ctx context.Context, d directory, startAfter string, parse func(string) (Name, error),
-) (names []Name, err error) {
+) ([]Name, error) {
 	entries, err := d.listEntries(ctx, startAfter)
+	return parseNames(entries, parse), err
+}
+
+// parseNames omits the files of other programs, whose names do not parse.
+func parseNames[Name fmt.Stringer](entries listing, parse func(string) (Name, error)) (names []Name) {
 	for _, entry := range entries {
 		if name, err := parse(entry.Name); err == nil && name.String() == entry.Name {
 			names = append(names, name)
 		}
 	}
-	return names, err
+	return names
 }
 
 func (d directory) deleteBlob(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
+	d.damage.mutex.Lock()
+	d.damage.deletedPaths = append(d.damage.deletedPaths, d.getPath(name))
+	d.damage.mutex.Unlock()
 	return d.recordOutcome(name, d.store.Delete(ctx, d.getPath(name)))
+}
+
+// takeDeletedPaths returns the blobs, of any directory, whose deletion has started since the last call.
+func (d directory) takeDeletedPaths() (paths []string) {
+	d.damage.mutex.Lock()
+	defer d.damage.mutex.Unlock()
+	paths, d.damage.deletedPaths = d.damage.deletedPaths, nil
+	return paths
 }
 
 func (d directory) deleteBlobs(ctx context.Context, entries []blob.Entry) error {

@@ -19,5 +19,6 @@
 //
 // A restore reads one chain. The shipper extends the newest chain, unless writerHistory shows
 // that it belongs to another copy of the cell. The checker and the scrub find damage, which
-// the shipper repairs. See journal/continuous-backup.md and journal/backup-chain.md.
+// the shipper repairs. Earlier segments are merged, so that each check can list them all.
+// See journal/continuous-backup.md and journal/backup-chain.md.
 package backup

@@ -13,10 +13,13 @@ import (
 // maxExpiryDelay lets a restore from the start of the window finish.
 const maxExpiryDelay = 10 * time.Minute
 
+func getExpiryDelay(settings *cellindexv1.RetentionSettings) time.Duration {
+	return min(settings.RestoreWindow.AsDuration(), maxExpiryDelay)
+}
+
 // getKeptDuration returns how far back from its end a backup must reach.
 func getKeptDuration(settings *cellindexv1.RetentionSettings) time.Duration {
-	window := settings.RestoreWindow.AsDuration()
-	return window + min(window, maxExpiryDelay)
+	return settings.RestoreWindow.AsDuration() + getExpiryDelay(settings)
 }
 
 // listKeptSnapshots counts no interval as longer than usual, and keeps one more. A snapshot that

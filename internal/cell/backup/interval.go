@@ -20,6 +20,8 @@ func listIntervals(snapshots []snapshotName) (intervals []interval) {
 // isContinuous reports whether every entry of the interval was uploaded.
 func (i interval) isContinuous() bool { return i.start.continuousSince == i.end.continuousSince }
 
+func (i interval) hasLayout1() bool { return i.start.volume.writer == layout1Writer }
+
 // followInterval returns the chain that restores use until the time of the interval's end.
 func (b cellBackup) followInterval(ctx context.Context, i interval) (chain, error) {
 	return b.followLogUntil(ctx, i.start, func(segment segmentName) bool { return segment.isAfter(i.end.position) })

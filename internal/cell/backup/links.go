@@ -101,21 +101,33 @@ func (f *linkFollower) recordWriter(writer writerID, written position) {
 }
 
 func (f *linkFollower) scanVolume(ctx context.Context, volume volumeName) error {
-	return f.openVolume(volume).scanPages(ctx, f.snapshot.next().String(), func(page []blob.Entry) error {
-		for _, listed := range page {
-			segment, err := volume.parseSegmentName(listed.Name)
-			if err != nil || segment.String() != listed.Name {
-				continue // It is a file of another program.
-			}
-			if err := f.addSegment(segment, listed); err != nil {
-				return err
-			}
-			if f.isLast(segment) {
-				return kv.ErrStopScan
-			}
+	stored, startAfter := f.openVolume(volume), f.snapshot.next().String()
+	if volume.writer == layout1Writer {
+		return stored.scanPages(ctx, startAfter, func(page []blob.Entry) error {
+			return f.addSegments(volume.parseSegments(page))
+		})
+	}
+	entries, err := stored.listEntries(ctx, startAfter)
+	if err != nil {
+		return err
+	}
+	if err := f.addSegments(f.omitMergedParts(volume.parseSegments(entries))); !errors.Is(err, kv.ErrStopScan) {
+		return err
+	}
+	return nil
+}
+
+// addSegments returns kv.ErrStopScan after the last segment.
+func (f *linkFollower) addSegments(segments []listedSegment) error {
+	for _, segment := range segments {
+		if err := f.addSegment(segment.segmentName, segment.entry); err != nil {
+			return err
 		}
-		return nil
-	})
+		if f.isLast(segment.segmentName) {
+			return kv.ErrStopScan
+		}
+	}
+	return nil
 }
 
 func (f *linkFollower) addSegment(segment segmentName, listed blob.Entry) error {

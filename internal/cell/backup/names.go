@@ -99,7 +99,8 @@ func parseSnapshotName(text string) (n snapshotName, err error) {
 type segmentName struct {
 	position
 	firstIndex uint64
-	time       wallTime
+	// firstTime is the time of the first part of a merged segment, and 0 for any other.
+	time, firstTime wallTime
 	// size counts the uncompressed entries and their tables, and tableSize only the latter.
 	size, tableSize int64
 	// storedSize is the size of the blob.
@@ -116,7 +117,11 @@ func (n segmentName) String() string {
 	if n.volume.writer == layout1Writer {
 		return text
 	}
-	return fmt.Sprintf("%s-%d-%d-%016x-%016x", text, n.tableSize, n.storedSize, n.previousHash, n.hash)
+	text = fmt.Sprintf("%s-%d-%d-%016x-%016x", text, n.tableSize, n.storedSize, n.previousHash, n.hash)
+	if !n.isMerged() {
+		return text
+	}
+	return fmt.Sprintf("%s-%d", text, n.firstTime)
 }
 
 func (n volumeName) parseSegmentName(text string) (s segmentName, err error) {
@@ -125,6 +130,9 @@ func (n volumeName) parseSegmentName(text string) (s segmentName, err error) {
 	_, err = fmt.Fscanf(fields, "%d-%d-%d-%d-%d", &s.incarnation, &s.index, &s.firstIndex, &s.time, &s.size)
 	if err == nil && n.writer != layout1Writer {
 		_, err = fmt.Fscanf(fields, "-%d-%d-%x-%x", &s.tableSize, &s.storedSize, &s.previousHash, &s.hash)
+	}
+	if err == nil && fields.Len() > 0 {
+		_, err = fmt.Fscanf(fields, "-%d", &s.firstTime)
 	}
 	return s, err
 }

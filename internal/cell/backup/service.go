@@ -48,7 +48,7 @@ type Service struct {
 
 	config    Config
 	startTime time.Time
-	// snapshotSlot limits a node to one checkpoint upload at a time.
+	// snapshotSlot limits a node to one checkpoint upload or merge at a time.
 	snapshotSlot                  *semaphore.Weighted
 	snapshotLimiter, scrubLimiter *rate.Limiter
 	// stagingSlot limits a node to staging one store at a time, which saturates its disk's bandwidth.

@@ -99,7 +99,7 @@ func (s *shipper) startTasks(ctx context.Context, tasks ...func(context.Context)
 func (s *shipper) run(ctx context.Context) {
 	s.retainLog(s.start.ReleasedIndex + 1)
 	defer s.retainLog(0)
-	defer s.startTasks(ctx, s.runScrubs)()
+	defer s.startTasks(ctx, s.runScrubs, s.runMerges)()
 	checks := newChecker(s)
 	for s.lastSuccessTime = time.Now(); s.isCurrent(ctx); concurrent.Sleep(ctx, retryDelay) {
 		err := s.runAttempt(ctx, checks)

@@ -27,6 +27,8 @@ type Store interface {
 	// List returns the first PageSize entries of directory whose names sort after startAfter.
 	// An absent directory is empty.
 	List(ctx context.Context, directory, startAfter string) ([]Entry, error)
+	// ListTree is like List for all blobs below directory. Their names are paths relative to it.
+	ListTree(ctx context.Context, directory, startAfter string) ([]Entry, error)
 	// Delete removes a blob or an empty directory, and ignores an absent one.
 	Delete(ctx context.Context, path string) error
 	// Prepare creates the root of a directory store, and checks that a bucket exists. Put and

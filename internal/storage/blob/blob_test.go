@@ -43,9 +43,10 @@ func checkStore(t *testing.T, url string) {
 	require.NoError(t, err)
 	defer store.Close()
 	require.NoError(t, store.Prepare(ctx))
+	listPage := store.List
 	requireListing := func(directory, startAfter string, expected ...string) {
 		t.Helper()
-		page, err := store.List(ctx, directory, startAfter)
+		page, err := listPage(ctx, directory, startAfter)
 		require.NoError(t, err)
 		var actual []string
 		for _, entry := range page {
@@ -76,6 +77,13 @@ func checkStore(t *testing.T, url string) {
 
 	require.NoError(t, store.OpenSubdirectory("b").Put(ctx, "2", blob.NewContent(nil)))
 	requireListing("b", "", "1:1", "2:0")
+
+	listPage = store.ListTree
+	requireListing("", "", "a/log/1:5", "a/log/3:1", "b/1:1", "b/2:0")
+	requireListing("", "a/log/1", "a/log/3:1", "b/1:1", "b/2:0")
+	requireListing("", "b/1", "b/2:0")
+	requireListing("a", "", "log/1:5", "log/3:1")
+	requireListing("absent", "")
 }
 
 func openStore(t *testing.T, url string) blob.Store {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -148,30 +149,77 @@ func (s directoryStore) List(ctx context.Context, directory, startAfter string) 
 	})
 }
 
-func (s directoryStore) listFiles(directory, startAfter string) (page []Entry, _ error) {
+func (s directoryStore) ListTree(ctx context.Context, directory, startAfter string) ([]Entry, error) {
+	return runInterruptibly(ctx, func() ([]Entry, error) {
+		return s.listTree(filepath.Join(s.root, directory), startAfter)
+	})
+}
+
+// readDirectory omits the files that Put is writing.
+func (s directoryStore) readDirectory(directory string) ([]fs.DirEntry, error) {
 	files, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, s.checkRoot()
 	}
-	for _, file := range files {
-		if strings.Contains(file.Name(), temporaryMarker) {
+	return slices.DeleteFunc(files, func(file fs.DirEntry) bool {
+		isTemporary := strings.Contains(file.Name(), temporaryMarker)
+		if isTemporary {
 			removeIfAbandoned(filepath.Join(directory, file.Name()))
-			continue
 		}
-		if file.Name() <= startAfter || len(page) == PageSize {
-			continue
+		return isTemporary
+	}), err
+}
+
+func (s directoryStore) listTree(directory, startAfter string) (page []Entry, _ error) {
+	files, err := s.readDirectory(directory)
+	var names []string
+	for _, file := range files {
+		if names = append(names, file.Name()); file.IsDir() {
+			names[len(names)-1] += "/"
 		}
-		switch info, err := os.Stat(filepath.Join(directory, file.Name())); {
-		case errors.Is(err, fs.ErrNotExist): // It was deleted meanwhile.
-		case err != nil:
-			return nil, err
-		case info.IsDir():
-			page = append(page, Entry{Name: file.Name()})
+	}
+	slices.Sort(names)
+	for i := 0; err == nil && i < len(names) && len(page) < PageSize; i++ {
+		var entries []Entry
+		name, path := names[i], filepath.Join(directory, names[i])
+		switch rest, isResumed := strings.CutPrefix(startAfter, name); {
+		case strings.HasSuffix(name, "/") && isResumed:
+			entries, err = s.listTree(path, rest)
+		case name <= startAfter:
+		case strings.HasSuffix(name, "/"):
+			entries, err = s.listTree(path, "")
 		default:
-			page = append(page, Entry{file.Name(), info.Size()})
+			entries, err = appendEntry(nil, path, "")
+		}
+		for _, entry := range entries {
+			page = append(page, Entry{name + entry.Name, entry.Size})
+		}
+	}
+	return page[:min(len(page), PageSize)], err
+}
+
+func (s directoryStore) listFiles(directory, startAfter string) (page []Entry, _ error) {
+	files, err := s.readDirectory(directory)
+	for i := 0; err == nil && i < len(files) && len(page) < PageSize; i++ {
+		if name := files[i].Name(); name > startAfter {
+			page, err = appendEntry(page, filepath.Join(directory, name), name)
 		}
 	}
 	return page, err
+}
+
+// appendEntry omits a file that was deleted after its directory was read.
+func appendEntry(page []Entry, path, name string) ([]Entry, error) {
+	switch info, err := os.Stat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		return page, nil
+	case err != nil:
+		return nil, err
+	case info.IsDir():
+		return append(page, Entry{Name: name}), nil
+	default:
+		return append(page, Entry{name, info.Size()}), nil
+	}
 }
 
 func removeIfAbandoned(path string) {

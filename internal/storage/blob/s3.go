@@ -118,8 +118,18 @@ func (s bucketStore) Get(ctx context.Context, path string) (io.ReadCloser, error
 	return content, s.describeError("read", path, err)
 }
 
-func (s bucketStore) List(ctx context.Context, directory, startAfter string) (page []Entry, err error) {
-	options := minio.ListObjectsOptions{Prefix: s.prefix + formatPrefix(directory)}
+func (s bucketStore) List(ctx context.Context, directory, startAfter string) ([]Entry, error) {
+	return s.listObjects(ctx, directory, startAfter, minio.ListObjectsOptions{})
+}
+
+func (s bucketStore) ListTree(ctx context.Context, directory, startAfter string) ([]Entry, error) {
+	return s.listObjects(ctx, directory, startAfter, minio.ListObjectsOptions{Recursive: true})
+}
+
+func (s bucketStore) listObjects(
+	ctx context.Context, directory, startAfter string, options minio.ListObjectsOptions,
+) (page []Entry, _ error) {
+	options.Prefix = s.prefix + formatPrefix(directory)
 	if startAfter != "" {
 		options.StartAfter = options.Prefix + startAfter
 	}

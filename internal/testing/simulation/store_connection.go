@@ -56,6 +56,13 @@ func (c storeConnection) List(ctx context.Context, directory, startAfter string)
 	return c.Store.List(ctx, directory, startAfter)
 }
 
+func (c storeConnection) ListTree(ctx context.Context, directory, startAfter string) ([]blob.Entry, error) {
+	if err := c.sendRequest(); err != nil {
+		return nil, err
+	}
+	return c.Store.ListTree(ctx, directory, startAfter)
+}
+
 func (c storeConnection) Delete(ctx context.Context, path string) error {
 	if err := c.sendRequest(); err != nil {
 		return err

@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+)
+
+// history checks the intervals before the newest snapshot. It follows the links of an interval once,
+// and again only if a listing of all their blobs has changed or if the interval is damaged.
+type history struct {
+	cellBackup
+	// stateByPath is the last such listing.
+	stateByPath map[string]blobState
+	// damageByInterval holds the result of each check since the last change.
+	damageByInterval map[interval]error
+	// layout1Index is that of the interval of layout 1 that was checked last. Their log is
+	// not merged, and so too long to be listed for each check.
+	layout1Index int
+}
+
+type blobState struct {
+	size      int64
+	isDamaged bool
+}
+
+func newHistory(b cellBackup) *history {
+	return &history{cellBackup: b, damageByInterval: map[interval]error{}}
+}
+
+// checkIntervals updates damageByInterval for the snapshots of stored.
+func (h *history) checkIntervals(ctx context.Context, stored inventory) error {
+	hasChanged, err := h.updateListing(ctx, stored)
+	if err != nil {
+		return err
+	}
+	intervals := listIntervals(stored.snapshots)
+	maps.DeleteFunc(h.damageByInterval, func(checked interval, damage error) bool {
+		return !slices.Contains(intervals, checked) || (hasChanged && damage == nil && !checked.hasLayout1())
+	})
+	pending := h.listPendingIntervals(intervals)
+	results := make([]error, len(pending))
+	checkInterval := func(ctx context.Context, i int, next interval) error {
+		if results[i] = h.checkInterval(ctx, next, stored.files); errors.Is(results[i], ErrDamaged) {
+			return nil
+		}
+		return results[i]
+	}
+	if err := concurrent.ForEach(ctx, maxConcurrentRequests, pending, checkInterval); err != nil {
+		return err
+	}
+	for i, checked := range pending {
+		h.damageByInterval[checked] = results[i]
+	}
+	return nil
+}
+
+func (h *history) listPendingIntervals(intervals []interval) (pending []interval) {
+	var layout1 []interval
+	for _, next := range intervals {
+		if damage, isChecked := h.damageByInterval[next]; damage == nil && next.hasLayout1() {
+			layout1 = append(layout1, next)
+		} else if damage != nil || !isChecked {
+			pending = append(pending, next)
+		}
+	}
+	if len(layout1) == 0 {
+		return pending
+	}
+	h.layout1Index = (h.layout1Index + 1) % len(layout1)
+	return append(pending, layout1[h.layout1Index])
+}
+
+// updateListing reports whether a blob of the previous listing has changed, other than by this leader's deletion.
+func (h *history) updateListing(ctx context.Context, stored inventory) (hasChanged bool, _ error) {
+	segments, err := h.listSegmentsUntil(ctx, stored.snapshots[len(stored.snapshots)-1].position)
+	if err != nil {
+		return false, err
+	}
+	tables, err := h.tables.listEntries(ctx, "")
+	if err != nil {
+		return false, err
+	}
+	previous := h.stateByPath
+	h.stateByPath = map[string]blobState{}
+	h.addEntries(h.snapshots, stored.fileLists)
+	h.addEntries(h.files, stored.files)
+	h.addEntries(h.volumes, segments)
+	h.addEntries(h.tables, tables)
+	for _, path := range h.files.takeDeletedPaths() {
+		delete(previous, path)
+		delete(h.stateByPath, path)
+	}
+	for path, expected := range previous {
+		if actual, found := h.stateByPath[path]; !found || actual != expected {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (h *history) addEntries(d directory, entries listing) {
+	for _, entry := range entries {
+		h.stateByPath[d.getPath(entry.Name)] = blobState{entry.Size, d.checkEntry(entry, entry.Size) != nil}
+	}
+}
+
+// removeRedundantSnapshot deletes one damaged snapshot across which a restore can replay the log.
+func (h *history) removeRedundantSnapshot(ctx context.Context, stored inventory) (hasRemoved bool) {
+	intervals := listIntervals(stored.snapshots)
+	for i := 1; i < len(intervals); i++ {
+		joined := interval{intervals[i-1].start, intervals[i].end}
+		if h.damageByInterval[intervals[i]] != nil && h.damageByInterval[intervals[i-1]] == nil &&
+			joined.isContinuous() && h.checkInterval(ctx, joined, stored.files) == nil {
+			return h.snapshots.deleteBlob(ctx, intervals[i].start.String()) == nil
+		}
+	}
+	return false
+}

@@ -1,0 +1,157 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/testing/filedamage"
+)
+
+// addIntervals gives each of intervalCount+1 snapshots its own file, and a volume with one segment per byte of content.
+func (b testBackup) addIntervals(intervalCount int, content string) (snapshots []snapshotName) {
+	var end link
+	for i := range uint64(intervalCount + 1) {
+		volume := newVolume(end.index+1, 1, 1)
+		snapshots = append(snapshots, b.addSnapshot(volume, end.index+1, b.addFile(i, "-file")))
+		for _, entry := range content {
+			end = b.addSegment(volume, end, string(entry)).getEnd()
+		}
+	}
+	return snapshots
+}
+
+func (b testBackup) runMergePass(newest snapshotName) {
+	require.NoError(b.t, b.mergeSegments(b.t.Context(), newest, semaphore.NewWeighted(1)))
+}
+
+// findDamagedSnapshots makes one check, and returns the start of each damaged interval.
+func (b testBackup) findDamagedSnapshots(checked *history) (damaged []snapshotName) {
+	stored, err := b.takeInventory(b.t.Context())
+	require.NoError(b.t, err)
+	require.NoError(b.t, checked.checkIntervals(b.t.Context(), stored))
+	for _, next := range listIntervals(stored.snapshots) {
+		if checked.damageByInterval[next] != nil {
+			damaged = append(damaged, next.start)
+		}
+	}
+	return damaged
+}
+
+func TestOneCheckCoversEveryFileOfTheWindow(t *testing.T) {
+	b := newTestBackup(t)
+	snapshots, checked := b.addIntervals(48, "abcdefghijklmnopqrstuvwxyz"), newHistory(b.cellBackup)
+	for range 2 {
+		require.Empty(t, b.findDamagedSnapshots(checked))
+		b.runMergePass(snapshots[48])
+	}
+	b.store.requestCount.Store(0)
+	require.Empty(t, b.findDamagedSnapshots(checked))
+	require.EqualValues(t, 4, b.store.requestCount.Load(), "one listing of each directory")
+
+	volume := b.openVolume(snapshots[20].volume)
+	for _, path := range []string{
+		volume.getPath(b.listNames(volume)[0]),
+		b.files.getPath(b.listNames(b.files)[20]),
+	} {
+		path = filepath.Join(b.store.root, path)
+		intact, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, damage := range []func(string) error{filedamage.Truncate, os.Remove} {
+			require.NoError(t, damage(path))
+			require.Contains(t, b.findDamagedSnapshots(checked), snapshots[20])
+			require.NoError(t, os.WriteFile(path, intact, 0o600))
+			require.Empty(t, b.findDamagedSnapshots(checked))
+		}
+	}
+	for _, damage := range []func(string) error{filedamage.FlipBit, filedamage.Truncate} {
+		require.NoError(t, damage(filepath.Join(b.store.root, b.snapshots.getPath(snapshots[30].String()))))
+		require.NoError(t, newUnlimitedScrub(b.cellBackup, snapshotName{}).run(t.Context()))
+		require.Equal(t, snapshots[30:31], b.findDamagedSnapshots(checked))
+	}
+}
+
+func TestEveryStateIsRestorableAtEachStepOfAMerge(t *testing.T) {
+	b := newTestBackup(t)
+	snapshots := b.addIntervals(2, "abcd")
+	volume := b.openVolume(snapshots[0].volume)
+	parts := b.listNames(volume)
+	requireContent := func() {
+		t.Helper()
+		require.Equal(t, "bcdabcdabcd", b.readContent(b.followLog(t.Context(), snapshots[0])))
+		require.Equal(t, "bcd", b.readContent(b.findChain(t.Context(), 2)))
+	}
+	b.runMergePass(snapshots[2])
+	require.Subset(t, b.listNames(volume), parts, "readers may still use the parts")
+	requireContent()
+	require.NoError(t, volume.deleteBlob(t.Context(), parts[1]))
+	requireContent()
+	b.runMergePass(snapshots[2])
+	require.Len(t, b.listNames(volume), 1)
+	require.Len(t, b.listNames(b.openVolume(snapshots[2].volume)), 4)
+	requireContent()
+}
+
+func TestDamagedMergedSegmentIsWrittenAgainBeforeItsPartsAreDeleted(t *testing.T) {
+	for name, damage := range filedamage.ByName {
+		t.Run(name, func(t *testing.T) {
+			b := newTestBackup(t)
+			snapshots := b.addIntervals(1, "abcd")
+			b.runMergePass(snapshots[1])
+			found, err := b.followLog(t.Context(), snapshots[0])
+			require.NoError(t, err)
+			require.NoError(t, damage(b.getSegmentPath(found.segments[0])))
+			for _, expectedCount := range []int{5, 1} {
+				b.runMergePass(snapshots[1])
+				require.Len(t, b.listNames(b.openVolume(snapshots[0].volume)), expectedCount)
+				require.Equal(t, "bcdabcd", b.readContent(b.followLog(t.Context(), snapshots[0])))
+			}
+		})
+	}
+}
+
+func TestMergeKeepsEveryBranchOfTheLog(t *testing.T) {
+	first := newVolume(1, 1, 1)
+	for name, addLog := range map[string]func(testBackup) link{
+		"late uploads of a deposed leader": func(b testBackup) link {
+			shared := b.addSegments(first, link{}, "a", "b", "c", "d")[1]
+			return b.addSegments(newVolume(3, 2, 1), shared.getEnd(), "cde", "f")[1].getEnd()
+		},
+		"repair of a first segment": func(b testBackup) link {
+			lost := b.addSegments(first, link{}, "a", "b", "cd", "e")[0]
+			require.NoError(t, os.Remove(b.getSegmentPath(lost)))
+			return b.addSegments(first, link{}, "abcde", "f")[1].getEnd()
+		},
+	} {
+		b, last := newTestBackup(t), newVolume(7, 3, 1)
+		oldest, newest := b.addSnapshot(first, 0), b.addSnapshot(last, 7)
+		b.addSegment(last, addLog(b), "g")
+		for range 2 {
+			b.runMergePass(newest)
+			require.Equal(t, "abcdefg", b.readContent(b.followLog(t.Context(), oldest)), name)
+		}
+	}
+}
+
+func TestMergedSegmentHidesNoClockJump(t *testing.T) {
+	b, volume, end := newTestBackup(t), newVolume(1, 1, 1), link{}
+	oldest := b.addSnapshot(volume, 0)
+	for _, second := range []wallTime{100, 150, 200, 5000, 5001, 201, 202} {
+		next := newSegment(volume, end)
+		next.addEntry(kv.Batch{0})
+		next.name.time = second * wallTime(time.Second)
+		require.NoError(t, next.writeEntries(t.Context(), b.cellBackup))
+		end = next.name.getEnd()
+	}
+	b.runMergePass(b.addSnapshot(newVolume(8, 1, 1), 8))
+	found, err := b.followLog(t.Context(), oldest)
+	require.NoError(t, err)
+	require.Len(t, found.segments, 3)
+	require.Zero(t, found.measureSilence(wallTime(190*time.Second)))
+	require.Greater(t, found.measureSilence(wallTime(1000*time.Second)), maxClockSkew)
+}
