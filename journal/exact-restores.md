@@ -42,6 +42,8 @@ change later, and for any bucket that passed through such a cell.
 | Refuse a change unless every cell answers | `garbage pause` must work when cells are down |
 | The bucket stores its newest delivered garbage chunk | Chosen. Chunks and versions share one sequence, so a state is safe if its last sequence is at least that chunk. It costs one row per bucket and page of garbage |
 
+The row was later removed. The bucket record keeps the same chunk for imports, and never lowers it.
+
 That region-wide time was also too strict: a longer window made a cell unrestorable that had been lost for longer than
 the old window, although it had delivered nothing since. `cell restore` now uses the time at which backup was enabled.
 
@@ -75,7 +77,8 @@ longer window then restored a freed location, and the command exited 0.
 | Mark all deliverable garbage as delivered at the recovery | Not built. A recreated cell has no garbage records |
 | Read the window at the end of each lost incarnation's backup | Chosen. No leader delivers past that end minus its window, so it needs no new state. A bisection of the stored routing maps finds the bucket's earlier cells |
 
-If the lost incarnation's last segments are deleted as well, the bound is too early by their duration.
+If the lost incarnation's last segments are deleted as well, the bound is too early by their duration. The
+[high-water mark](backup-marks.md) now gives the exact one.
 
 ## A mark without its command
 

@@ -213,7 +213,6 @@ func (e *Evaluator) DeliverGarbage(
 		return nil, err
 	}
 	response := &cellindexv1.FetchGarbageResponse{NextCursor: page.NextCursor}
-	var deliveredIDs []recordID
 	for _, record := range page.records {
 		if record.isObsolete || record.isOffered {
 			continue
@@ -226,9 +225,8 @@ func (e *Evaluator) DeliverGarbage(
 		if err := e.deliveries.addRecord(bucket, record); err != nil {
 			return nil, err
 		}
-		deliveredIDs = append(deliveredIDs, record.id)
 	}
-	return response.Envelope(), recordDeliveredChunks(transaction, deliveredIDs)
+	return response.Envelope(), nil
 }
 
 // InvalidateDeliveries must follow each change of garbage records that e has not evaluated.

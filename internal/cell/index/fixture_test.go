@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"crypto/md5"
 	"fmt"
 	"slices"
@@ -200,10 +199,7 @@ func (f *fixture) moveToNewStore() (keyCount int) {
 	for _, space := range Keyspaces() {
 		require.NoError(f.t, kv.Scan(f.store, encodeSpanRange(space, routing.FullSpan), func(key, value []byte) error {
 			destination.Set(key, value)
-			// The delivered chunk has the lifetime of the bucket record, so it counts as a part of that.
-			if !bytes.Equal(key, encodeGuardKey(routing.Key(key[1:]), deliveredChunkSuffix)) {
-				keyCount++
-			}
+			keyCount++
 			return nil
 		}))
 	}

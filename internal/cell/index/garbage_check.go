@@ -45,11 +45,9 @@ func (c *garbageCheck) beginBucket(view kv.Reader, records []*dueRecord) error {
 	if err := c.bucket.load(view, first.routingKey); err != nil {
 		return err
 	}
-	// DeliverGarbage, for which the cell's writes wait, then finds the row in the cache.
-	_, err := c.bucket.readDeliveredChunk()
 	c.hasReleases = c.bucket.usage.garbage.count <= maxScannedRecordRatio*recordCount
-	if err != nil || !c.hasReleases {
-		return err
+	if !c.hasReleases {
+		return nil
 	}
 	return c.bucket.scanGarbage(first.chunk, endOfChunks, c.addRelease, func(sequence) error { return nil })
 }

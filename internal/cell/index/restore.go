@@ -54,7 +54,7 @@ func ListRestoredRanges(key routing.Key) (ranges []kv.Range) {
 	for _, space := range []keyspace{bucketKeyspace, currentKeyspace, historyKeyspace, partKeyspace, importKeyspace} {
 		ranges = append(ranges, encodeSpanRange(space, routing.SingleKeySpan(key)))
 	}
-	recordKey := encodeGuardKey(key, restoreRecordSuffix)
+	recordKey := encodeRestoreRecordKey(key)
 	return append(ranges, kv.Range{Start: recordKey, End: kv.Successor(recordKey)})
 }
 

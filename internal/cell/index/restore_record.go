@@ -11,15 +11,10 @@ import (
 // maxRestoreDelay is how long after its allocation, or after its last step, a RestoreID is accepted.
 const maxRestoreDelay = time.Minute
 
-// Two records of a bucket guard its restores. They outlive its deletion. Their keys are in the release
-// keyspace, which builds that do not know them move with the bucket, and scan only by longer prefixes.
-const (
-	restoreRecordSuffix  = 'r'
-	deliveredChunkSuffix = 'd'
-)
-
-func encodeGuardKey(routingKey routing.Key, suffix byte) []byte {
-	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), suffix)
+// encodeRestoreRecordKey returns a key in the release keyspace, which builds that do not know the
+// record move with the bucket, and scan only by longer prefixes. The record outlives the bucket's deletion.
+func encodeRestoreRecordKey(routingKey routing.Key) []byte {
+	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), 'r')
 }
 
 // RestoreID is the span time of a committed entry, so it orders the restores of a bucket.
@@ -55,7 +50,7 @@ func (r *RestoreRecord) encode(buffer []byte) []byte {
 }
 
 func readRestoreRecord(reader kv.Reader, routingKey routing.Key) (RestoreRecord, error) {
-	encoded, found, err := reader.Get(encodeGuardKey(routingKey, restoreRecordSuffix))
+	encoded, found, err := reader.Get(encodeRestoreRecordKey(routingKey))
 	if !found {
 		return RestoreRecord{}, err
 	}
@@ -115,45 +110,15 @@ func (b *bucketWriter) recordRestoreStep(scope Scope, order RestoreOrder, result
 		record = RestoreRecord{id: order.ID, targetTime: order.TargetTime, StartTime: scope.WallTime}
 	}
 	record.lastStepTime, record.Result = scope.Time, result
-	b.set(encodeGuardKey(b.routingKey, restoreRecordSuffix), record.encode(b.valueBuffer))
-	return nil
-}
-
-// readDeliveredChunk returns the newest garbage chunk of which a record was ever delivered, or 0.
-func (b *bucketReader) readDeliveredChunk() (sequence, error) {
-	encoded, found, err := b.reader.Get(encodeGuardKey(b.routingKey, deliveredChunkSuffix))
-	if !found {
-		return 0, err
-	}
-	d := decoder{remaining: encoded}
-	chunk := d.readSequence()
-	return chunk, d.finish("delivered chunk", encoded)
-}
-
-// recordDeliveredChunks raises the delivered chunk of each bucket in the sorted deliveredIDs.
-func recordDeliveredChunks(transaction kv.Transaction, deliveredIDs []recordID) error {
-	for i, id := range deliveredIDs {
-		if i+1 < len(deliveredIDs) && deliveredIDs[i+1].routingKey == id.routingKey {
-			continue
-		}
-		bucket := bucketReader{reader: transaction, routingKey: id.routingKey}
-		stored, err := bucket.readDeliveredChunk()
-		if err != nil {
-			return err
-		}
-		if id.chunk > stored {
-			transaction.Set(encodeGuardKey(id.routingKey, deliveredChunkSuffix), appendInteger(nil, id.chunk))
-		}
-	}
+	b.set(encodeRestoreRecordKey(b.routingKey), record.encode(b.valueBuffer))
 	return nil
 }
 
 // checkNothingDeliveredSince rejects an earlier state that can reference a freed location. It depends on
 // no clock or setting, so it also holds if a cell that once owned the bucket had a shorter restore window.
 func (b *bucketReader) checkNothingDeliveredSince(earlier *bucketRecord) error {
-	delivered, err := b.readDeliveredChunk()
-	if err != nil || delivered <= earlier.lastSequence {
-		return err
+	if b.delivered.last.chunk <= earlier.lastSequence {
+		return nil
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 		"the state of bucket %q at that time can reference freed locations, because later garbage was delivered",

@@ -12,8 +12,8 @@ LastRestoreIsForgotten:
 
 DeliveredGarbageIsIgnored:
   package: internal/cell/index
-  original: if id.chunk > stored {
-  replacement: if id.chunk < stored {
+  original: if b.delivered.last.chunk <= earlier.lastSequence {
+  replacement: if b.delivered.firstChunk <= earlier.lastSequence {
   tests: TestRestoreIsRejectedOnceLaterGarbageIsDelivered
 
 PartialStoreIgnoresAFailedFlush:
