@@ -81,7 +81,8 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [old-disks](old-disks.md) | Detecting empty, outdated and cloned disks | |
 | [cell-recovery](cell-recovery.md) | Recovering cells, their spans and the control cell | |
 | [continuous-backup](continuous-backup.md) | Backup and restore | Retries of a restore, by [exact-restores](exact-restores.md); the layout, by [backup-chain](backup-chain.md) |
-| [backup-chain](backup-chain.md) | Gaps, clones and damage in a backup | |
+| [backup-chain](backup-chain.md) | Gaps, clones and damage in a backup | The checks and the open cases, by [backup-marks](backup-marks.md) |
+| [backup-marks](backup-marks.md) | Deleted last files, forks, and checking the whole window | |
 | [exact-restores](exact-restores.md) | Restoring once, without freed locations, and on a full disk | |
 
 ## Control and operations

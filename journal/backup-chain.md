@@ -1,5 +1,7 @@
 # A backup as one verified chain
 
+> **Superseded in part:** the pace of the checks and the first three open cases, by [backup-marks](backup-marks.md).
+
 **Problem.** The [first backup](continuous-backup.md) trusted names. With one segment deleted, `init --from-backup`
 exited 0 without 716 of 730 objects. A clone of the data directories wrote into production's backup, and a
 `bucket restore` then deleted 123 of 150 objects. Under random faults, 5 of 120 restores met a gap. No damage showed in

@@ -29,12 +29,12 @@ type MapBackup struct {
 	Backups    backup.Reader
 	WallClock  func() time.Time
 
-	failure atomic.Pointer[string]
+	failure, removedCellDamage atomic.Pointer[string]
 }
 
-// DescribeFailure returns why the backup may lack the current map or refuse a restore of the region, or "".
+// DescribeFailure returns why the backup may lack the current map or refuse a restore, or "".
 func (b *MapBackup) DescribeFailure() string {
-	if failure := b.failure.Load(); failure != nil {
+	if failure := cmp.Or(b.failure.Load(), b.removedCellDamage.Load()); failure != nil {
 		return *failure
 	}
 	return ""

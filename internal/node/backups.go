@@ -27,5 +27,6 @@ func (n *Node) openBackups() (err error) {
 	peerpb.RegisterCellBackupServiceServer(n.server.GRPC(), n.backups)
 	n.mapBackup.Controller, n.mapBackup.Backups, n.mapBackup.WallClock = n.control, n.backups.Reader, n.config.WallClock
 	n.runInBackground(n.mapBackup.Run)
+	n.runInBackground(n.mapBackup.RunRemovedCellChecks)
 	return err
 }

@@ -89,6 +89,23 @@ func TestRegionRestoreRefusesAnEarlierRoutingMapUntilItIsAccepted(t *testing.T) 
 	f.RequireCLI(f.requireLossRefusal("loses the changes of its settings", "init", "--from-backup", store.url)...)
 }
 
+func TestDamageInTheBackupOfARemovedCellIsAProblemUntilTheFileIsBack(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+	f.enableCheckedBackup(store)
+	f.RequireCLI("cell", "remove", lostCell.String())
+	for _, kind := range []string{"segments/*", "snapshots"} {
+		paths := listBlobs(t, store, kind)
+		path := paths[max(len(paths)-2, 0)]
+		intact := readFile(t, path)
+		removeAll(t, path)
+		f.WaitUntil(hasProblem("backup_failing"))
+		require.Contains(t, f.RequireCLI("backup", "status"), "needs a removed cell")
+		require.NoError(t, os.WriteFile(path, intact, 0o600))
+		f.waitUntil(func() bool { return f.fetchBackupStatus().RoutingMapProblem == "" })
+	}
+}
+
 func TestVerificationCoversARemovedCell(t *testing.T) {
 	t.Parallel()
 	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 const (
@@ -35,7 +37,7 @@ func (c *checker) run(ctx context.Context) error {
 		}
 		c.shipper.progress.updateState(func(state *progressState) { state.checkFailure = err })
 		// The jitter spreads the requests of cells whose backups began together.
-		interval := c.shipper.getCheckInterval()
+		interval := GetCheckInterval(c.shipper.leader.Retention.Settings())
 		select {
 		case <-time.After(interval - rand.N(interval/4)):
 		case <-c.shipper.checkRequests:
@@ -45,9 +47,9 @@ func (c *checker) run(ctx context.Context) error {
 	}
 }
 
-func (s *shipper) getCheckInterval() time.Duration {
-	window := s.leader.Retention.Settings().RestoreWindow.AsDuration()
-	return min(max(window/checksPerWindow, minCheckInterval), maxCheckInterval)
+// GetCheckInterval returns the longest pause between two checks of a backup.
+func GetCheckInterval(settings *cellindexv1.RetentionSettings) time.Duration {
+	return min(max(settings.RestoreWindow.AsDuration()/checksPerWindow, minCheckInterval), maxCheckInterval)
 }
 
 func (c *checker) checkBackup(ctx context.Context) error {
@@ -98,17 +100,10 @@ func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStar
 		c.shipper.checkRequests.addRequest()
 		return nil
 	}
-	first, newest := stored.snapshots[0], stored.snapshots[len(stored.snapshots)-1]
-	damage, intactSince := c.history.checkFirstSnapshot(first, windowStart), first.time
-	for _, next := range listIntervals(stored.snapshots) {
-		intactSince = min(intactSince, next.end.time) // The clock may have gone back.
-		if err := c.history.damageByInterval[next]; err != nil {
-			damage, intactSince = err, next.end.time
-		}
-	}
+	intactSince, damage := c.history.findLatestDamage(stored.snapshots, windowStart)
 	c.shipper.progress.updateState(func(state *progressState) {
 		// A later snapshot may have expired a blob during the check.
-		if state.snapshot != nil && *state.snapshot == newest {
+		if state.snapshot != nil && *state.snapshot == stored.snapshots[len(stored.snapshots)-1] {
 			state.damage, state.intactSince = damage, intactSince
 		}
 	})

@@ -20,5 +20,5 @@
 // A restore reads one chain. The shipper extends the newest chain, unless writerHistory shows
 // that it belongs to another copy of the cell. The checker and the scrub find damage, which
 // the shipper repairs. Earlier segments are merged, so that each check can list them all.
-// See journal/continuous-backup.md and journal/backup-chain.md.
+// See journal/continuous-backup.md, journal/backup-chain.md and journal/backup-marks.md.
 package backup

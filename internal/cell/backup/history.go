@@ -108,6 +108,18 @@ func (h *history) addEntries(d directory, entries listing) {
 	}
 }
 
+// findLatestDamage follows checkIntervals. No state from intactSince on depends on a damaged blob.
+func (h *history) findLatestDamage(snapshots []snapshotName, windowStart wallTime) (intactSince wallTime, _ error) {
+	intactSince, damage := snapshots[0].time, h.checkFirstSnapshot(snapshots[0], windowStart)
+	for _, next := range listIntervals(snapshots) {
+		intactSince = min(intactSince, next.end.time) // The clock may have gone back.
+		if err := h.damageByInterval[next]; err != nil {
+			intactSince, damage = next.end.time, err
+		}
+	}
+	return intactSince, damage
+}
+
 // removeRedundantSnapshot deletes one damaged snapshot across which a restore can replay the log.
 func (h *history) removeRedundantSnapshot(ctx context.Context, stored inventory) (hasRemoved bool) {
 	intervals := listIntervals(stored.snapshots)

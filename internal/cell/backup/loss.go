@@ -60,26 +60,25 @@ func NewCellLoss(id routing.CellID, cause error) *Loss {
 	}
 }
 
-// AddEarlyEndLosses sets the Loss of each cell whose backup ends well before the median of ends, as after
+// AddEarlyEndLosses sets the Loss of each cell whose backup ends well before the latest of ends, as after
 // failed uploads. A running region has advanced by searchDuration between the first and the last of ends.
 func AddEarlyEndLosses(ends []*End, settings *cellindexv1.RetentionSettings, searchDuration time.Duration) {
 	slices.SortFunc(ends, func(a, b *End) int { return a.Time.Compare(b.Time) })
 	maxSpread := getUploadInterval(settings) + maxShippingDelay + searchDuration
 	for _, end := range ends {
-		id, medianTime := routing.CellID(end.Point.CellId), ends[len(ends)/2].Time
-		if medianTime.Sub(end.Time) <= maxSpread {
+		id, latest := routing.CellID(end.Point.CellId), ends[len(ends)-1]
+		if latest.Time.Sub(end.Time) <= maxSpread {
 			continue
 		}
 		if end.Loss == nil || end.Loss.isLastSegment {
 			end.Loss = &Loss{
 				Name: formatLossName(id, end.Point.LastIndex),
-				Description: fmt.Sprintf(
-					"%v loses any writes after %s, where its backup ends, while other cells reach %s",
-					id, formatTime(end.Time), formatTime(medianTime)),
+				Description: fmt.Sprintf("%v loses any writes after %s, where its backup ends, while %v reaches %s",
+					id, formatTime(end.Time), routing.CellID(latest.Point.CellId), formatTime(latest.Time)),
 			}
 		}
 		if end.mark.incarnation < end.Point.Incarnation {
-			end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, medianTime.Sub(end.Time))
+			end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, latest.Time.Sub(end.Time))
 		}
 	}
 }

@@ -95,7 +95,7 @@ func (s *shipper) loadMarks(ctx context.Context) error {
 // writeMarkIfDue records the end of the uploaded log, and only then releases the garbage that it permits.
 func (s *shipper) writeMarkIfDue(ctx context.Context) error {
 	settings, w := s.leader.Retention.Settings(), &s.marks
-	if time.Since(w.writeTime) < min(uploadsPerMark*getUploadInterval(settings), s.getCheckInterval()) {
+	if time.Since(w.writeTime) < min(uploadsPerMark*getUploadInterval(settings), GetCheckInterval(settings)) {
 		return nil
 	}
 	shipped, next := s.progress.getState(), w.last

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
 )
 
@@ -25,6 +27,21 @@ func TestMarkShowsMissingLastSegments(t *testing.T) {
 		_, err = CheckLosses(nil, found.findLoss())
 		require.ErrorContains(t, err, "--accept-loss cell-001:4")
 	}
+}
+
+func TestEveryCellThatEndsEarlyIsANamedLoss(t *testing.T) {
+	var ends []*End
+	var losses []*Loss
+	for id, second := range []int64{0, 0, 0, 95, 100} {
+		point := &peerpb.RestorePoint{CellId: uint32(id + 1), LastIndex: 7}
+		ends = append(ends, &End{Point: point, Time: time.Unix(second, 0)})
+	}
+	AddEarlyEndLosses(slices.Clone(ends), newWindow(time.Hour), 0)
+	for _, end := range ends {
+		losses = append(losses, end.Loss)
+	}
+	_, err := CheckLosses(nil, losses...)
+	require.Regexp(t, "--accept-loss cell-001:7,cell-002:7,cell-003:7$", err)
 }
 
 func TestLongerWindowDoesNotLowerTheReleasedTime(t *testing.T) {

@@ -28,7 +28,7 @@ const (
 
 // runScrubs reads the whole backup again and again. The checker acts on the damage that this records.
 func (s *shipper) runScrubs(ctx context.Context) {
-	for pause := s.getCheckInterval(); concurrent.Sleep(ctx, pause); {
+	for pause := GetCheckInterval(s.leader.Retention.Settings()); concurrent.Sleep(ctx, pause); {
 		if s.progress.getState().snapshot == nil {
 			continue
 		}

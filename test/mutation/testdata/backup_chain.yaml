@@ -13,3 +13,13 @@ CloneAcceptsLaterEntriesOfItsOriginal:
   original: record.LastIndex == 0 || index <= record.LastIndex
   replacement: 'true'
   tests: TestWriterHistoryRecognizesOtherCopiesOfTheCell
+HighWaterMarkIsIgnored:
+  package: internal/cell/backup
+  original: if found.mark.isAfter(found.lastListed.position) {
+  replacement: if false {
+  tests: TestMarkShowsMissingLastSegments
+MergeCrossesABranch:
+  package: internal/cell/backup
+  original: '!isVolumeStart[previous.next()] &&'
+  replacement: ''
+  tests: TestMergeKeepsEveryBranchOfTheLog
