@@ -6,12 +6,48 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
 )
+
+// stallSnapshots blocks each snapshot that the machine receives until the test ends.
+func (m *testMachine) stallSnapshots(stalledCount *atomic.Int64) {
+	ctx := m.region.t.Context()
+	m.disk.fault.Store(&writeFault{".log.unverified", func() error {
+		stalledCount.Add(1)
+		<-ctx.Done()
+		return ctx.Err()
+	}})
+}
+
+// Four recipients would accept eight snapshots, which the control cell does not limit by sender.
+func TestEachVoterSendsAtMostTwoSnapshots(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const recipientCount, voterCount = 4, 3
+		r := newTestRegion(t)
+		var stalledCount atomic.Int64
+		for i := range recipientCount {
+			r.spares = append(r.spares, r.newMachine(fmt.Sprint("b", i)))
+		}
+		r.startAll()
+		r.initialize(2 * recipientCount)
+		for i, cell := range r.routingMap.DataCells() {
+			recipient := r.spares[i/2]
+			recipient.stallSnapshots(&stalledCount)
+			target := &peerpb.Member{Node: recipient.name, Rack: recipient.describe().Rack, Address: recipient.address}
+			_, err := r.findLeader(cell.ID).ReplaceMember(t.Context(), replica.NoControlEpoch, 2, target)
+			require.NoError(t, err)
+		}
+		time.Sleep(12 * time.Second)
+		require.EqualValues(t, 2*voterCount, stalledCount.Load())
+	})
+}
 
 func TestStalledSnapshotsAreLimitedAndTimeOut(t *testing.T) {
 	runInRegion(t, 4, func(t *testing.T, r *testRegion) {
@@ -21,11 +57,7 @@ func TestStalledSnapshotsAreLimitedAndTimeOut(t *testing.T) {
 		r.b.powerOff()
 		r.b.wipeDisk()
 		var stalledCount atomic.Int64
-		r.b.disk.fault.Store(&writeFault{".log.unverified", func() error {
-			stalledCount.Add(1)
-			<-t.Context().Done()
-			return t.Context().Err()
-		}})
+		r.b.stallSnapshots(&stalledCount)
 		r.b.start()
 
 		r.waitUntil("every cell has a learner on b", func() bool { return len(r.b.node.Report().Replicas) == 4 })

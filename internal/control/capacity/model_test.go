@@ -24,11 +24,15 @@ func newReports(addressFormat string, nodeCount int) status.Reports {
 }
 
 func TestNodesOfOneMachineHaveEqualCostsWhateverTheyMeasure(t *testing.T) {
-	for addressFormat, expectedRatio := range map[string]float64{"127.0.0.%d:1": 1, "host:%d": 1, "host-%d:1": 2} {
+	for addressFormat, expectedRatio := range map[string]float64{
+		"127.0.0.%d:1": 1, "host:%d": 1, "host-%d:1": 6, // A factor of 2 for its speed, and of 3 for saturation.
+	} {
 		reports := newReports(addressFormat, 3)
 		reports["node-0"].Machine.Utilization, reports["node-0"].Machine.CoreSpeed = 1, 0.5
 		var model Model
-		model.Update(nil, reports, time.Now())
+		for hour := range int64(3) {
+			model.Update(nil, reports, time.Unix(3600*hour, 0))
+		}
 		require.InDelta(t, expectedRatio, model.GetNodeCost("node-0")/model.GetNodeCost("node-1"), 0.001, addressFormat)
 		require.Equal(t, expectedRatio != 1, model.HasSeveralMachines(), addressFormat)
 	}
