@@ -41,6 +41,13 @@ func (t *callTable) setDueTime(c *call, dueTime time.Duration) {
 	t.earliestDueTime = min(t.earliestDueTime, dueTime)
 }
 
+// advanceDueTimes makes each call due no later than its result of getDueTime.
+func (t *callTable) advanceDueTimes(getDueTime func(*call) time.Duration) {
+	for _, entry := range t.entries {
+		t.setDueTime(entry.call, min(entry.dueTime, getDueTime(entry.call)))
+	}
+}
+
 // listDue returns the calls that are due at now, oldest first. The caller must
 // remove each or set its next due time.
 func (t *callTable) listDue(now time.Duration) (due []*call) {

@@ -24,6 +24,7 @@ type Client struct {
 	maps      *mapPoller
 	routes    *routeTable
 	streams   *transport.Mesh
+	nodes     *nodeTable
 	monitor   *monitor
 	pings     pingTable
 	counters  counters
@@ -58,7 +59,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		c.maps.close()
 		return nil, err
 	}
-	c.routes = newRouteTable(c.maps.store)
+	c.routes, c.nodes = newRouteTable(c.maps.store), newNodeTable(c)
 	c.streams = transport.NewMesh(transport.MeshConfig{
 		Dialer:      dialer,
 		Protocol:    callpb.Protocol,
@@ -80,6 +81,7 @@ func (c *Client) Close() error {
 	c.closed.Store(true)
 	c.stopBackground()
 	c.background.Wait()
+	c.nodes.close()
 	for _, s := range c.listSessions() {
 		s.close()
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
@@ -57,8 +58,9 @@ type leaderRoute struct {
 
 // leaderSearch finds the leader of one cell. The session's mutex guards it.
 type leaderSearch struct {
-	client *Client
-	cell   CellID
+	client  *Client
+	session *session
+	cell    CellID
 	// members is in random order, which spreads forwarded calls over the nodes.
 	members []*member
 	// leader is nil while none is known.
@@ -70,7 +72,14 @@ type leaderSearch struct {
 	// failure is the latest reason for having no leader.
 	failure                               error
 	nextProbeTime, nextForwardedProbeTime time.Duration
+	// exhaustedMap is nil unless the latest round, which used that map, found every node down.
+	// No round is needed then until the map changes or a redial ends.
+	exhaustedMap *routing.Map
+	// redialEndTime is the time of the latest session.handleRedialEnd.
+	redialEndTime time.Duration
 }
+
+func (l *leaderSearch) isCellDown() bool { return l.exhaustedMap != nil }
 
 func (l *leaderSearch) isLeader(m *member) bool { return l.leader != nil && l.leader.member == m }
 
@@ -89,9 +98,22 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 	if now < l.nextProbeTime {
 		return
 	}
-	interval := min(max(outageDuration/probeIntervalDivisor, tickInterval/2), maxProbeInterval)
-	l.nextProbeTime = now + max(interval, l.client.monitor.getMinInterval(outageDuration))
+	routingMap, searchDuration := l.client.getMap(), min(outageDuration, now-l.redialEndTime)
+	if routingMap != l.exhaustedMap {
+		l.nextProbeTime = now + l.getProbeInterval(searchDuration)
+		l.runRound(routingMap, now, outageDuration)
+	}
+	if l.isCellDown() {
+		l.nextProbeTime = now + max(maxProbeInterval, l.client.monitor.getMinInterval(outageDuration))
+	}
+}
 
+func (l *leaderSearch) getProbeInterval(searchDuration time.Duration) time.Duration {
+	interval := min(max(searchDuration/probeIntervalDivisor, tickInterval/2), maxProbeInterval)
+	return max(interval, l.client.monitor.getMinInterval(searchDuration))
+}
+
+func (l *leaderSearch) runRound(routingMap *routing.Map, now, outageDuration time.Duration) {
 	for _, m := range l.members {
 		if m.stream != nil && m.stream.Err() != nil && !l.isLeader(m) {
 			l.disconnectMember(m, m.stream.Err())
@@ -101,8 +123,11 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
 		return m.stream == nil && (!m.hostsReplica || isFull)
 	})
-	for _, node := range l.client.getMap().CellNodes(l.cell) {
+	for _, node := range routingMap.CellNodes(l.cell) {
 		l.addMember(node.Address)
+	}
+	if l.leader == nil {
+		l.exhaustedMap = routingMap // probeMember resets it.
 	}
 	for _, m := range l.members {
 		// A probe would only add to the load of a slow leader. The followers report a new one.
@@ -188,8 +213,13 @@ func (l *leaderSearch) findMember(stream *transport.Stream) *member {
 func (l *leaderSearch) probeMember(m *member, now time.Duration) {
 	stream := m.stream
 	if !l.isLeader(m) {
-		stream = l.client.streams.Stream(m.address)
+		var err error
+		if stream, err = l.client.nodes.getStream(m.address, l.session); err != nil {
+			l.disconnectMember(m, err)
+			return
+		}
 	}
+	l.exhaustedMap = nil
 	if stream != m.stream {
 		m.stream, m.state = stream, nil
 	} else if now < m.probeExpiryTime || l.awaitsNamedLeader(m, now) {

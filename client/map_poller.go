@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
@@ -54,6 +56,7 @@ func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
 	if config.MapCacheFile != "" {
 		storeConfig.File = mapstore.LocalFile(config.MapCacheFile)
 	}
+	dialer.GRPCOptions = []grpc.DialOption{transport.WithSlowRedial()}
 	return &mapPoller{
 		store:      mapstore.Open(storeConfig),
 		pool:       transport.NewPool(dialer),
@@ -115,6 +118,7 @@ func (p *mapPoller) fetchMap(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
+	connection.ResetConnectBackoff()
 	if err := p.store.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection)); err != nil {
 		return fmt.Errorf("get routing map from %s: %w", address, err)
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,53 +17,75 @@ const tickInterval = 10 * time.Millisecond
 const intervalPerStalledSession = 2 * time.Millisecond
 
 // monitor drives the time-based work of all sessions from one timer, so that a
-// call needs none. It sleeps while no call is incomplete.
+// call needs none. It sleeps while no tick is scheduled, and visits only the sessions that are due.
 type monitor struct {
 	wakeSignal chan struct{}
-	// stalledCount is the number of sessions with isStalled at the latest tick.
+	// stalledCount is the number of sessions with isStalled.
 	stalledCount atomic.Int64
 
 	mutex sync.Mutex
-	added []*session
+	// slots holds the scheduled ticks by their time divided by tickInterval. None precedes firstSlot.
+	slots     map[int64][]scheduledTick
+	firstSlot int64
+}
+
+type scheduledTick struct {
+	session *session
+	time    time.Duration
 }
 
 func newMonitor() *monitor {
-	return &monitor{wakeSignal: make(chan struct{}, 1)}
+	return &monitor{wakeSignal: make(chan struct{}, 1), slots: make(map[int64][]scheduledTick)}
 }
 
-// add makes the monitor call s.tick, whenever s.dueTime has passed, until that returns false.
-func (m *monitor) add(s *session) {
+// scheduleTick makes the monitor call s.tick once, within tickInterval after tickTime.
+func (m *monitor) scheduleTick(s *session, tickTime time.Duration) {
 	m.mutex.Lock()
-	m.added = append(m.added, s)
-	m.mutex.Unlock()
-	sendSignal(m.wakeSignal)
+	defer m.mutex.Unlock()
+	slot := int64(tickTime / tickInterval)
+	if len(m.slots) == 0 {
+		m.firstSlot = slot
+		sendSignal(m.wakeSignal)
+	}
+	m.slots[slot], m.firstSlot = append(m.slots[slot], scheduledTick{s, tickTime}), min(m.firstSlot, slot)
+}
+
+// takeDueTicks removes the ticks of the slots that have ended at now, and appends them to due.
+func (m *monitor) takeDueTicks(due []scheduledTick, now time.Duration) (_ []scheduledTick, hasMore bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for ; m.firstSlot < int64(now/tickInterval) && len(m.slots) > 0; m.firstSlot++ {
+		due = append(due, m.slots[m.firstSlot]...)
+		delete(m.slots, m.firstSlot)
+	}
+	return due, len(m.slots) > 0
 }
 
 func (m *monitor) run(ctx context.Context, readClock func() time.Duration) {
-	var active []*session
-	for {
-		if len(active) == 0 {
+	var due []scheduledTick
+	for hasMore := false; ; {
+		if !hasMore {
 			select {
 			case <-ctx.Done():
 			case <-m.wakeSignal:
 			}
 		}
-		if !concurrent.Sleep(ctx, tickInterval) {
+		if !concurrent.Sleep(ctx, tickInterval-readClock()%tickInterval) {
 			return
 		}
-		m.mutex.Lock()
-		active, m.added = append(active, m.added...), m.added[:0]
-		m.mutex.Unlock()
-		now := int64(readClock())
-		stalledCount := int64(0)
-		active = slices.DeleteFunc(active, func(s *session) bool {
-			isIdle := s.dueTime.Load() <= now && !s.tick()
-			if s.isStalled {
-				stalledCount++
-			}
-			return isIdle
-		})
-		m.stalledCount.Store(stalledCount)
+		due, hasMore = m.takeDueTicks(due[:0], readClock())
+		for _, tick := range due {
+			tick.session.tick(tick.time)
+		}
+	}
+}
+
+// countStalled records a change of the isStalled of a session.
+func (m *monitor) countStalled(isStalled bool) {
+	if isStalled {
+		m.stalledCount.Add(1)
+	} else {
+		m.stalledCount.Add(-1)
 	}
 }
 

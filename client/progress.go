@@ -113,3 +113,13 @@ func (s *session) handleClosedStreamLocked(stream *transport.Stream, cause error
 	}
 	s.repeatAttemptsLocked(func(first delivery) bool { return first.stream == stream })
 }
+
+// handleRedialEnd lets the search for a leader start anew, because a node may have returned.
+func (s *session) handleRedialEnd() {
+	s.lock()
+	defer s.dispatchAndUnlock()
+	if s.search.isCellDown() {
+		s.calls.advanceDueTimes((*call).getStateDeadline)
+	}
+	s.search.exhaustedMap, s.search.redialEndTime, s.search.nextProbeTime = nil, s.now, 0
+}

@@ -37,13 +37,14 @@ func (m *member) sendThroughProxy(message *callpb.Call, now time.Duration) *tran
 	return nil
 }
 
-// updateProxy follows what a replica, or the proxy in between, says in the reply to sent.
-func (c *Client) updateProxy(sent delivery, reply *callpb.Reply, now time.Duration) {
+// updateProxyLocked follows what a replica, or the proxy in between, says in the reply to sent.
+func (s *session) updateProxyLocked(sent delivery, reply *callpb.Reply) {
 	route := &sent.member.proxy
 	switch {
 	case reply.ProxyAddress != "" && (route.stream == nil || hasFailed(route.stream)):
-		*route = proxyRoute{c.streams.Stream(reply.ProxyAddress), now + hotReportLifetime}
-		if !route.stream.HasAnswered() {
+		stream, err := s.client.nodes.getStream(reply.ProxyAddress, s)
+		*route = proxyRoute{stream, s.now + hotReportLifetime}
+		if err == nil && !stream.HasAnswered() {
 			// The node may be dead. No call takes the route before an answer.
 			_ = route.stream.Send(&callpb.Call{Kind: callpb.Call_PING, Cell: uint32(pingCell)})
 		}
@@ -51,7 +52,7 @@ func (c *Client) updateProxy(sent delivery, reply *callpb.Reply, now time.Durati
 	case reply.LeaveProxy || !reply.Hot:
 		*route = proxyRoute{}
 	default:
-		route.expiryTime = now + hotReportLifetime
+		route.expiryTime = s.now + hotReportLifetime
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"sync"
@@ -34,7 +35,7 @@ const (
 // counter, which PutObject increments and both it and GetObject return.
 type fakeRegion struct {
 	t       *testing.T
-	network *transporttest.Network
+	network *countedNetwork
 	maps    *countedMapStore
 
 	// mutex guards the fields below, and those of the cells and nodes.
@@ -51,6 +52,16 @@ type fakeRegion struct {
 	probeCount int
 	// refuse, if set, can fail a call before it is executed.
 	refuse func(*callpb.Call) *cellindexv1.Error
+}
+
+type countedNetwork struct {
+	*transporttest.Network
+	dialCount atomic.Int64
+}
+
+func (n *countedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	n.dialCount.Add(1)
+	return n.Network.Dial(ctx, address)
 }
 
 type countedMapStore struct {
@@ -103,7 +114,7 @@ func runWithRegion(t *testing.T, test func(t *testing.T, region *fakeRegion)) {
 func newFakeRegion(t *testing.T) *fakeRegion {
 	r := &fakeRegion{
 		t:              t,
-		network:        transporttest.NewNetwork(),
+		network:        &countedNetwork{Network: transporttest.NewNetwork()},
 		maps:           &countedMapStore{Store: mapstore.Open(mapstore.Config{})},
 		cells:          make(map[CellID]*fakeCell),
 		moved:          make(map[routing.Key]*cellindexv1.Redirect),
@@ -147,14 +158,20 @@ func (r *fakeRegion) addNode(id CellID) *fakeNode {
 		address: fmt.Sprintf("node-%d-%d", id, replicaID),
 		state:   &callpb.ReplicaState{Incarnation: 1, Term: 1, ReplicaId: replicaID},
 	}
-	server, err := transport.Listen(transport.ServerConfig{Network: r.network, Address: node.address})
+	node.startServer()
+	cell.nodes = append(cell.nodes, node)
+	return node
+}
+
+func (n *fakeNode) startServer() {
+	r := n.region
+	server, err := transport.Listen(transport.ServerConfig{Network: r.network, Address: n.address})
 	require.NoError(r.t, err)
 	r.t.Cleanup(server.Stop)
 	cellindexv1.RegisterRoutingServiceServer(server.GRPC(), r.maps)
-	server.Handle(callpb.Protocol, func(*transport.Stream) (transport.Receiver, error) { return node, nil })
+	server.Handle(callpb.Protocol, func(*transport.Stream) (transport.Receiver, error) { return n, nil })
 	server.Serve()
-	node.server, cell.nodes = server, append(cell.nodes, node)
-	return node
+	n.server = server
 }
 
 func (r *fakeRegion) findNode(address string) *fakeNode {

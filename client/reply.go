@@ -36,7 +36,7 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 	}
 	sent, isResult := c.deliveries[deliveryIndex], isFinal(reply.Error)
 	s.client.latency.add(s.now - sent.sendTime)
-	s.client.updateProxy(sent, reply, s.now)
+	s.updateProxyLocked(sent, reply)
 	if isResult && c.isObjectRead {
 		s.recordReadLocked(c, deliveryIndex)
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -76,12 +75,5 @@ func (r replyReceiver) dispatchReplies(stream *transport.Stream, replies []callp
 }
 
 func (r replyReceiver) Closed(stream *transport.Stream, err error) {
-	// No call was sent on such a stream, and the next search discards it. Visiting
-	// every session for each failed dial would be costly with a rack down.
-	if errors.Is(err, transport.ErrNotConnected) {
-		return
-	}
-	for _, s := range r.client.listSessions() {
-		s.handleClosedStream(stream, err)
-	}
+	r.client.nodes.handleClosedStream(stream, err)
 }

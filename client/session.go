@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -20,10 +19,6 @@ type session struct {
 	client      *Client
 	cell        CellID
 	submissions submissionStack
-	// dueTime is the result of getDueTimeLocked when the mutex was last released.
-	dueTime atomic.Int64
-	// isStalled is true if calls had waited for refreshInterval at the latest tick. Only the monitor uses it.
-	isStalled bool
 
 	// mutex guards the fields below. Release it with dispatchAndUnlock.
 	mutex sync.Mutex
@@ -38,8 +33,11 @@ type session struct {
 	released *call
 
 	// lastID numbers the attempts. No ID is reused, so a late reply matches no call.
-	lastID    uint64
-	monitored bool
+	lastID uint64
+	// tickTime is the earliest time for which the monitor has a tick of the session, or 0.
+	tickTime time.Duration
+	// isStalled is true once calls have waited for refreshInterval.
+	isStalled bool
 	// message is reused to encode outgoing calls.
 	message callpb.Call
 
@@ -55,15 +53,16 @@ type session struct {
 
 func newSession(client *Client, cell CellID) *session {
 	queued := fairqueue.New[*call](maxAccountWindow)
-	return &session{
+	s := &session{
 		client:   client,
 		cell:     cell,
 		queued:   queued,
 		inFlight: make(map[uint64]*call),
-		search:   leaderSearch{client: client, cell: cell},
 		owners:   ownerSearch{cell: cell, triedRoutes: make(map[alternativeRoute]bool)},
 		throttle: throttle{queued: queued, retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
 	}
+	s.search = leaderSearch{client: client, session: s, cell: cell}
+	return s
 }
 
 func (s *session) lock() {
@@ -78,7 +77,7 @@ func (s *session) dispatchAndUnlock() {
 		s.acceptSubmissionsLocked()
 		s.dispatchLocked()
 		s.updateSubmissionModeLocked()
-		s.dueTime.Store(int64(s.getDueTimeLocked()))
+		s.scheduleTickLocked()
 		released, now := s.released, s.now
 		s.released = nil
 		s.mutex.Unlock()

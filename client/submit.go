@@ -92,8 +92,4 @@ func (s *session) acceptLocked(c *call) {
 		s.enqueueLocked(c)
 	}
 	s.scheduleCheckLocked(c)
-	if !s.monitored {
-		s.monitored = true
-		s.client.monitor.add(s)
-	}
 }

@@ -9,26 +9,43 @@ import (
 // so that a session makes at most 50,000 checks per second.
 const checkIntervalPerCall = 20 * time.Microsecond
 
-// tick does the work that is due, and reports whether the session needs further ticks.
+// tick does the work that is due, unless an earlier tick has replaced the one for tickTime.
 //
 // It must be short even if tens of thousands of calls wait for a lost cell: all sessions
 // share the goroutine, and a caller that waits for the mutex has calls for other cells too.
-func (s *session) tick() bool {
+func (s *session) tick(tickTime time.Duration) {
 	s.lock()
 	defer s.dispatchAndUnlock()
+	if tickTime != s.tickTime {
+		return
+	}
+	s.tickTime = 0
 	s.throttle.expireWindows(s.now)
 	s.checkProgressLocked()
 	for _, c := range s.calls.listDue(s.now) {
 		s.checkCallLocked(c)
 	}
-	s.monitored = s.calls.len() > 0
-	s.isStalled = s.monitored && s.progress.getWaitDuration(s.now) >= refreshInterval
-	return s.monitored
+}
+
+// scheduleTickLocked must follow each change of the session.
+func (s *session) scheduleTickLocked() {
+	hasCalls := s.calls.len() > 0
+	if isStalled := hasCalls && s.progress.getWaitDuration(s.now) >= refreshInterval; isStalled != s.isStalled {
+		s.isStalled = isStalled
+		s.client.monitor.countStalled(isStalled)
+	}
+	if !hasCalls {
+		return
+	}
+	if dueTime := max(s.getDueTimeLocked(), s.now); s.tickTime == 0 || dueTime < s.tickTime {
+		s.tickTime = dueTime
+		s.client.monitor.scheduleTick(s, dueTime)
+	}
 }
 
 // getDueTimeLocked returns the earliest time at which tick has work to do.
 func (s *session) getDueTimeLocked() time.Duration {
-	if s.calls.len() == 0 || len(s.throttle.windows) > 0 {
+	if len(s.throttle.windows) > 0 {
 		return 0
 	}
 	probeTime := s.search.nextProbeTime
@@ -67,7 +84,12 @@ func (s *session) checkCallLocked(c *call) {
 func (s *session) scheduleCheckLocked(c *call) {
 	interval := max(rerouteTimeout, time.Duration(s.calls.len())*checkIntervalPerCall,
 		s.client.monitor.getMinInterval(s.progress.getWaitDuration(s.now)))
-	s.calls.setDueTime(c, min(c.expiryTime, c.getStateDeadline(), s.now+interval))
+	dueTime := min(c.expiryTime, s.now+interval)
+	// A hedge needs a replica, so it waits for handleRedialEnd while the cell is down.
+	if !c.isQueued || !s.search.isCellDown() {
+		dueTime = min(dueTime, c.getStateDeadline())
+	}
+	s.calls.setDueTime(c, dueTime)
 }
 
 // getStateDeadline returns when c stops backing off or is hedged, and otherwise c.expiryTime.

@@ -68,6 +68,15 @@ func NewPool(dialer Dialer) *Pool {
 	}
 }
 
+// WithSlowRedial makes a connection redial every handshakeTimeout, or at ResetConnectBackoff. It suits a
+// caller that can use any of many addresses, each of which is redialed until grpcIdleTimeout.
+func WithSlowRedial() grpc.DialOption {
+	return grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff:           backoff.Config{BaseDelay: handshakeTimeout, Multiplier: 1, MaxDelay: handshakeTimeout},
+		MinConnectTimeout: handshakeTimeout,
+	})
+}
+
 // Get returns the connection to address. It performs no I/O. The caller must
 // not close the connection.
 func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
