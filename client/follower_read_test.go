@@ -10,6 +10,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 func TestClient_SpreadsReadsOnlyWhileTheLeaderIsHot(t *testing.T) {
@@ -83,8 +84,18 @@ func TestClient_GivesASlowReplicaFewReads(t *testing.T) {
 		for i, delay := range []time.Duration{50 * time.Millisecond, time.Millisecond, time.Millisecond} {
 			region.updateState(func() { region.cells[1].nodes[i].replyDelay = delay })
 		}
+		region.takeAttempts()
 		measureGets(t, c, account, readCount)
-		require.Less(t, len(region.takeAttempts()), readCount/10)
+		attempts := region.takeAttempts()
+		require.Less(t, len(attempts), 2*readCount/(callpb.MaxFollowerReadCount+1))
+
+		// The leader is often silent, yet its sample represents every read.
+		require.GreaterOrEqual(t, len(attempts), readCount/(callpb.MaxFollowerReadCount+1))
+		representedCount := len(attempts) + int(c.getSession(1).reads.unreportedCount)
+		for _, attempt := range attempts {
+			representedCount += int(attempt.FollowerReadCount)
+		}
+		require.Equal(t, readCount, representedCount)
 	})
 }
 
@@ -93,8 +104,11 @@ func TestClient_AvoidsSilentFollowers(t *testing.T) {
 		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
 		nodes := region.cells[1].nodes
 		region.updateState(func() { nodes[1].silent, nodes[2].silent = true, true })
-		measureGets(t, c, account, 100)
-		require.InDelta(t, 3, c.Stats().Hedges, 1, "expected about one attempt on each follower")
+		for range 40 {
+			requireGet(t, c, account, 1)
+			time.Sleep(tickInterval)
+		}
+		require.EqualValues(t, 2, c.Stats().Hedges, "expected one attempt on each follower")
 		require.Zero(t, c.Stats().FollowerReads)
 	})
 }

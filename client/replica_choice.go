@@ -35,6 +35,12 @@ func (r *readRouting) recordLeaderReply(reply *callpb.Reply, now time.Duration) 
 	}
 }
 
+// isSampleDue reports whether leader must get the next read, even if that needs a hedge. Its
+// load report and rate limits would otherwise miss reads while it is slow.
+func (r *readRouting) isSampleDue(leader *member) bool {
+	return r.unreportedCount == callpb.MaxFollowerReadCount && leader.stream.SilentDuration() < silenceTimeout
+}
+
 func (r *readRouting) takeUnreportedCount() (count uint32) {
 	count, r.unreportedCount = r.unreportedCount, 0
 	return count
@@ -69,7 +75,7 @@ func (s *session) isBusyLocked() bool { return len(s.inFlight) > hotCallCount }
 // chooseReplicaLocked returns the first recipient of a call. The session must have a leader.
 func (s *session) chooseReplicaLocked(c *call) *member {
 	leader := s.search.leader.member
-	if !c.mayUseFollower() {
+	if !c.mayUseFollower() || s.reads.isSampleDue(leader) {
 		return leader
 	}
 	// The leader resolves any failure, and gets a sample of the reads for its load report and rate limits.
