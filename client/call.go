@@ -137,7 +137,7 @@ type call struct {
 	// trialOrigin is the cell whose ownerSearch made the call a trial, or routing.ControlCell.
 	trialOrigin CellID
 
-	attemptCount, followerFailureCount int
+	attemptCount, followerFailureCount, abandonedAttemptCount int
 	// stateTime is when the call was last queued or sent; retryTime is when its
 	// backoff ends; arrivalTime is when it entered its session.
 	stateTime, retryTime, arrivalTime time.Duration
@@ -195,7 +195,9 @@ func (c *call) cancel() {
 	}
 }
 
-func (c *call) isBackingOff() bool { return !c.isQueued && c.id == 0 }
+func (c *call) isInFlight() bool { return c.id != 0 }
+
+func (c *call) isBackingOff() bool { return !c.isQueued && !c.isInFlight() }
 
 func (c *call) canChangeDeadline() bool { return c.commitDeadline != 0 && !c.mayCommit }
 

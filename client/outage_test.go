@@ -188,3 +188,48 @@ func TestClient_PollsOtherNodesWhileItsMapSourceIsSilent(t *testing.T) {
 		requirePut(t, c, account, 2)
 	})
 }
+
+func (r *fakeRegion) delayReplies(id CellID, delay time.Duration) {
+	r.updateState(func() {
+		for _, node := range r.cells[id].nodes {
+			node.replyDelay = delay
+		}
+	})
+}
+
+// slowReplyDelay is longer than a session waits before it looks for another owner.
+const slowReplyDelay = refreshInterval + 100*time.Millisecond
+
+func TestClient_CompletesCallsOfAMovingBucketOnSlowCells(t *testing.T) {
+	for name, changeRegion := range map[string]func(region *fakeRegion, account string){
+		"moved":                   func(region *fakeRegion, account string) { region.completeMove(account, 2) },
+		"moved, with a stale map": func(region *fakeRegion, account string) { region.moveBucket(account, 2) },
+		"being copied": func(region *fakeRegion, account string) {
+			route := routing.Route{Span: region.getSpan(account), Cell: 1, Epoch: 1, MoveDestination: 2}
+			region.publishChange(routing.Change{SetRoutes: []routing.Route{route}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+				c, account := connectAndWrite(t, region, Config{})
+				changeRegion(region, account)
+				require.NoError(t, c.RefreshMap(t.Context()))
+				region.delayReplies(1, slowReplyDelay)
+				region.delayReplies(2, slowReplyDelay)
+				for i := range 3 {
+					requirePut(t, c, account, 2+i)
+					requireGet(t, c, account, 2+i)
+				}
+			})
+		})
+	}
+}
+
+func TestClient_AbandonsNoAttemptOnASlowCellForTheFormerOwner(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndMove(t, region, Config{})
+		region.delayReplies(2, slowReplyDelay)
+		requirePut(t, c, account, 3)
+		require.Len(t, region.takeAttempts(), 1)
+	})
+}

@@ -14,6 +14,9 @@ const (
 	// roundDurationDivisor, from rerouteTimeout to maxRoundDuration.
 	roundDurationDivisor = 8
 	maxRoundDuration     = 2 * time.Second
+
+	// maxAbandonedAttemptCount lets a call in flight try another cell, and return from it.
+	maxAbandonedAttemptCount = 2
 )
 
 // ownerSearch is the part of a session that finds out, while the cell does not
@@ -64,14 +67,26 @@ func (o *ownerSearch) chooseCell(routes *routeTable, c *call) CellID {
 		return owner.cell
 	}
 	alternative := routes.findAlternative(c.key, c.chosenCell, o.cell)
-	if alternative.cell == o.cell || o.isForeignTrial(c) {
-		return alternative.cell
-	}
-	if o.triedRoutes[alternative] {
+	if alternative.cell == o.cell || c.isInFlight() && !c.mayAbandonAttempt(alternative) {
 		return o.cell
 	}
-	o.triedRoutes[alternative], c.trialOrigin = true, o.cell
+	if !o.isForeignTrial(c) {
+		if o.triedRoutes[alternative] {
+			return o.cell
+		}
+		o.triedRoutes[alternative], c.trialOrigin = true, o.cell
+	}
+	if c.isInFlight() {
+		c.abandonedAttemptCount++
+	}
 	return alternative.cell
+}
+
+// mayAbandonAttempt reports whether alternative is likely enough to own the key of c. The cell may only be
+// slow, and would answer no attempt if each were abandoned. The stream to a dead one fails, which queues c.
+func (c *call) mayAbandonAttempt(alternative alternativeRoute) bool {
+	return alternative.mappedEpoch >= max(c.redirectEpoch, uint64(routing.InitialEpoch)) &&
+		c.abandonedAttemptCount < maxAbandonedAttemptCount
 }
 
 // isForeignTrial reports whether c is the trial of another cell. No limit of this

@@ -37,6 +37,8 @@ type confirmedRoute struct {
 type alternativeRoute struct {
 	span routing.Span
 	cell CellID
+	// mappedEpoch is 0 unless the current map names cell as the owner or as the destination of a move.
+	mappedEpoch uint64
 }
 
 // routeTable chooses the cell for a routing key.
@@ -112,5 +114,9 @@ func (t *routeTable) findAlternative(key routing.Key, chosenCell, failedCell Cel
 	if candidates[index] == failedCell {
 		index = (index + 1) % len(candidates)
 	}
-	return alternativeRoute{mapped.Span, candidates[index]}
+	alternative := alternativeRoute{span: mapped.Span, cell: candidates[index]}
+	if alternative.cell == mapped.Cell || alternative.cell == mapped.MoveDestination {
+		alternative.mappedEpoch = uint64(mapped.Epoch)
+	}
+	return alternative
 }

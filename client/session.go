@@ -136,7 +136,7 @@ func (s *session) withdrawLocked(c *call) {
 	if c.isQueued {
 		c.isQueued = false
 		s.queued.Remove(c.account, c)
-	} else if c.id != 0 {
+	} else if c.isInFlight() {
 		c.recordUnknownOutcome()
 		s.endAttemptLocked(c)
 	}

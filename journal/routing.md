@@ -54,3 +54,20 @@ A review reproduced two ways in which a client missed a serving owner. `client/o
   returned to the cell that had redirected it, and never tried the map's. Each call now cycles from the last cell that the client chose.
 - The tick advanced the search only if it also started a probe round, and arriving calls started those first. At 3,300 calls/s the client made
   no map poll in 2 s of an outage. The search no longer depends on the probes.
+
+An independent check then saw a bucket fail for 33 s after a move whose fence had lasted 16 ms. The checker relayed all
+traffic between nodes through its own saturated process. Round trips took 1 to 2 s, while the nodes' process delay
+stayed near 1 ms, and every cell held elections. That was the checker's fault, but the failures were the client's: the
+errors alternated between the old and the new cell.
+
+A trial withdrew a call that was in flight after 0.25 to 1 s. With few calls per client every call is a trial, so once
+both cells answered later than that, no attempt lived until its answer. The first map keeps the former owner a
+candidate for the client's lifetime, and a move in progress makes its destination one. On simulated time with a reply
+delay of 1.1 s, a PUT failed in all three cases: moved, moved with a stale map, and being copied.
+
+| Option | Verdict |
+|---|---|
+| Never withdraw a call in flight | A silent former owner would hold it for 3 s instead of 250 ms |
+| Send a copy as the trial | Costs no attempt, but needs a call that can never commit and a second kind of result. Not built |
+| At most two withdrawals, to any cell that the map names | Took 4.95 s with a stale map |
+| **The same, unless the call has followed a redirect that is newer than the map** | Chosen |
