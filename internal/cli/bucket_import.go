@@ -81,9 +81,13 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 	if err == nil && addedCount == 0 && file.VersionCount > 0 {
 		return c.confirmEarlierImport(ctx, file.VersionCount)
 	}
-	if errors.Is(err, cellindexv1.Error_LOCATION_COLLECTED) || errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) {
+	switch {
+	case errors.Is(err, cellindexv1.Error_LOCATION_COLLECTED), errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT):
 		err = c.cancelRefusedImport(ctx, err)
-	} else if err != nil && addedCount > 0 {
+	case errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED):
+		// A node of the second release, which lacks the checks, refuses line_number.
+		err = fmt.Errorf("%w. Upgrade the nodes of its cell, and run the same command again", err)
+	case err != nil && addedCount > 0:
 		err = fmt.Errorf("%w. Run the same command to continue, or 'bucket cancel-import'", err)
 	}
 	if err != nil {
