@@ -35,7 +35,7 @@ func (s *submissionStack) takeAll() (first *call) {
 	return first
 }
 
-// submitCall takes over a new or forwarded call.
+// submitCall accepts a new or forwarded call.
 func (s *session) submitCall(c *call, now time.Duration) {
 	c.arrivalTime = now
 	if !s.submissions.enabled.Load() {

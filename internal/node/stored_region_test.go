@@ -30,31 +30,31 @@ var storedRegionOutput = flag.String(
 	"new `FILE` for a region in the current format; never replace an existing one",
 )
 
-// transcriptName is the archive member that holds read requests and their
+// transcriptName is the zip member that holds read requests and their
 // responses, alternating, as length-delimited messages. Every other member is
 // NODE/PATH, a file of a node's disk.
 const transcriptName = "transcript"
 
 // TestStoredRegionsOpen fails if a change makes existing data unreadable. Each
-// archive is a region that an earlier build wrote and that then lost power.
+// zip file is a region that an earlier build wrote and that then lost power.
 func TestStoredRegionsOpen(t *testing.T) {
-	archivePaths, err := filepath.Glob("testdata/region-*.zip")
+	zipPaths, err := filepath.Glob("testdata/region-*.zip")
 	require.NoError(t, err)
-	require.NotEmpty(t, archivePaths)
-	for _, archivePath := range archivePaths {
-		archive, err := zip.OpenReader(archivePath)
+	require.NotEmpty(t, zipPaths)
+	for _, zipPath := range zipPaths {
+		zipFile, err := zip.OpenReader(zipPath)
 		require.NoError(t, err)
-		defer archive.Close()
+		defer zipFile.Close()
 		synctest.Test(t, func(t *testing.T) {
 			r := newTestRegion(t)
 			for _, machine := range r.listMachines() {
-				machine.extractDisk(archive)
+				machine.extractDisk(zipFile)
 			}
 			r.startAll()
 			r.adoptStoredMap()
-			r.requireTranscript(archive)
+			r.requireTranscript(zipFile)
 			for _, cell := range r.routingMap.Cells() {
-				require.True(t, r.scrubCell(cell.ID).Consistent, "%s in %s", cell.ID, archivePath)
+				require.True(t, r.scrubCell(cell.ID).Consistent, "%s in %s", cell.ID, zipPath)
 			}
 			for _, machine := range r.listMachines() {
 				for _, report := range machine.node.Report().Replicas {
@@ -75,7 +75,7 @@ func TestWriteStoredRegion(t *testing.T) {
 	}
 	output, err := os.OpenFile(*storedRegionOutput, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.NoError(t, err)
-	archive := zip.NewWriter(output)
+	zipFile := zip.NewWriter(output)
 	synctest.Test(t, func(t *testing.T) {
 		r := newTestRegion(t)
 		r.startAll()
@@ -88,14 +88,14 @@ func TestWriteStoredRegion(t *testing.T) {
 		)
 		require.NoError(t, err)
 		r.adoptStoredMap()
-		r.writeTranscript(archive, r.writeEveryRecordKind())
+		r.writeTranscript(zipFile, r.writeEveryRecordKind())
 		r.waitUntilProblemFree()
 		for _, machine := range r.listMachines() {
 			machine.powerOff()
-			machine.archiveDisk(archive)
+			machine.zipDisk(zipFile)
 		}
 	})
-	require.NoError(t, archive.Close())
+	require.NoError(t, zipFile.Close())
 	require.NoError(t, output.Close())
 }
 
@@ -213,8 +213,8 @@ func (r *testRegion) fillBucket(bucket string) []*cellindexv1.Request {
 	}
 }
 
-func (r *testRegion) writeTranscript(archive *zip.Writer, requests []*cellindexv1.Request) {
-	transcript, err := archive.Create(transcriptName)
+func (r *testRegion) writeTranscript(zipFile *zip.Writer, requests []*cellindexv1.Request) {
+	transcript, err := zipFile.Create(transcriptName)
 	require.NoError(r.t, err)
 	for _, request := range requests {
 		response, err := r.client.Do(r.t.Context(), request)
@@ -226,8 +226,8 @@ func (r *testRegion) writeTranscript(archive *zip.Writer, requests []*cellindexv
 	}
 }
 
-func (r *testRegion) requireTranscript(archive fs.FS) {
-	content, err := fs.ReadFile(archive, transcriptName)
+func (r *testRegion) requireTranscript(zipFile fs.FS) {
+	content, err := fs.ReadFile(zipFile, transcriptName)
 	require.NoError(r.t, err)
 	require.NotEmpty(r.t, content)
 	for transcript := bytes.NewReader(content); transcript.Len() > 0; {
@@ -259,20 +259,20 @@ func (m *testMachine) listFiles(directory string) (filePaths []string) {
 	return filePaths
 }
 
-func (m *testMachine) archiveDisk(archive *zip.Writer) {
+func (m *testMachine) zipDisk(zipFile *zip.Writer) {
 	for _, filePath := range m.listFiles("/data") {
-		member, err := archive.Create(m.name + filePath)
+		member, err := zipFile.Create(m.name + filePath)
 		require.NoError(m.region.t, err)
 		_, err = member.Write(m.readFile(filePath))
 		require.NoError(m.region.t, err)
 	}
 }
 
-func (m *testMachine) extractDisk(archive *zip.ReadCloser) {
+func (m *testMachine) extractDisk(zipFile *zip.ReadCloser) {
 	t := m.region.t
-	for _, member := range archive.File {
+	for _, member := range zipFile.File {
 		if filePath, found := strings.CutPrefix(member.Name, m.name+"/"); found {
-			content, err := fs.ReadFile(archive, member.Name)
+			content, err := fs.ReadFile(zipFile, member.Name)
 			require.NoError(t, err)
 			require.NoError(t, m.disk.MkdirAll("/"+path.Dir(filePath), 0o750))
 			require.NoError(t, atomicfile.Write(m.disk, "/"+filePath, content))

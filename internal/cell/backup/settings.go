@@ -61,7 +61,7 @@ func UpdateSettings(
 	case next.RestoreWindow.AsDuration() > previousWindow && windowStart.After(previous.EarliestRestoreTime.AsTime()):
 		next.EarliestRestoreTime = timestamppb.New(windowStart)
 	}
-	// The confirmation of a plan covers only its losses, and not the takeover of the backup by a copy.
+	// The confirmation of a plan covers only its losses, and not that a copy starts to write the backup.
 	if request.Confirmed && request.GetBackupUrl() != "" && len(ListLosses(previous, next, now)) == 0 {
 		next.ConfirmedRevision = next.Revision
 	}
