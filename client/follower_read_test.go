@@ -37,6 +37,23 @@ func TestClient_SpreadsReadsOnlyWhileTheLeaderIsHot(t *testing.T) {
 	})
 }
 
+func TestClient_RepeatsAReadThatAHotLeaderRefusedAtAFollower(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.updateState(func() {
+			region.cells[1].nodes[0].hot = true
+			region.refuse = func(received *callpb.Call) *cellindexv1.Error {
+				if received.AllowFollower {
+					return nil
+				}
+				return cellindexv1.NewError(cellindexv1.Error_OVERLOADED, "the queue is full")
+			}
+		})
+		requireGet(t, c, account, 1)
+		require.EqualValues(t, 1, c.Stats().FollowerReads)
+	})
+}
+
 // measureGets returns the simulated time of count consecutive reads.
 func measureGets(t *testing.T, c *Client, account string, count int) time.Duration {
 	startTime := time.Now()

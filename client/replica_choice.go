@@ -78,9 +78,10 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 	if !c.mayUseFollower() || s.reads.isSampleDue(leader) {
 		return leader
 	}
-	// The leader resolves any failure, and gets a sample of the reads for its load report and rate limits.
+	// The leader resolves any failure but its own overload.
 	isHot := s.now < s.reads.spreadEndTime || s.isBusyLocked() || s.client.config.FollowerReads
-	isSpread := isHot && c.attemptCount == 0 && s.reads.unreportedCount < callpb.MaxFollowerReadCount
+	isNew := c.attemptCount == 0 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
+	isSpread := isHot && isNew && s.reads.unreportedCount < callpb.MaxFollowerReadCount
 	if !isSpread && !s.isSilentLocked(leader) {
 		return leader
 	}

@@ -30,3 +30,9 @@ authorization, limits, deadlines and retry IDs stay with the cell. The control c
   15 to 20 s, when listings took 27% and page faults 16% of the hot node's CPU. Proxies remove packets, not that work.
 - **One bucket at 100,000 calls/s from 384 clients** on `quarter` failed 76,071 calls with proxies over their budget,
   and 253,275 within it. Nine other nodes offer too little.
+- **A refusal said that the replica was not hot.** Only executed calls carried `hot` and a proxy's address. So the first
+  `OVERLOADED` made a client leave its proxy and send every read to the leader, which then refused more. On machines with
+  15 to 25% of steal time, 13,000 calls/s failed 587,067 calls, of which 102,000 attempts were proxied. With the load
+  reported in refusals, refused reads repeated at followers, and [paced moves](copy-pacing.md#moves), it failed 58,618, and
+  661,000 were proxied. Those failures ended at 27 s, when the first 4-core replica joined. The three changes were not
+  measured separately.

@@ -18,7 +18,8 @@ type ticket = admission.Ticket[*call]
 
 // call holds what each layer needs for one call, in one pooled object.
 type call struct {
-	stream   *transport.Stream
+	stream *transport.Stream
+	// executor is nil unless the call is for a replica of this node.
 	executor *executor
 	message  callpb.Call
 	ticket   ticket
@@ -53,9 +54,8 @@ func (c *call) completeRequest() *cellindexv1.Request {
 
 // prepare describes a valid call to admission and to its cell. It computes the
 // routing key itself, so that no client can choose where a request is stored.
-func (c *call) prepare(executor *executor, hasher routing.Hasher, size int, now time.Time) {
+func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 	request := c.message.Request
-	c.executor = executor
 	c.ticket = ticket{
 		Call:        c,
 		Account:     request.Account(),
@@ -86,10 +86,7 @@ func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.statistics.RecordCall(c.message.Request, c.ticket.ArrivalTime, c.startTime)
 	now := time.Now()
 	c.executor.load.recordDelay(now.Sub(c.ticket.ArrivalTime))
-	c.reply.Hot = c.executor.load.isHot(now)
-	if c.reply.Hot && c.proxyCandidate != nil {
-		c.reply.ProxyAddress = c.proxyCandidate.chooseProxy(now)
-	}
+	c.reportLoad(now)
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()
@@ -99,8 +96,19 @@ func (c *call) CompleteCall(result *cell.Result) {
 	index.RecycleResponse(response)
 }
 
+// reportLoad tells the client whether to spread its reads and use a proxy. A reply without it ends both.
+func (c *call) reportLoad(now time.Time) {
+	c.reply.Hot = c.executor.load.isHot(now)
+	if c.reply.Hot && c.proxyCandidate != nil {
+		c.reply.ProxyAddress = c.proxyCandidate.chooseProxy(now)
+	}
+}
+
 // fail answers a call that admission does not count as active.
 func (c *call) fail(failure *cellindexv1.Error) {
+	if c.executor != nil {
+		c.reportLoad(time.Now())
+	}
 	c.reply.Error = failure
 	c.sendReply(&c.reply)
 }

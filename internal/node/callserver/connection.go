@@ -82,6 +82,7 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 		c.server.forwardToLeader(received, hosted, address)
 		return nil
 	}
+	received.executor = executor
 	if !received.message.Forwarded && c.frameCallCount < minBatchedCallCount {
 		received.proxyCandidate = c
 	}
@@ -90,7 +91,7 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 	if refusal != nil {
 		return refusal
 	}
-	received.prepare(executor, routingMap.Hasher(), size, now)
+	received.prepare(routingMap.Hasher(), size, now)
 	if c.server.config.UseLeases {
 		sendTime := time.Duration(received.message.SendTime)
 		received.cellCall.EarliestLeaseStart = c.clock.recordCall(sendTime, c.server.config.LeaseClock())

@@ -22,6 +22,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
@@ -226,4 +227,23 @@ func TestLoadMeter_IgnoresTheBurstAfterAStall(t *testing.T) {
 	meter.recordArrival(1, now)
 	require.True(t, meter.isHot(now))
 	require.False(t, meter.isHot(now.Add(coolDownDuration)))
+}
+
+func TestRefusalOfAHotReplicaReportsItsLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, replies := startTestNodeOn(t, transporttest.NewNetwork(), nil), make(replyChannel, 1)
+		node.setRateLimits(&cellindexv1.RateLimit{Account: "acme", CallsPerSecond: 1})
+		node.server.getExecutor(1).load.hotEndTime.Store(new(time.Now().Add(time.Minute)))
+		dialer := transport.Dialer{Network: node.network, TLS: node.newClientConfig(security.RoleFrontend).GetTLS}
+		stream := dialer.OpenStream(node.address, callpb.Protocol, replies)
+		defer stream.Close()
+		var reply *callpb.Reply
+		for id := range uint64(5) {
+			message := &callpb.Call{Id: id + 1, Cell: 1, Request: newGet("acme").Envelope(), TimeoutMilliseconds: 1000}
+			require.NoError(t, stream.Send(message))
+			reply = <-replies
+		}
+		require.ErrorIs(t, reply.Error, cellindexv1.Error_RATE_LIMITED)
+		require.True(t, reply.Hot)
+	})
 }
