@@ -67,3 +67,9 @@ The rig did not reproduce the 6 MB/s, because its run queue is short. `Benchmark
 
 The disk was the wrong guess. A trace showed gRPC's writer in `runtime.Gosched` for the whole copy. It yields before it flushes less than
 1,000 bytes, and a chunk of 256 KiB left just its headers in the buffer.
+
+## Moves
+
+A move read and encoded its keys at its own rate limit, whatever the source's load. With 13,000 calls/s from 40 clients on three 1-core
+nodes, a move of 2.1 million keys took 18 s and 18% of the leader's CPU. It now also waits for the node's bandwidth. That falls from a
+queue delay of 50 ms instead of 100, and to a sixteenth instead of an eighth.

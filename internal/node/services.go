@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
@@ -42,10 +44,11 @@ func (n *Node) registerServices() error {
 	movePool := transport.NewPool(n.dialer)
 	n.runOnExit(movePool.Close)
 	n.moves = move.NewService(move.Config{
-		GetMap: n.maps.Current,
-		Pool:   movePool,
-		Caller: peer.NewCaller(movePool),
-		Logger: n.config.Logger,
+		GetMap:           n.maps.Current,
+		Pool:             movePool,
+		Caller:           peer.NewCaller(movePool),
+		WaitForBandwidth: func(ctx context.Context, size int) error { return n.shipping.WaitToSend(ctx, size) },
+		Logger:           n.config.Logger,
 	})
 
 	n.server.HandleCalls(callpb.Protocol, callpb.MaxCallSize, n.calls.Accept)

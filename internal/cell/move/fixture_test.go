@@ -29,11 +29,12 @@ import (
 // region is two replicated cells on three nodes, which run the production
 // Service over gRPC, on simulated time. Cell 1 starts with every key.
 type region struct {
-	t      *testing.T
-	config Config
-	cells  map[routing.CellID]*celltest.ReplicatedCell
-	nodes  map[string]*fakeNode
-	lead   func(context.Context, *replicatest.Node, *cell.Leader)
+	lacksBandwidth atomic.Bool
+	t              *testing.T
+	config         Config
+	cells          map[routing.CellID]*celltest.ReplicatedCell
+	nodes          map[string]*fakeNode
+	lead           func(context.Context, *replicatest.Node, *cell.Leader)
 
 	// isPartitioned fails all traffic between the two cells.
 	isPartitioned atomic.Bool
@@ -63,6 +64,12 @@ func startRegion(t *testing.T) *region {
 		GetMap: func() *routing.Map { return routingMap },
 		Pool:   pool,
 		Caller: peer.NewCaller(pool),
+		WaitForBandwidth: func(ctx context.Context, size int) error {
+			if size > 0 && r.lacksBandwidth.Load() {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		},
 		Logger: slog.New(breakpointHandler{slog.NewTextHandler(t.Output(), nil), r}),
 	}
 

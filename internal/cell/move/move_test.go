@@ -107,6 +107,19 @@ func TestInterruptedCopyResumes(t *testing.T) {
 	})
 }
 
+func TestCopyWaitsForTheNodesBandwidth(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		r.lacksBandwidth.Store(true)
+		w := r.startWriter(bucketKey)
+		r.startUntil(bucketMove, "move is copying")()
+		time.Sleep(2 * responseTimeout)
+		require.Zero(t, r.reconcileMove(bucketMove, "").CopiedKeyCount)
+		r.reconcileMove(bucketMove, "canceled by the test")
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED)
+		w.finish(1)
+	})
+}
+
 func TestConcurrentMovesThenOneWideMoveBack(t *testing.T) {
 	runInRegion(t, func(_ *testing.T, r *region) {
 		spans := routing.SplitEvenly(3)

@@ -192,20 +192,28 @@ func (s *sender) copyView() error {
 	if err != nil {
 		return err
 	}
-	// Under a rate limit, a round holds its view for at most a second.
+	// A round copies a second's worth of the rate limit, because it holds its view meanwhile.
 	limits := cell.CopyLimits{BatchSize: maxBatchSize, TableSize: int(min(s.limiter.Limit(), maxTableSize))}
 	changeBatchCount := 0
 	err = view.CopyRound(s.stream.sent, limits, digest, func(batch cell.Batch) error {
 		if len(batch.Changes) > 0 {
 			changeBatchCount++
 		}
-		concurrent.Sleep(s.stream.ctx, s.limiter.ReserveN(time.Now(), min(batch.CopiedSize, s.limiter.Burst())).Delay())
+		if err := s.paceCopy(batch.CopiedSize); err != nil {
+			return err
+		}
 		return s.stream.sendBatch(batch)
 	})
 	if err := errors.Join(err, s.convergence.recordRound(changeBatchCount)); err != nil {
 		return err
 	}
 	return s.verifier.requestDigests(view, digest)
+}
+
+// paceCopy waits until the move's own limit and the node's allow size further bytes.
+func (s *sender) paceCopy(size int) error {
+	concurrent.Sleep(s.stream.ctx, s.limiter.ReserveN(time.Now(), min(size, s.limiter.Burst())).Delay())
+	return s.config.WaitForBandwidth(s.stream.ctx, size)
 }
 
 // checkpointIfDue does not wait for its proposal: the next one makes up for a failure.

@@ -31,7 +31,9 @@ type Config struct {
 	GetMap func() *routing.Map
 	Pool   *transport.Pool
 	Caller *peer.Caller
-	Logger *slog.Logger
+	// WaitForBandwidth paces the copied bytes together with the node's other copies.
+	WaitForBandwidth func(ctx context.Context, size int) error
+	Logger           *slog.Logger
 }
 
 // Service runs the moves of the cells that one node leads. It is safe for concurrent use.

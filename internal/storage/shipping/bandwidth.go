@@ -19,8 +19,8 @@ const (
 	busyUtilization  = 0.7
 	// The rate falls in proportion to a queue delay above toleratedQueueDelay, by up to maxBackoffFactor.
 	// Utilization cannot show this overload, and much of a copy's cost is outside the process.
-	toleratedQueueDelay = 100 * time.Millisecond
-	maxBackoffFactor    = 8
+	toleratedQueueDelay = 50 * time.Millisecond
+	maxBackoffFactor    = 16
 	// burstSize lets a copy make up for the time in which it waited for a processor.
 	burstSize = 4 * chunkSize
 )
@@ -39,9 +39,17 @@ func newBandwidth(config Config) *bandwidth {
 	return &bandwidth{limiter, float64(limit), config.GetMachine, config.GetQueueDelay}
 }
 
-func (b *bandwidth) waitForBytes(ctx context.Context, size int) error {
-	b.limiter.SetLimit(rate.Limit(b.getBytesPerSecond()))
-	return b.limiter.WaitN(ctx, size)
+// WaitToSend waits until the node's copies may send size further bytes.
+func (s *Service) WaitToSend(ctx context.Context, size int) error {
+	return s.outgoingBandwidth.waitForBytes(ctx, size)
+}
+
+func (b *bandwidth) waitForBytes(ctx context.Context, size int) (err error) {
+	for ; size > 0 && err == nil; size -= chunkSize {
+		b.limiter.SetLimit(rate.Limit(b.getBytesPerSecond()))
+		err = b.limiter.WaitN(ctx, min(size, chunkSize))
+	}
+	return err
 }
 
 func (b *bandwidth) getBytesPerSecond() float64 {

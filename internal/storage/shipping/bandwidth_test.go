@@ -21,8 +21,8 @@ func TestBandwidthFollowsIdleCoresAndQueueDelay(t *testing.T) {
 		"one half-idle core": {&peerpb.MachineReport{CoreCount: 1, Utilization: 0.45}, 0, 96},
 		"four busy cores":    {&peerpb.MachineReport{CoreCount: 4, Utilization: 0.8}, 0, 128},
 		"four idle cores":    {&peerpb.MachineReport{CoreCount: 4}, 0, 256},
-		"calls queue":        {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 200 * time.Millisecond, 16},
-		"calls time out":     {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 5 * time.Second, 4},
+		"calls queue":        {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 200 * time.Millisecond, 8},
+		"calls time out":     {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 5 * time.Second, 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			limit := newBandwidth(Config{
@@ -30,9 +30,7 @@ func TestBandwidthFollowsIdleCoresAndQueueDelay(t *testing.T) {
 				GetQueueDelay: func() time.Duration { return test.queueDelay },
 			})
 			startTime := time.Now()
-			for range (1 << 30) / chunkSize {
-				require.NoError(t, limit.waitForBytes(t.Context(), chunkSize))
-			}
+			require.NoError(t, limit.waitForBytes(t.Context(), 1<<30))
 			require.InEpsilon(t, test.expectedMiBPerSecond, 1024/time.Since(startTime).Seconds(), 0.01, name)
 		})
 	}
