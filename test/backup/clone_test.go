@@ -28,6 +28,15 @@ func (f fixture) restartAfter(change func(dataDirectory string) error) {
 
 func createClone(directory string) error { return os.CopyFS(directory+"-other", os.DirFS(directory)) }
 
+// startClonedCell returns a running cell with a backup, and with a stopped clone of its data directories.
+func startClonedCell(t *testing.T) (_ fixture, _ backupStore, bucket string) {
+	store := newDirectoryStore(t)
+	f, bucket := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url)
+	f.restartAfter(createClone)
+	return f, store, bucket
+}
+
 func switchToOtherCopy(directory string) error {
 	other, temporary := directory+"-other", directory+"-temporary"
 	return errors.Join(os.Rename(directory, temporary), os.Rename(other, directory), os.Rename(temporary, other))
@@ -51,10 +60,7 @@ func (f fixture) runClone(store backupStore, useClone func()) {
 
 func TestCloneNeitherWritesNorRestoresTheBackupOfItsOriginal(t *testing.T) {
 	t.Parallel()
-	store := newDirectoryStore(t)
-	f, bucket := startOneCell(t)
-	f.RequireCLI("backup", "enable", store.url)
-	f.restartAfter(createClone)
+	f, store, bucket := startClonedCell(t)
 	f.putObject(bucket, "original", "original")
 	restore := []string{"bucket", "restore", account + "/" + bucket, "--time", formatNow(), "--confirm"}
 	f.waitForBackup()
@@ -129,10 +135,7 @@ func switchDisks(directory string) error {
 
 func TestOriginalRecordsThatACopyOfItsDisksHasContinuedTheBackup(t *testing.T) {
 	t.Parallel()
-	store := newDirectoryStore(t)
-	f, bucket := startOneCell(t)
-	f.RequireCLI("backup", "enable", store.url)
-	f.restartAfter(createClone)
+	f, store, bucket := startClonedCell(t)
 	f.putObject(bucket, "clone", "clone")
 	f.waitForBackup()
 

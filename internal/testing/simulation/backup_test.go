@@ -3,7 +3,9 @@ package simulation
 import (
 	"cmp"
 	"context"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -110,6 +112,30 @@ func TestMoveThatWaitsForTheBackupReportsTheErrorOfTheStore(t *testing.T) {
 
 		run.store.setUnmounted(false)
 		run.waitForOperations()
+	})
+}
+
+func TestLeaderMergesTheSegmentsOfAnEarlierVolume(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		run := enableBackup(region)
+		listSegments := func(pattern string) []string {
+			paths, err := filepath.Glob(pattern)
+			require.NoError(t, err)
+			return paths
+		}
+		time.Sleep(backupDelay)
+		parts := listSegments(filepath.Join(run.store.directory, "*", "cell-001", "segments", "*", "*"))
+		require.Greater(t, len(parts), 1)
+		run.store.setUnmounted(true) // The leader resumes with a new volume.
+		time.Sleep(maxStoreOutage)
+		run.store.setUnmounted(false)
+		region.WaitUntil("one segment replaces the parts", func(*cellindexv1.RegionStatus) bool {
+			remaining := listSegments(filepath.Join(filepath.Dir(parts[0]), "*"))
+			// Only the name of a merged segment has a tenth field.
+			return len(remaining) == 1 && strings.Count(filepath.Base(remaining[0]), "-") == 9
+		})
+		PowerOff(region.Machines...)
+		run.requireVerifiedBackup()
 	})
 }
 
