@@ -86,7 +86,10 @@ func (r rows) sortLatest() (sorted []row) {
 		r = r.decodeFirst(&first)
 		sorted = append(sorted, first)
 	}
-	slices.Reverse(sorted)
+	// The writes of a batch usually ascend, which is the best case of the sort.
 	slices.SortStableFunc(sorted, func(a, b row) int { return bytes.Compare(a.key, b.key) })
-	return slices.CompactFunc(sorted, func(a, b row) bool { return bytes.Equal(a.key, b.key) })
+	slices.Reverse(sorted)
+	sorted = slices.CompactFunc(sorted, func(a, b row) bool { return bytes.Equal(a.key, b.key) })
+	slices.Reverse(sorted)
+	return sorted
 }
