@@ -7,13 +7,14 @@ import (
 )
 
 func TestBlockReserveIsOnlyWhatTheCacheCanStillUse(t *testing.T) {
-	for name, c := range map[string]struct{ cachedMiB, capacityMiB, diskMiB, expectedMiB int64 }{
-		"large stores": {10, 4096, 10_000, 128},
-		"small stores": {10, 4096, 50, 40},
-		"small cache":  {10, 256, 10_000, 32},
-		"filled cache": {2048, 4096, 10_000, 0},
+	for name, c := range map[string]struct{ capacityMiB, diskMiB, populatedMiB, expectedMiB int64 }{
+		"large stores":      {4096, 10_000, 0, 2048},
+		"small stores":      {4096, 50, 0, 50},
+		"grown stores":      {4096, 90, 50, 90},
+		"small shortfall":   {4096, 60, 50, 0},
+		"already populated": {4096, 10_000, 2048, 0},
 	} {
-		actual := chooseBlockReserveSize(c.cachedMiB<<20, c.capacityMiB<<20, c.diskMiB<<20)
+		actual := chooseBlockReserveSize(c.capacityMiB<<20, c.diskMiB<<20, c.populatedMiB<<20)
 		require.Equal(t, c.expectedMiB<<20, actual, name)
 	}
 }

@@ -52,7 +52,7 @@ func (s *Store) getCheckpointsDirectory() string {
 // applied before the call. The caller must close it before the store.
 func (s *Store) NewCheckpoint() (*Checkpoint, error) {
 	c := &Checkpoint{
-		Snapshot:  Snapshot{View: &View{store: s, pacer: s.engine.NewBackgroundPacer()}},
+		Snapshot:  Snapshot{View: &View{store: s, pacer: s.engine.newBackgroundPacer()}},
 		directory: s.engine.config.FS.PathJoin(s.getCheckpointsDirectory(), rand.Text()),
 	}
 	if err := c.create(); err != nil {

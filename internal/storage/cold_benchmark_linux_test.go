@@ -30,7 +30,7 @@ func BenchmarkColdLookups(b *testing.B) {
 	createColdStore(b, engine, directory)
 	store, finishedCount := openStoreIn(b, engine, directory), 0
 	store.MeasureStats()
-	store.refills.Wait()
+	store.reserveGrowth.Wait()
 	for _, lookupsPerTable := range []int{5, 30, 150, 600} {
 		b.Run(fmt.Sprint("until-", lookupsPerTable, "-per-table"), func(b *testing.B) {
 			lookupCount := lookupsPerTable*coldTableCount - finishedCount

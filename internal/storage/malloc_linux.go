@@ -14,7 +14,7 @@ __attribute__((constructor)) static void configure_malloc(void) {
 	// With a fixed threshold, freed memtables and filters leave no holes among the blocks.
 	mallopt(M_MMAP_THRESHOLD, 128 << 10);
 	// Free memory at the top of the heap is the blockReserve.
-	mallopt(M_TRIM_THRESHOLD, 256 << 20);
+	mallopt(M_TRIM_THRESHOLD, -1);
 #endif
 }
 */
@@ -22,22 +22,36 @@ import "C"
 
 import (
 	"context"
+	"os"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
-// populateHeap allocates, touches and frees size bytes.
-func populateHeap(ctx context.Context, size int64, pacer *scheduling.Pacer) {
-	const chunkSize = 32 << 10
+// populationUrgency leaves 99% of a saturated core to other work.
+const populationUrgency = -2
+
+// populateHeap makes size bytes of free memory in the heap resident. It frees them first, so that
+// the cache can use each page at once. The heap never shrinks, and populating a page does not change it.
+func (e *Engine) populateHeap(ctx context.Context, size int64) {
+	const chunkSize = 64 << 10
+	pacer := e.newBackgroundPacer()
 	var chunks []unsafe.Pointer
 	for ; size > 0 && ctx.Err() == nil; size -= chunkSize {
-		chunk := C.malloc(chunkSize)
-		clear(unsafe.Slice((*byte)(chunk), chunkSize))
-		chunks = append(chunks, chunk)
+		chunks = append(chunks, C.malloc(chunkSize))
 		pacer.YieldIfDue()
 	}
 	for _, chunk := range chunks {
 		C.free(chunk)
+	}
+	pacer = scheduling.NewPacer(&e.idle, func() float64 { return populationUrgency })
+	pageMask := uintptr(os.Getpagesize() - 1)
+	for i := 0; i < len(chunks) && ctx.Err() == nil; i++ {
+		start := uintptr(chunks[i])
+		// A kernel before 5.14 refuses the advice, which costs only speed.
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start&^pageMask, start&pageMask+chunkSize, unix.MADV_POPULATE_WRITE)
+		pacer.YieldIfDue()
 	}
 }

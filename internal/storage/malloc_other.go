@@ -2,11 +2,7 @@
 
 package storage
 
-import (
-	"context"
-
-	"github.com/vokara/cellindex/internal/base/scheduling"
-)
+import "context"
 
 // populateHeap has no allocator to configure on this platform.
-func populateHeap(context.Context, int64, *scheduling.Pacer) {}
+func (*Engine) populateHeap(context.Context, int64) {}

@@ -23,12 +23,12 @@ const (
 // iterators yield the processor to other work.
 func (s *Store) NewBackgroundView() *View {
 	view := s.NewView()
-	view.pacer = s.engine.NewBackgroundPacer()
+	view.pacer = s.engine.newBackgroundPacer()
 	return view
 }
 
-// NewBackgroundPacer returns a pacer for work that no call waits for. It is valid until e is closed.
-func (e *Engine) NewBackgroundPacer() *scheduling.Pacer {
+// newBackgroundPacer returns a pacer for work that no call waits for. It is valid until e is closed.
+func (e *Engine) newBackgroundPacer() *scheduling.Pacer {
 	return scheduling.NewPacer(&e.idle, func() float64 { return 0 })
 }
 

@@ -129,7 +129,7 @@ func (s *Store) verifyTable(file sstable.ReadableFile) error {
 	}
 	handles = append(append(handles, layout.RangeDel, layout.RangeKey, layout.BlobReferenceIndex), layout.ValueBlock...)
 	var buffer []byte
-	pacer := s.engine.NewBackgroundPacer()
+	pacer := s.engine.newBackgroundPacer()
 	for _, handle := range handles {
 		if handle.Length == 0 {
 			continue

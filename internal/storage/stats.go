@@ -23,7 +23,7 @@ func (s *Store) MeasureStats() *Stats {
 		CompactionCount:     metrics.Compact.Count,
 	}
 	s.publishStats(stats)
-	s.refills.Go(func() { s.engine.refillBlockReserve(s.health.closing) })
+	s.engine.growBlockReserve(s.health.closing, &s.reserveGrowth)
 	return stats
 }
 

@@ -51,7 +51,7 @@ type Store struct {
 	// diskReadCount is the number of goroutines that may be waiting for a read of the disk.
 	diskReadCount atomic.Int32
 	latestStats   atomic.Pointer[Stats]
-	refills       sync.WaitGroup
+	reserveGrowth sync.WaitGroup
 }
 
 // storeState describes the contents of the database. It is immutable, and is
@@ -140,7 +140,7 @@ func (s *Store) Close() error {
 	defer s.memtables.release()
 	s.health.beginClose()
 	s.publishStats(&Stats{})
-	s.refills.Wait()
+	s.reserveGrowth.Wait()
 	s.sweeper.wait()
 	s.reclaimer.wait()
 	s.tables.removals.Wait()

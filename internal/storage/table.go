@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -27,12 +26,8 @@ type TableEncoder struct {
 // to other work, with the urgency of a scheduling.Pacer.
 func (s *Store) NewTableEncoder(urgency float64) *TableEncoder {
 	e := &TableEncoder{pacer: scheduling.NewPacer(&s.engine.idle, func() float64 { return urgency })}
-	e.writer = s.newTableWriter(&e.output)
+	e.writer = sstable.NewWriter(&e.output, s.options.MakeWriterOptions(len(s.options.Levels)-1, s.db.TableFormat()))
 	return e
-}
-
-func (s *Store) newTableWriter(output objstorage.Writable) *sstable.Writer {
-	return sstable.NewWriter(output, s.options.MakeWriterOptions(len(s.options.Levels)-1, s.db.TableFormat()))
 }
 
 // AddKey adds a key that follows all earlier ones.
