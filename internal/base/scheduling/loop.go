@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,8 @@ const (
 	busyTimeout = time.Millisecond
 	// If no task has started for stallTimeout, the running ones are assumed to be blocked.
 	stallTimeout = 20 * time.Millisecond
+	// taskStackSize is rounded up to 32 KiB, which suffices for a lookup that reads the disk.
+	taskStackSize = 16 << 10
 )
 
 // Loop is the event loop of a node. It starts tasks in the order in which they were posted, on as
@@ -128,11 +131,21 @@ func (l *Loop) startGoroutineLocked(run func()) {
 	}
 	l.goroutineCount++
 	l.goroutines.Go(func() {
+		growStack()
 		run()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.goroutineCount--
 	})
+}
+
+// growStack makes the runtime copy the caller's stack once, while it is empty. Each disk read
+// starts a goroutine, whose stack would otherwise double several times deep inside a task.
+//
+//go:noinline
+func growStack() {
+	var frame [taskStackSize]byte
+	runtime.KeepAlive(&frame)
 }
 
 // runTasks is the body of a goroutine that is counted in generation. It returns once it is not needed.
