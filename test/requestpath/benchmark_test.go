@@ -76,6 +76,20 @@ func BenchmarkOverload(b *testing.B) {
 	b.ReportMetric(100*achievedRate/peakRate, "overload-%-of-peak")
 }
 
+// BenchmarkOverloadedBucket offers one bucket on 1-core nodes one and a half times its peak rate.
+func BenchmarkOverloadedBucket(b *testing.B) {
+	region := startRegion(b, 1, 1)
+	load := newClosedLoop(256)
+	load.Dataset, load.ClientCount = benchtest.NewSingleBucketDataset(objectCount), 64
+	region.Preload(load.Dataset)
+	peak := region.StartLoad(load).WaitForResult().Summarize(0)
+	b.ReportMetric(peak.AchievedRate, "peak-calls/s")
+	b.ReportMetric(peak.CPUMicrosecondsPerCall, "peak-cpu-µs/call")
+	load.Rate, load.Concurrency = 1.5*peak.AchievedRate, 0
+	load.Warmup, load.Duration = 6*time.Second, 12*time.Second
+	reportSummary(b, region.StartLoad(load).WaitForResult().Summarize(0))
+}
+
 // BenchmarkFloodedNeighbor has one bucket overload its cell, which shares every node with three other cells.
 func BenchmarkFloodedNeighbor(b *testing.B) {
 	region := startRegion(b, 4, 2)
