@@ -10,7 +10,8 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 |---|---|---|
 | [quorum-reads](quorum-reads.md) | Reading on any replica without a leader, and hedging | |
 | [proxies](proxies.md) | Batching a hot replica's calls on other nodes | |
-| [event-loops](event-loops.md) | One event loop per node instead of goroutines per connection and cell | |
+| [follower-overload](follower-overload.md) | Keeping a follower's reads under admission | |
+| [event-loops](event-loops.md) | One event loop per node instead of goroutines per connection and cell | The `TaskQueue`, by [follower-overload](follower-overload.md) |
 | [request-path](request-path.md) | One read protocol for hundreds of clients, and what each mechanism gains | The read protocol, by [quorum-reads](quorum-reads.md); the remedy for a hot cell, by [proxies](proxies.md); workers and direct writes, by [event-loops](event-loops.md) |
 | [slow-leaders](slow-leaders.md) | Leaving a slow leader, and calling an unreachable one | Forwarding through a follower, by [proxies](proxies.md) |
 | [read-lease](read-lease.md) | A lease that two clocks check, and why it is off by default | |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -14,7 +15,7 @@ import (
 
 // Call is one request on its way through a cell. The cell keeps its working state
 // in the Call, so that a caller which embeds it allocates nothing else. A Call
-// belongs to the cell from Submit until its completion.
+// belongs to the cell from Submit until it calls the Completer.
 type Call struct {
 	// Request has passed index.Validate.
 	Request *cellindexv1.Request
@@ -41,6 +42,9 @@ type Call struct {
 	lookahead *lookahead
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
 	garbagePage *index.GarbagePage
+	arrival     readArrival
+	// readRanges holds the keys on which the unconfirmed result of a follower depends.
+	readRanges []kv.Range
 	// next links the reads that share a confirmation.
 	next *Call
 }
@@ -49,6 +53,9 @@ type Call struct {
 type Completer interface {
 	// CompleteCall is called exactly once, on any goroutine, and must not block.
 	CompleteCall(*Result)
+	// RepeatCall must make the call's owner submit it again, or end it, in place of a CompleteCall.
+	// It runs on any goroutine and must not block.
+	RepeatCall()
 }
 
 // Result is the answer to a Call.

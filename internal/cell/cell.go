@@ -46,6 +46,7 @@ type Cell struct {
 
 	// ownership is the state that a read outside of a leadership has parsed last.
 	ownership  atomic.Pointer[parsedOwnership]
+	exchanges  readExchanges
 	reader     index.Reader
 	prefetcher index.Prefetcher
 	scans      *scanQueue

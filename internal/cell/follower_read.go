@@ -3,7 +3,7 @@ package cell
 import (
 	"bytes"
 	"fmt"
-	"slices"
+	"sync/atomic"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -12,135 +12,161 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 )
 
-// maxFollowerReadsPerTask keeps a task within a time slice. The size of an admission
-// batch does not, because it reflects only the time to request the barrier.
-const maxFollowerReadsPerTask = 32
+// readExchanges numbers a follower's calls of ConfirmRead. The barrier of an exchange serves every read
+// that arrived before the exchange began. So a read that has waited in the node's queue needs no exchange of
+// its own, and is evaluated once, however often its keys are written. See journal/follower-overload.md.
+type readExchanges struct {
+	lastStarted atomic.Uint64
+	// lastApplied is an exchange whose barrier the store includes.
+	lastApplied atomic.Uint64
+}
+
+// readArrival places the arrival of a call among the exchanges of one Cell.
+type readArrival struct {
+	exchanges    *readExchanges
+	nextExchange uint64
+}
+
+// RecordArrival lets exchanges that begin from now on confirm call. It is optional before Submit, and does not block.
+func (c *Cell) RecordArrival(call *Call) {
+	if call.arrival.exchanges != &c.exchanges {
+		call.arrival = readArrival{&c.exchanges, c.exchanges.lastStarted.Load() + 1}
+	}
+}
+
+func (e *readExchanges) recordApplied(exchange uint64) {
+	for last := e.lastApplied.Load(); last < exchange; last = e.lastApplied.Load() {
+		e.lastApplied.CompareAndSwap(last, exchange)
+	}
+}
 
 // submitAsFollower answers the object reads that allow it, and refers other calls to the leader.
 func (c *Cell) submitAsFollower(calls []*Call) {
-	var reads, refused []*Call
+	var confirmed, refused []*Call
+	batch := &followerReads{cell: c, running: c.replica.Load()}
+	lastApplied := c.exchanges.lastApplied.Load()
 	for _, call := range calls {
-		if call.AllowsFollower && call.Request.IsObjectRead() {
-			reads = append(reads, call)
-		} else {
+		c.RecordArrival(call)
+		switch {
+		case !call.AllowsFollower || !call.Request.IsObjectRead():
 			refused = append(refused, call)
+		case call.arrival.nextExchange <= lastApplied:
+			confirmed = append(confirmed, call)
+		default:
+			batch.unconfirmed = append(batch.unconfirmed, call)
 		}
 	}
 	if len(refused) > 0 {
 		c.failAsFollower(refused)
 	}
-	if len(reads) == 0 {
+	if len(refused) == len(calls) {
 		return
 	}
+	start, isEvaluated := batch.evaluateReads(confirmed)
+	if !isEvaluated {
+		c.failAsFollower(append(confirmed, batch.unconfirmed...))
+		return
+	}
+	if len(batch.unconfirmed) > 0 {
+		batch.exchange = c.exchanges.lastStarted.Add(1)
+		batch.running.ConfirmRead(start, batch.handleBarrier)
+	}
+	c.completeFollowerReads(confirmed)
+}
+
+func (c *Cell) completeFollowerReads(reads []*Call) {
 	c.counters.reads.Add(uint64(len(reads)))
-	batch := &followerReads{cell: c, running: c.replica.Load(), calls: reads}
-	var start replica.ReadStart
-	if batch.tryLockStore() {
-		start.AppliedIndex, _ = c.config.Store.Applied()
-		c.storeUsers.RUnlock()
-	}
-	if start.AppliedIndex == 0 {
-		c.failAsFollower(reads)
-		return
-	}
-	batch.running.ConfirmRead(start, batch.handleBarrier)
-}
-
-// followerReads are the unanswered reads that share a barrier.
-type followerReads struct {
-	cell    *Cell
-	running *replica.Replica
-	calls   []*Call
-	// barrier holds the entries that the store may lack.
-	barrier *replica.ReadBarrier
-}
-
-func (r *followerReads) tryLockStore() bool {
-	return r.running != nil && r.running.Err() == nil && r.cell.storeUsers.TryRLock()
-}
-
-func (r *followerReads) handleBarrier(barrier *replica.ReadBarrier, err error) {
-	r.barrier = barrier
-	if barrier.IsCommitted() {
-		// This wait needs no other member, and saves evaluating the affected reads twice.
-		r.awaitBarrier()
-	} else {
-		r.postAnswers(err)
-	}
-}
-
-func (r *followerReads) awaitBarrier() {
-	barrier := r.barrier
-	r.barrier = nil
-	r.running.AwaitBarrier(barrier, r.postAnswers)
-}
-
-func (r *followerReads) postAnswers(err error) {
-	if err != nil {
-		failCalls(r.calls, ConvertError(err))
-		return
-	}
-	for calls := range slices.Chunk(r.calls, maxFollowerReadsPerTask) {
-		chunk := *r
-		chunk.calls = calls
-		r.running.PostTask(chunk.answerReads)
-	}
-}
-
-// answerReads completes the reads, except that it repeats those which the barrier affects.
-func (r *followerReads) answerReads() {
-	final, affected, succeeded := r.evaluateReads()
-	if !succeeded {
-		r.cell.failAsFollower(r.calls)
-		return
-	}
-	for _, call := range final {
+	for _, call := range reads {
 		call.complete()
 	}
-	if len(affected) > 0 {
-		r.calls = affected
-		r.awaitBarrier()
-	}
 }
 
-// evaluateReads sets the results from one view. It fails if the replica does not run.
-func (r *followerReads) evaluateReads() (final, affected []*Call, succeeded bool) {
-	if !r.tryLockStore() {
-		return nil, nil, false
+// followerReads are evaluated reads that share an exchange.
+type followerReads struct {
+	cell        *Cell
+	running     *replica.Replica
+	exchange    uint64
+	unconfirmed []*Call
+}
+
+// handleBarrier completes the reads that barrier does not affect, and has the store catch up for the others.
+func (r *followerReads) handleBarrier(barrier *replica.ReadBarrier, err error) {
+	if barrier == nil || err != nil {
+		r.finishExchange(err, r.cell.completeFollowerReads)
+		return
 	}
-	defer r.cell.storeUsers.RUnlock()
-	defer r.running.ContainPanic()
-	view := r.cell.config.Store.NewView()
-	defer view.Close()
-	state, err := r.cell.readCachedOwnership(view)
-	if err != nil {
-		r.running.Fail(err)
-		return nil, nil, false
-	}
-	var reader kv.Reader = view
-	var readSet *kv.ReadSet
-	if r.barrier != nil {
-		readSet = kv.NewReadSet(view)
-		reader = readSet
-	}
-	final = make([]*Call, 0, len(r.calls))
-	for _, call := range r.calls {
-		if readSet != nil {
-			readSet.Clear()
-			readSet.AddKey(ownershipKey)
-		}
-		if err := r.cell.evaluateFollowerRead(view, reader, state, call); err != nil {
-			r.running.Fail(fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err))
-			return nil, nil, false
-		}
-		if r.barrier.Affects(readSet) {
+	var unaffected, affected []*Call
+	for _, call := range r.unconfirmed {
+		if barrier.Affects(call.readRanges) {
 			index.RecycleResponse(call.result.Response)
 			affected = append(affected, call)
 		} else {
-			final = append(final, call)
+			unaffected = append(unaffected, call)
 		}
 	}
-	return final, affected, true
+	r.unconfirmed = affected
+	r.running.AwaitBarrier(barrier, func(err error) { r.finishExchange(err, repeatCalls) })
+	r.cell.completeFollowerReads(unaffected)
+}
+
+// finishExchange passes the remaining reads to continueReads, unless err is set. The store then includes the barrier.
+func (r *followerReads) finishExchange(err error, continueReads func([]*Call)) {
+	if err != nil {
+		failCalls(r.unconfirmed, ConvertError(err))
+		return
+	}
+	r.cell.exchanges.recordApplied(r.exchange)
+	continueReads(r.unconfirmed)
+}
+
+func repeatCalls(calls []*Call) {
+	for _, call := range calls {
+		call.Completer.RepeatCall()
+	}
+}
+
+// evaluateReads sets the results of confirmed and r.unconfirmed from one view. It fails if the replica
+// is empty or does not run.
+func (r *followerReads) evaluateReads(confirmed []*Call) (start replica.ReadStart, succeeded bool) {
+	c := r.cell
+	isStoreLocked := r.running != nil && r.running.Err() == nil && c.storeUsers.TryRLock()
+	if !isStoreLocked {
+		return start, false
+	}
+	defer c.storeUsers.RUnlock()
+	defer r.running.ContainPanic()
+	start.AppliedIndex, _ = c.config.Store.Applied()
+	if start.AppliedIndex == 0 {
+		return start, false
+	}
+	view := c.config.Store.NewView()
+	defer view.Close()
+	if err := r.evaluateInView(view, confirmed); err != nil {
+		r.running.Fail(err)
+		return start, false
+	}
+	return start, true
+}
+
+func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) error {
+	state, err := r.cell.readCachedOwnership(view)
+	if err != nil {
+		return err
+	}
+	for _, call := range confirmed {
+		if err := r.cell.evaluateFollowerRead(view, view, state, call); err != nil {
+			return err
+		}
+	}
+	readSet := kv.NewReadSet(view)
+	for _, call := range r.unconfirmed {
+		readSet.AddKey(ownershipKey)
+		if err := r.cell.evaluateFollowerRead(view, readSet, state, call); err != nil {
+			return err
+		}
+		call.readRanges = readSet.TakeRanges()
+	}
+	return nil
 }
 
 func (c *Cell) evaluateFollowerRead(view *storage.View, reader kv.Reader, state *ownership.State, call *Call) error {
@@ -151,7 +177,10 @@ func (c *Cell) evaluateFollowerRead(view *storage.View, reader kv.Reader, state 
 		return nil
 	}
 	scope := index.Scope{Key: call.Key, Span: record.Span}
-	return call.result.setOutcome(c.readInForeground(view, reader, scope, call.Request))
+	if err := call.result.setOutcome(c.readInForeground(view, reader, scope, call.Request)); err != nil {
+		return fmt.Errorf("%s with routing key %v: %w", call.Request.Method(), call.Key, err)
+	}
+	return nil
 }
 
 // parsedOwnership is a state with the stored value from which it was parsed.

@@ -9,20 +9,19 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
-// errorReceiver keeps the error of a call.
-type errorReceiver chan *cellindexv1.Error
-
-func (r errorReceiver) CompleteCall(result *cell.Result) { r <- result.Error }
-
 // readOnFollower returns the error of a GET, or nil.
 func (f *fixture) readOnFollower(node *replicatest.Node, object string) *cellindexv1.Error {
-	call, result := f.newGet(bucketKey, object), make(errorReceiver, 1)
-	call.Completer, call.AllowsFollower = result, true
-	f.GetReplica(node).Submit(&call)
-	return <-result
+	return (<-celltest.Submit(f.GetReplica(node), f.newFollowerGet(object))).Error
+}
+
+func (f *fixture) newFollowerGet(object string) cell.Call {
+	call := f.newGet(bucketKey, object)
+	call.AllowsFollower = true
+	return call
 }
 
 func TestFollowerReadIncludesEveryAcknowledgedWrite(t *testing.T) {
@@ -36,6 +35,38 @@ func TestFollowerReadIncludesEveryAcknowledgedWrite(t *testing.T) {
 		require.Nil(t, writeAndReadOnFollower("second"))
 		f.Isolate(node)
 		require.Equal(t, cellindexv1.Error_UNAVAILABLE, writeAndReadOnFollower("third").GetReason())
+	})
+}
+
+func TestExchangeConfirmsExactlyTheReadsThatArrivedBeforeIt(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		node := f.ListOthers(f.WaitForLeader())[0]
+		follower := f.GetReplica(node)
+		earlier, later := f.newFollowerGet("a"), f.newFollowerGet("b")
+		f.requireSuccess(f.newPut(bucketKey, "a"))
+		follower.RecordArrival(&earlier)
+		require.Nil(t, f.readOnFollower(node, "a"))
+		f.Isolate(node)
+		f.requireSuccess(f.newPut(bucketKey, "b"))
+		follower.RecordArrival(&later)
+
+		require.Nil(t, (<-celltest.Submit(follower, earlier)).Error)
+		require.ErrorIs(t, (<-celltest.Submit(follower, later)).Error, cellindexv1.Error_UNAVAILABLE)
+		// That exchange has failed, and so confirms nothing.
+		require.ErrorIs(t, (<-celltest.Submit(follower, later)).Error, cellindexv1.Error_UNAVAILABLE)
+	})
+}
+
+func TestArrivalAtAnotherReplicaConfirmsNoRead(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		followers := f.ListOthers(f.WaitForLeader())
+		f.requireSuccess(f.newPut(bucketKey, "a"))
+		require.Nil(t, f.readOnFollower(followers[0], "a"))
+		f.Isolate(followers[0])
+		f.requireSuccess(f.newPut(bucketKey, "b"))
+		call := f.newFollowerGet("b")
+		f.GetReplica(followers[1]).RecordArrival(&call)
+		require.ErrorIs(t, (<-celltest.Submit(f.GetReplica(followers[0]), call)).Error, cellindexv1.Error_UNAVAILABLE)
 	})
 }
 
@@ -57,7 +88,12 @@ func TestFollowerDoesNotReadASpanWhoseHandoffIsPending(t *testing.T) {
 		})
 		m.activateDestination(proof)
 		m.destination.requireSuccess(m.destination.newPut(bucketKey, "a"))
+		queued := m.source.newFollowerGet("a")
+		m.source.GetReplica(follower).RecordArrival(&queued)
 		require.ErrorIs(t, m.source.readOnFollower(follower, "a"), cellindexv1.Error_UNAVAILABLE)
+		// The barrier of that exchange is known, but not applied.
+		actual := <-celltest.Submit(m.source.GetReplica(follower), queued)
+		require.ErrorIs(t, actual.Error, cellindexv1.Error_UNAVAILABLE)
 
 		m.source.SetFilter(nil)
 		time.Sleep(2 * time.Second)

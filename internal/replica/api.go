@@ -35,10 +35,10 @@ func (r *Replica) StageTables(ctx context.Context, tables ...kv.Table) error {
 }
 
 // ConfirmRead makes a read linearizable on any replica, by one exchange with a majority. The
-// caller records start, and then reads from a new view, before or after the exchange. Each
-// result that the barrier does not affect is valid. For the others, see AwaitBarrier.
+// caller first records start, and then reads from a new view. Each result that the barrier
+// does not affect is valid. For the others, see AwaitBarrier. The barrier is nil if the store includes it.
 //
-// With start.LeaderTerm, it must read before. The barrier is nil, and the end of that term is a *NotLeaderError.
+// With start.LeaderTerm, the barrier is nil, and the end of that term is a *NotLeaderError.
 // complete runs on any goroutine and must not block.
 func (r *Replica) ConfirmRead(start ReadStart, complete func(*ReadBarrier, error)) {
 	isQueued := r.executor.runEvent(func() { r.reads.addRead(start, complete) })
@@ -64,18 +64,14 @@ func (r *Replica) ConfirmLeadership(ctx context.Context) error {
 	}
 }
 
-// AwaitBarrier calls complete(nil) once the store includes barrier. The read is then valid on any
-// new view, without another exchange. complete runs on any goroutine and must not block.
+// AwaitBarrier calls complete(nil) once the store includes barrier. Every read that began before its
+// ConfirmRead is then valid on any new view. complete runs on any goroutine and must not block.
 func (r *Replica) AwaitBarrier(barrier *ReadBarrier, complete func(error)) {
 	isQueued := r.executor.runEvent(func() { r.reads.addBlockedRead(barrier, complete) })
 	if !isQueued {
 		complete(r.local.newNotLeaderError())
 	}
 }
-
-// PostTask runs task on the node's loop, for a callback that must not read the store itself.
-// All such tasks of a replica share one time slice at a time.
-func (r *Replica) PostTask(task func()) { r.executor.readTasks.Post(task) }
 
 // HasLeaseAfter reports whether the replica leads in term, and a majority promised at some
 // instant after earliestStart to elect no other leader for LeaseDuration. The caller

@@ -14,8 +14,6 @@ import (
 type executor struct {
 	logger *slog.Logger
 	loop   *scheduling.Loop
-	// readTasks holds the tasks of Replica.PostTask.
-	readTasks *scheduling.TaskQueue
 	// afterEvent does the work that an event has made possible, and afterFailure fails
 	// the pending calls. Both run under mu.
 	afterEvent, afterFailure func()

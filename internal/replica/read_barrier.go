@@ -25,22 +25,18 @@ type ReadBarrier struct {
 	position   logPosition
 	descriptor *peerpb.CellDescriptor
 	// affectsAll is true if an entry is not in memory, or can change the membership.
-	affectsAll  bool
-	writeSets   []lazyWriteSet
-	isCommitted bool
+	affectsAll bool
+	writeSets  []lazyWriteSet
 }
 
 // lazyWriteSet indexes an entry at its first use, which is outside of executor.mu.
 type lazyWriteSet func() *kv.WriteSet
 
-// Affects reports whether any of the entries can change a result of reads.
-func (b *ReadBarrier) Affects(reads *kv.ReadSet) bool {
+// Affects reports whether any of the entries can change a key in reads.
+func (b *ReadBarrier) Affects(reads []kv.Range) bool {
 	isAffectedBy := func(getWriteSet lazyWriteSet) bool { return getWriteSet().Affects(reads) }
 	return b != nil && (b.affectsAll || slices.ContainsFunc(b.writeSets, isAffectedBy))
 }
-
-// IsCommitted reports whether b has entries, and the replica can apply them without a further message.
-func (b *ReadBarrier) IsCommitted() bool { return b != nil && b.isCommitted }
 
 // writeSetCache lets consecutive barriers share the index of an entry.
 type writeSetCache map[*raftpb.Entry]lazyWriteSet

@@ -180,9 +180,7 @@ func (q *readQueue) tryConfirm(read *pendingRead) (*ReadBarrier, bool) {
 		read.barrier = q.log.getLastPosition()
 	}
 	q.learnCommit()
-	barrier := q.writeSets.newBarrier(read, q.log)
-	barrier.isCommitted = read.barrier.index <= q.raft.commitIndex()
-	return barrier, true
+	return q.writeSets.newBarrier(read, q.log), true
 }
 
 // learnCommit uses the leader's latest answer as a commit notice.

@@ -31,7 +31,6 @@ func (r *Replica) connectBase() {
 	r.executor = executor{
 		logger:       r.local.logger,
 		loop:         config.Node.Loop,
-		readTasks:    config.Node.Loop.NewTaskQueue(),
 		afterEvent:   r.advanceLocked,
 		afterFailure: r.failCallsLocked,
 	}

@@ -83,6 +83,19 @@ func (q *Queue[T]) Push(key string, item T) {
 	q.updateFlow(flow)
 }
 
+// Return makes an active item of flow the first that waits in it.
+func (q *Queue[T]) Return(flow *Flow[T], item T) {
+	if flow.head == 0 {
+		// The gap amortizes the copy, and is too small for takeFirst to close it.
+		flow.head = 1 + flow.Len()/2
+		flow.items = slices.Insert(flow.items, 0, make([]T, flow.head)...)
+	}
+	flow.head--
+	flow.items[flow.head] = item
+	q.waitingCount++
+	q.Release(flow)
+}
+
 // Peek returns the number of waiting items of the flow of key, and the first of them.
 func (q *Queue[T]) Peek(key string) (oldest T, waitingCount int) {
 	if q.waitingCount == 0 {

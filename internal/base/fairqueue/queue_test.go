@@ -81,6 +81,14 @@ func TestQueue_MatchesModel(t *testing.T) {
 				flow.activeCount--
 				queue.Release(flow.actual)
 			},
+			"return": func(t *rapid.T) {
+				flow := drawActiveFlow(t)
+				key, _ := strconv.Atoi(flow.actual.key)
+				itemCount++
+				flow.waiting = slices.Insert(flow.waiting, 0, itemCount*flowCount+key)
+				flow.activeCount--
+				queue.Return(flow.actual, flow.waiting[0])
+			},
 			"set limit": func(t *rapid.T) {
 				flow := drawActiveFlow(t)
 				flow.limit = rapid.IntRange(1, 4).Draw(t, "limit")

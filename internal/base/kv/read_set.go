@@ -3,7 +3,9 @@ package kv
 // ReadSet is a Reader that records the keys on which its results depend, absent keys included.
 type ReadSet struct {
 	reader Reader
-	ranges []Range
+	// ranges[takenCount:] have not been taken.
+	ranges     []Range
+	takenCount int
 	// keys backs the elements of ranges.
 	keys []byte
 }
@@ -13,8 +15,12 @@ func NewReadSet(reader Reader) *ReadSet {
 	return &ReadSet{reader: reader, ranges: make([]Range, 0, 4), keys: make([]byte, 0, 256)}
 }
 
-// Clear empties the set. All of its iterators must be closed.
-func (s *ReadSet) Clear() { s.ranges, s.keys = s.ranges[:0], s.keys[:0] }
+// TakeRanges returns the keys that were read since its previous call. All iterators must be closed.
+func (s *ReadSet) TakeRanges() []Range {
+	taken := s.ranges[s.takenCount:]
+	s.takenCount = len(s.ranges)
+	return taken
+}
 
 // AddKey records a key that was read from the same state by other means.
 func (s *ReadSet) AddKey(key []byte) {

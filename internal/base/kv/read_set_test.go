@@ -15,6 +15,8 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 		store.Set([]byte(key), nil)
 	}
 	reads := kv.NewReadSet(store)
+	reads.AddKey([]byte("b"))
+	require.Len(t, reads.TakeRanges(), 1)
 	_, _, err := reads.Get([]byte("absent"))
 	require.NoError(t, err)
 	iterator, err := reads.NewIterator(kv.Range{Start: []byte("c"), End: []byte("s")})
@@ -22,6 +24,7 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 	require.True(t, iterator.SeekGE([]byte("c")) && iterator.Next() && iterator.SeekGE([]byte("n")))
 	require.False(t, iterator.Next())
 	require.NoError(t, iterator.Close())
+	ranges := reads.TakeRanges()
 
 	for key, expected := range map[string]bool{
 		"absent": true, "absent\x00": false, "b": false, "c": true, "e": true, "f": true, "f\x00": false,
@@ -33,8 +36,8 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 		deletion.Delete([]byte(key))
 		rangeDeletion.DeleteRange(kv.Range{Start: []byte(key), End: kv.Successor([]byte(key))})
 		for _, batch := range []kv.Batch{set, deletion, rangeDeletion} {
-			require.Equal(t, expected, kv.NewWriteSet(batch).Affects(reads), "batch %q", batch)
+			require.Equal(t, expected, kv.NewWriteSet(batch).Affects(ranges), "batch %q", batch)
 		}
 	}
-	require.True(t, kv.NewWriteSet(kv.Batch{byte(kv.OperationTableChunk), 0, 0}).Affects(reads))
+	require.True(t, kv.NewWriteSet(kv.Batch{byte(kv.OperationTableChunk), 0, 0}).Affects(ranges))
 }

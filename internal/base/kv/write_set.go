@@ -29,10 +29,8 @@ func NewWriteSet(batch Batch) *WriteSet {
 	return set
 }
 
-// Affects reports whether the writes can change a result that reads has returned.
-func (s *WriteSet) Affects(reads *ReadSet) bool {
-	return slices.ContainsFunc(reads.ranges, s.overlaps)
-}
+// Affects reports whether the writes can change a key in reads.
+func (s *WriteSet) Affects(reads []Range) bool { return slices.ContainsFunc(reads, s.overlaps) }
 
 func (s *WriteSet) overlaps(read Range) bool {
 	index, _ := slices.BinarySearchFunc(s.keys, read.Start, bytes.Compare)

@@ -110,16 +110,22 @@ func (c *ReplicatedCell) Do(call cell.Call) cell.Result {
 
 // Submit starts call on target, and returns a channel that delivers its result.
 func Submit(target *cell.Cell, call cell.Call) <-chan cell.Result {
-	result := make(resultChannel, 1)
-	call.Completer = result
-	target.Submit(&call)
-	return result
+	submitted := &submittedCall{target, call, make(chan cell.Result, 1)}
+	submitted.call.Completer = submitted
+	target.Submit(&submitted.call)
+	return submitted.result
 }
 
-type resultChannel chan cell.Result
+type submittedCall struct {
+	target *cell.Cell
+	call   cell.Call
+	result chan cell.Result
+}
 
-func (c resultChannel) CompleteCall(result *cell.Result) {
+func (s *submittedCall) CompleteCall(result *cell.Result) {
 	received := *result
 	received.Response = indextest.ReceiveResponse(result.Response)
-	c <- received
+	s.result <- received
 }
+
+func (s *submittedCall) RepeatCall() { go s.target.Submit(&s.call) }

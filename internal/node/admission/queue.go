@@ -62,9 +62,9 @@ func (t *Ticket[C]) describeBacklog(oldest *Ticket[C]) backlog {
 // Executor runs the calls of one cell.
 type Executor[C any] interface {
 	// Execute starts a batch of calls. It may block on the cell's disk, and must
-	// not retain the slice. Each call's ticket must later be passed to Release.
+	// not retain the slice. Each call's ticket must later be passed to Release or Requeue.
 	Execute(calls []C)
-	// Refuse answers a call that is never executed. It must not block or modify reason.
+	// Refuse answers a call that leaves the queue without an execution. It must not block or modify reason.
 	Refuse(call C, reason *cellindexv1.Error)
 }
 
@@ -126,9 +126,26 @@ func (q *Queue[C]) Enqueue(tickets []*Ticket[C]) {
 func (q *Queue[C]) Release(ticket *Ticket[C]) {
 	q.mutex.Lock()
 	defer q.dispatchAndUnlock()
+	q.deactivateLocked(ticket)
+	q.removeLocked(ticket)
+}
+
+// Requeue makes an executed call the next of its account, or refuses it. It does not block.
+func (q *Queue[C]) Requeue(ticket *Ticket[C]) {
+	q.mutex.Lock()
+	defer q.dispatchAndUnlock()
+	q.deactivateLocked(ticket)
+	if q.closed {
+		q.removeLocked(ticket)
+		q.refuseLocked(ticket, errClosed)
+		return
+	}
+	q.waiting.Return(ticket.flow, ticket)
+}
+
+func (q *Queue[C]) deactivateLocked(ticket *Ticket[C]) {
 	q.activeCost -= ticket.Cost
 	q.activeSize -= ticket.Size
-	q.removeLocked(ticket)
 }
 
 // Stats returns the current state and counts.

@@ -165,3 +165,22 @@ func TestQueue_DropsCallThatExpiredWhileQueued(t *testing.T) {
 		require.Zero(t, cell.heldSize)
 	})
 }
+
+func TestQueue_RequeuedCallPrecedesItsAccountAndCanExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := newTestCell(t)
+		tickets := newMutations("a", 2, maxActiveSize)
+		tickets[1].ExpiryTime = time.Now().Add(3 * time.Hour)
+		cell.Enqueue(tickets)
+		for range 2 {
+			synctest.Wait()
+			cell.Requeue(tickets[0])
+			time.Sleep(2 * time.Hour)
+		}
+		require.Equal(t, []*testCall{tickets[0].Call, tickets[0].Call, tickets[1].Call}, cell.executed)
+		cell.Close()
+		cell.Requeue(tickets[1])
+		require.Equal(t, []*cellindexv1.Error{errExpired, errClosed}, cell.refusals["a"])
+		require.Zero(t, cell.heldSize)
+	})
+}

@@ -92,6 +92,9 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 		return refusal
 	}
 	received.prepare(routingMap.Hasher(), size, now)
+	if hosted != nil {
+		hosted.RecordArrival(&received.cellCall)
+	}
 	if c.server.config.UseLeases {
 		sendTime := time.Duration(received.message.SendTime)
 		received.cellCall.EarliestLeaseStart = c.clock.recordCall(sendTime, c.server.config.LeaseClock())

@@ -36,6 +36,8 @@ type fakeCell struct {
 	observe func(*cell.Call)
 }
 
+func (f *fakeCell) RecordArrival(*cell.Call) {}
+
 func (f *fakeCell) ReportLeaderUnreachable() {}
 
 func (f *fakeCell) TermState() *replica.TermState {

@@ -28,6 +28,8 @@ import (
 
 // CellReplica is the node's replica of a data cell. *cell.Cell implements it.
 type CellReplica interface {
+	// RecordArrival must not block; see cell.Cell.
+	RecordArrival(*cell.Call)
 	// Submit starts calls. It may block on the replica's disk.
 	Submit(calls ...*cell.Call)
 	// TermState must not block.

@@ -10,14 +10,38 @@ LeaderSkipsConfirmation:
 FollowerSkipsConfirmation:
   package: internal/cell
   original: 'batch.running.ConfirmRead(start, batch.handleBarrier)'
-  replacement: 'batch.handleBarrier(nil, nil)'
+  replacement: '_ = start; batch.handleBarrier(nil, nil)'
   tests: TestFollowerReadIncludesEveryAcknowledgedWrite
 
 FollowerIgnoresBarrier:
   package: internal/cell
-  original: 'if r.barrier.Affects(readSet) {'
+  original: 'if barrier.Affects(call.readRanges) {'
   replacement: 'if false {'
   tests: TestFollowerReadIncludesEveryAcknowledgedWrite
+
+EarlierExchangeConfirmsRead:
+  package: internal/cell
+  original: 'c.exchanges.lastStarted.Load() + 1'
+  replacement: 'c.exchanges.lastStarted.Load()'
+  tests: TestExchangeConfirmsExactlyTheReadsThatArrivedBeforeIt
+
+UnappliedExchangeConfirmsRead:
+  package: internal/cell
+  original: 'r.unconfirmed = affected'
+  replacement: 'r.unconfirmed = affected; r.cell.exchanges.recordApplied(r.exchange)'
+  tests: TestFollowerDoesNotReadASpanWhoseHandoffIsPending
+
+FailedExchangeConfirmsRead:
+  package: internal/cell
+  original: 'failCalls(r.unconfirmed, ConvertError(err))'
+  replacement: 'r.cell.exchanges.recordApplied(r.exchange); failCalls(r.unconfirmed, ConvertError(err))'
+  tests: TestExchangeConfirmsExactlyTheReadsThatArrivedBeforeIt
+
+ArrivalSurvivesItsReplica:
+  package: internal/cell
+  original: 'call.arrival.exchanges != &c.exchanges'
+  replacement: 'call.arrival.exchanges == nil'
+  tests: TestArrivalAtAnotherReplicaConfirmsNoRead
 
 FollowerIgnoresPendingHandoff:
   package: internal/cell
