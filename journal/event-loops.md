@@ -143,3 +143,20 @@ connections, for which the long slice exists, was not measured again.
 On one core, the loop and the runtime now take about a tenth of the process. Sockets take 21%, logs 18%, received Raft
 messages 12%, and calls and applies 21%. Packets fell by only a tenth, because two messages for one peer rarely meet in
 the queue. The next gain needs fewer messages and syncs, which is a matter of the protocol.
+
+## The count of adaptive rules
+
+A comparison of the manual's table with the constants of the client, the call server, the loop and the replica found
+four reactions to load that it omitted: the length of a time slice, the depth of the write pipeline, the leader's choice
+of voters for a read round, and the client's writer goroutine. The table still has ten rows, because it groups by
+purpose, and the slow leader and the slow candidate now share one. Counted one by one, with the congestion discount,
+there are fifteen.
+
+| Candidate for deletion | Why it stays |
+|---|---|
+| The congestion discount | Without it, saturated nodes made [669 transfers in a minute](deep.md) |
+| The later campaign of a slow voter | The only rack loss that failed calls [had elected such a voter](request-path.md). No run isolates its gain |
+| Spreading at 64 calls in flight | Without it, a saturated cell [lost a quarter of its rate](quorum-reads.md#wrong-guesses) |
+
+One queue remains behind admission. A leader evaluates writes in a task of the replica, for which up to 4,096 per account
+can wait without expiry. Their whole delay counts towards a hot replica.

@@ -221,11 +221,11 @@ func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {
 // The release with protocol version 2 wrote this backup. Its log has a delete, an import and a move.
 func TestBackupOfLayout1IsRestorable(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader("testdata/backup-layout1.zip")
+	zipFile, err := zip.OpenReader("testdata/backup-layout1.zip")
 	require.NoError(t, err)
-	defer archive.Close()
+	defer zipFile.Close()
 	store := newDirectoryStore(t)
-	require.NoError(t, os.CopyFS(store.directory, archive))
+	require.NoError(t, os.CopyFS(store.directory, zipFile))
 
 	f := newFixture(t, devtest.Start(t, devcluster.Config{BackupURL: store.url}))
 	f.RequireCLI("backup", "verify", store.url)

@@ -16,7 +16,7 @@ func TestInstalledBinaryRunsRegionOutsideCheckout(t *testing.T) {
 	checkout, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	for name, script := range map[string]string{
-		"release archive": `make -C "$0" dist VERSION=test && ` +
+		"release tarball": `make -C "$0" dist VERSION=test && ` +
 			`tar -xzf "$0"/dist/cellindex-test-*.tar.gz --strip-components 1`,
 		"clone": `git clone "file://$0" clone && ` +
 			`GOBIN="$PWD" go -C clone install ./cmd/cellindex && rm -rf clone`,

@@ -170,9 +170,9 @@ func (m remoteMachines) installFiles(ctx context.Context, host Host) error {
 		files[i] = "." + m.makeAbsolute(file)
 	}
 	slices.Sort(files)
-	archive := exec.CommandContext(ctx, "tar", append([]string{"-chf", "-", "-C", "/"}, slices.Compact(files)...)...)
+	packing := exec.CommandContext(ctx, "tar", append([]string{"-chf", "-", "-C", "/"}, slices.Compact(files)...)...)
 	extraction := fmt.Sprintf("mkdir -p %[1]s && tar -xf - -C %[1]s", quoteWords(m.getFilesDirectory(host)))
-	return runPipeline(archive, newHookCommand(ctx, m.Exec, host.Name, extraction))
+	return runPipeline(packing, newHookCommand(ctx, m.Exec, host.Name, extraction))
 }
 
 func (m remoteMachines) runCommand(ctx context.Context, host Host, arguments []string) error {
@@ -182,9 +182,9 @@ func (m remoteMachines) runCommand(ctx context.Context, host Host, arguments []s
 
 func (m remoteMachines) collectResults(ctx context.Context, host Host) error {
 	directory := quoteWords(m.getHostOptions(host).ResultsDirectory)
-	archive := fmt.Sprintf("mkdir -p %[1]s && tar -czf - -C %[1]s .", directory)
+	packing := fmt.Sprintf("mkdir -p %[1]s && tar -czf - -C %[1]s .", directory)
 	extraction := exec.CommandContext(ctx, "tar", "-xzf", "-", "-C", m.plan.ResultsDirectory)
-	return runPipeline(newHookCommand(ctx, m.Exec, host.Name, archive), extraction)
+	return runPipeline(newHookCommand(ctx, m.Exec, host.Name, packing), extraction)
 }
 
 // quoteWords returns words as the literal arguments of a POSIX shell.

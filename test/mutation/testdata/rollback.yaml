@@ -67,7 +67,7 @@ GenerationAdvancesWithoutWitness:
   replacement: if isWitnessed || true { writeLedger
   tests: TestRevertedProcessDoesNotCountPastTheEvidence
 
-CopyTakesOverAddressOfRunningNode:
+CopyClaimsAddressOfRunningNode:
   package: internal/node/gossip
   original: if !a.hasNewAddress(node) { return nil } switch
   replacement: return nil; switch
