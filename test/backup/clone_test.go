@@ -101,6 +101,24 @@ func TestCloneDoesNotWriteTheBackupOfAStoppedOriginal(t *testing.T) {
 	f.waitForBackup()
 }
 
+func TestBackupContinuesAfterEachDirectoryIsMovedInTurn(t *testing.T) {
+	t.Parallel()
+	f, bucket := startOneCell(t)
+	f.RequireCLI("backup", "enable", newDirectoryStore(t).url)
+	// No new leader records the new directories before the last one has moved.
+	cell := f.WaitForCell(lostCell)
+	followers := slices.DeleteFunc(cell.Voters, func(name string) bool { return name == cell.Leader })
+	for _, name := range append(followers, cell.Leader) {
+		node := f.FindNode(name)
+		node.Kill()
+		require.NoError(t, errors.Join(createClone(node.DataDirectory), switchToOtherCopy(node.DataDirectory)))
+		require.NoError(t, node.Start())
+		f.WaitUntil(devcluster.IsFullyReplicated)
+	}
+	f.putObject(bucket, "key", "key")
+	f.waitForBackup()
+}
+
 // A restarted cell cannot know that it does not run on copies of whole disks, whose originals are idle.
 func TestRestartedCellWaitsForTheUploadOfAnOriginal(t *testing.T) {
 	t.Parallel()
@@ -117,8 +135,8 @@ func TestRestartedCellWaitsForTheUploadOfAnOriginal(t *testing.T) {
 	require.Equal(t, expected, listBlobs(t, store, "segments/*"))
 }
 
-// switchDisks exchanges only the files of the two copies. The directories keep their inode numbers,
-// as in a copy of a whole disk.
+// switchDisks exchanges only the files of the two copies. The directories keep their IDs,
+// as in a copy of a whole disk that has no serial number.
 func switchDisks(directory string) error {
 	other, saved := directory+"-other", directory+"-saved"
 	removeFile := func(path string, entry fs.DirEntry, err error) error {

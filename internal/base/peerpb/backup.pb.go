@@ -194,8 +194,8 @@ type MemberDescription struct {
 	// The first entry in the member's log.
 	FirstIndex uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	ReplicaId  uint64 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// The inode number of the replica's directory, or 0 if it is unknown.
-	Inode             uint64 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	// Differs in a copy of the replica's directory or disk. 0 if it is unknown.
+	DirectoryId       uint64 `protobuf:"varint,3,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	UptimeNanoseconds int64  `protobuf:"varint,4,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -245,9 +245,9 @@ func (x *MemberDescription) GetReplicaId() uint64 {
 	return 0
 }
 
-func (x *MemberDescription) GetInode() uint64 {
+func (x *MemberDescription) GetDirectoryId() uint64 {
 	if x != nil {
-		return x.Inode
+		return x.DirectoryId
 	}
 	return 0
 }
@@ -768,10 +768,10 @@ type BackupWriters_Writer struct {
 	// The revision of the cell's RetentionSettings when last_index was set.
 	LastRevision uint64 `protobuf:"varint,4,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
 	Incarnation  uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// MemberDescription.inode by replica ID.
-	InodeByReplica map[uint64]uint64 `protobuf:"bytes,6,rep,name=inode_by_replica,json=inodeByReplica,proto3" json:"inode_by_replica,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// MemberDescription.directory_id by replica ID.
+	DirectoryIdByReplica map[uint64]uint64 `protobuf:"bytes,6,rep,name=directory_id_by_replica,json=directoryIdByReplica,proto3" json:"directory_id_by_replica,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BackupWriters_Writer) Reset() {
@@ -839,9 +839,9 @@ func (x *BackupWriters_Writer) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *BackupWriters_Writer) GetInodeByReplica() map[uint64]uint64 {
+func (x *BackupWriters_Writer) GetDirectoryIdByReplica() map[uint64]uint64 {
 	if x != nil {
-		return x.InodeByReplica
+		return x.DirectoryIdByReplica
 	}
 	return nil
 }
@@ -929,13 +929,13 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\aCellLog\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x98\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa5\x01\n" +
 	"\x11MemberDescription\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12-\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12!\n" +
+	"\fdirectory_id\x18\x03 \x01(\x04R\vdirectoryId\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x04 \x01(\x03R\x11uptimeNanoseconds\"\xde\x01\n" +
 	"\x12ShipSegmentRequest\x12,\n" +
 	"\x03log\x18\x01 \x01(\v2\x1a.cellindex.peer.v1.CellLogR\x03log\x12\x1d\n" +
@@ -948,18 +948,18 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rprevious_hash\x18\x06 \x01(\x06R\fpreviousHash\"/\n" +
 	"\x13ShipSegmentResponse\x12\x18\n" +
-	"\asegment\x18\x01 \x01(\tR\asegment\"\x97\x03\n" +
+	"\asegment\x18\x01 \x01(\tR\asegment\"\xb0\x03\n" +
 	"\rBackupWriters\x12A\n" +
-	"\awriters\x18\x01 \x03(\v2'.cellindex.peer.v1.BackupWriters.WriterR\awriters\x1a\xc2\x02\n" +
+	"\awriters\x18\x01 \x03(\v2'.cellindex.peer.v1.BackupWriters.WriterR\awriters\x1a\xdb\x02\n" +
 	"\x06Writer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rlast_revision\x18\x04 \x01(\x04R\flastRevision\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12e\n" +
-	"\x10inode_by_replica\x18\x06 \x03(\v2;.cellindex.peer.v1.BackupWriters.Writer.InodeByReplicaEntryR\x0einodeByReplica\x1aA\n" +
-	"\x13InodeByReplicaEntry\x12\x10\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12x\n" +
+	"\x17directory_id_by_replica\x18\x06 \x03(\v2A.cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntryR\x14directoryIdByReplica\x1aG\n" +
+	"\x19DirectoryIdByReplicaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x01\n" +
 	"\fRestorePoint\x12\x1d\n" +
@@ -1029,7 +1029,7 @@ var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*BackupSnapshot)(nil),               // 10: cellindex.peer.v1.BackupSnapshot
 	(*BackupSegment)(nil),                // 11: cellindex.peer.v1.BackupSegment
 	(*BackupWriters_Writer)(nil),         // 12: cellindex.peer.v1.BackupWriters.Writer
-	nil,                                  // 13: cellindex.peer.v1.BackupWriters.Writer.InodeByReplicaEntry
+	nil,                                  // 13: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
 	(*BackupSnapshot_File)(nil),          // 14: cellindex.peer.v1.BackupSnapshot.File
 	(*v1.RetentionSettings)(nil),         // 15: cellindex.v1.RetentionSettings
 	(*timestamppb.Timestamp)(nil),        // 16: google.protobuf.Timestamp
@@ -1042,7 +1042,7 @@ var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
 	12, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
 	16, // 3: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
 	14, // 4: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	13, // 5: cellindex.peer.v1.BackupWriters.Writer.inode_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.InodeByReplicaEntry
+	13, // 5: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
 	0,  // 6: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
 	2,  // 7: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
 	4,  // 8: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest

@@ -91,7 +91,7 @@ func (m *MemberDescription) CloneVT() *MemberDescription {
 	r := new(MemberDescription)
 	r.FirstIndex = m.FirstIndex
 	r.ReplicaId = m.ReplicaId
-	r.Inode = m.Inode
+	r.DirectoryId = m.DirectoryId
 	r.UptimeNanoseconds = m.UptimeNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -153,12 +153,12 @@ func (m *BackupWriters_Writer) CloneVT() *BackupWriters_Writer {
 	r.LastIndex = m.LastIndex
 	r.LastRevision = m.LastRevision
 	r.Incarnation = m.Incarnation
-	if rhs := m.InodeByReplica; rhs != nil {
+	if rhs := m.DirectoryIdByReplica; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v
 		}
-		r.InodeByReplica = tmpContainer
+		r.DirectoryIdByReplica = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -424,7 +424,7 @@ func (this *MemberDescription) EqualVT(that *MemberDescription) bool {
 	if this.ReplicaId != that.ReplicaId {
 		return false
 	}
-	if this.Inode != that.Inode {
+	if this.DirectoryId != that.DirectoryId {
 		return false
 	}
 	if this.UptimeNanoseconds != that.UptimeNanoseconds {
@@ -514,11 +514,11 @@ func (this *BackupWriters_Writer) EqualVT(that *BackupWriters_Writer) bool {
 	if this.Incarnation != that.Incarnation {
 		return false
 	}
-	if len(this.InodeByReplica) != len(that.InodeByReplica) {
+	if len(this.DirectoryIdByReplica) != len(that.DirectoryIdByReplica) {
 		return false
 	}
-	for i, vx := range this.InodeByReplica {
-		vy, ok := that.InodeByReplica[i]
+	for i, vx := range this.DirectoryIdByReplica {
+		vy, ok := that.DirectoryIdByReplica[i]
 		if !ok {
 			return false
 		}
@@ -944,8 +944,8 @@ func (m *MemberDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Inode != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+	if m.DirectoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryId))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1105,9 +1105,9 @@ func (m *BackupWriters_Writer) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.InodeByReplica) > 0 {
-		for k := range m.InodeByReplica {
-			v := m.InodeByReplica[k]
+	if len(m.DirectoryIdByReplica) > 0 {
+		for k := range m.DirectoryIdByReplica {
+			v := m.DirectoryIdByReplica[k]
 			baseI := i
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
 			i--
@@ -1622,8 +1622,8 @@ func (m *MemberDescription) SizeVT() (n int) {
 	if m.ReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
 	}
-	if m.Inode != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Inode))
+	if m.DirectoryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryId))
 	}
 	if m.UptimeNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeNanoseconds))
@@ -1698,8 +1698,8 @@ func (m *BackupWriters_Writer) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
-	if len(m.InodeByReplica) > 0 {
-		for k, v := range m.InodeByReplica {
+	if len(m.DirectoryIdByReplica) > 0 {
+		for k, v := range m.DirectoryIdByReplica {
 			_ = k
 			_ = v
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
@@ -2274,9 +2274,9 @@ func (m *MemberDescription) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryId", wireType)
 			}
-			m.Inode = 0
+			m.DirectoryId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2286,7 +2286,7 @@ func (m *MemberDescription) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Inode |= uint64(b&0x7F) << shift
+				m.DirectoryId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2731,7 +2731,7 @@ func (m *BackupWriters_Writer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InodeByReplica", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIdByReplica", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2758,8 +2758,8 @@ func (m *BackupWriters_Writer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.InodeByReplica == nil {
-				m.InodeByReplica = make(map[uint64]uint64)
+			if m.DirectoryIdByReplica == nil {
+				m.DirectoryIdByReplica = make(map[uint64]uint64)
 			}
 			var mapkey uint64
 			var mapvalue uint64
@@ -2826,7 +2826,7 @@ func (m *BackupWriters_Writer) UnmarshalVT(dAtA []byte) error {
 					iNdEx += skippy
 				}
 			}
-			m.InodeByReplica[mapkey] = mapvalue
+			m.DirectoryIdByReplica[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

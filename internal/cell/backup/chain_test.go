@@ -187,8 +187,11 @@ func TestWriterHistoryRecognizesOtherCopiesOfTheCell(t *testing.T) {
 }
 
 func TestCellIsACopyOnlyIfNoKnownMemberHasKeptItsDirectory(t *testing.T) {
-	last := &peerpb.BackupWriters_Writer{InodeByReplica: map[uint64]uint64{1: 10, 2: 20}}
-	require.True(t, isCopyOf(last, map[uint64]uint64{1: 11, 3: 30}))
-	require.False(t, isCopyOf(last, map[uint64]uint64{1: 11, 2: 20}))
-	require.False(t, isCopyOf(last, map[uint64]uint64{3: 30, 4: 40}))
+	last := &peerpb.BackupWriters_Writer{Term: 5, DirectoryIdByReplica: map[uint64]uint64{1: 10, 2: 20}}
+	var restarted, follower term
+	follower.start.FollowedTerm = last.Term
+	require.False(t, follower.isCopyOf(last, map[uint64]uint64{1: 11}))
+	require.True(t, restarted.isCopyOf(last, map[uint64]uint64{1: 11, 3: 30}))
+	require.False(t, restarted.isCopyOf(last, map[uint64]uint64{1: 11, 2: 20}))
+	require.False(t, restarted.isCopyOf(last, map[uint64]uint64{3: 30, 4: 40}))
 }

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
 )
 
 // The store cannot tell a clone from its original while the original is stopped. A copy of the
-// files, unlike one of the whole disk, shows in the inode numbers.
+// files shows in the inode numbers, and one of whole disks in their serial numbers.
 
 var errCopied = errors.New("the cell runs on copies of the data directories that wrote this backup; " +
 	"if those will never run again, repeat 'cellindex backup enable URL' with --confirm")
@@ -17,37 +19,50 @@ var errCopied = errors.New("the cell runs on copies of the data directories that
 // isForeign reports whether err says that the backup belongs to another copy of the cell.
 func isForeign(err error) bool { return errors.Is(err, errDiverged) || errors.Is(err, errCopied) }
 
-// findInode returns the inode number of a replica's directory, or 0 if it is unknown.
-func (s *Service) findInode(running *replica.Replica) uint64 {
+// findDirectoryID returns a hash of the inode number of a replica's directory and of the serial numbers
+// of its disks, or 0 if it is unknown.
+func (s *Service) findDirectoryID(running *replica.Replica) uint64 {
 	_, store := running.Files()
-	if info, err := s.FS.Stat(s.FS.PathDir(store.Tables().Directory())); err == nil {
-		if status, isOnDisk := info.Sys().(*syscall.Stat_t); isOnDisk {
-			return status.Ino
-		}
+	info, err := s.FS.Stat(s.FS.PathDir(store.Tables().Directory()))
+	if err != nil {
+		return 0
 	}
-	return 0
+	status, isOnDisk := info.Sys().(*syscall.Stat_t)
+	if !isOnDisk {
+		return 0
+	}
+	id := status.Ino
+	for _, serial := range listDiskSerials(getSysfsPath(status.Dev)) {
+		id ^= xxhash.Sum64String(serial)
+	}
+	return id
 }
 
-// listInodes returns the known inode numbers of members, by replica ID.
-func listInodes(members map[string]*peerpb.MemberDescription) map[uint64]uint64 {
-	inodeByReplica := map[uint64]uint64{}
+// listDirectoryIDs returns the known directory IDs of members, by replica ID.
+func listDirectoryIDs(members map[string]*peerpb.MemberDescription) map[uint64]uint64 {
+	idByReplica := map[uint64]uint64{}
 	for _, described := range members {
-		if described.Inode != 0 {
-			inodeByReplica[described.ReplicaId] = described.Inode
+		if described.DirectoryId != 0 {
+			idByReplica[described.ReplicaId] = described.DirectoryId
 		}
 	}
-	return inodeByReplica
+	return idByReplica
 }
 
-// isCopyOf reports whether every member that last knew has another inode number now. One
-// unchanged member proves that the others were only moved.
-func isCopyOf(last *peerpb.BackupWriters_Writer, inodeByReplica map[uint64]uint64) (isCopy bool) {
-	for id, actual := range inodeByReplica {
-		expected, isKnown := last.InodeByReplica[id]
+// hasFollowed reports whether this process has heard from writer, and so belongs to the same copy of the cell.
+func (t *term) hasFollowed(writer *peerpb.BackupWriters_Writer) bool {
+	return writer.Term != 0 && writer.Term == t.start.FollowedTerm
+}
+
+// isCopyOf reports whether every member that last knew has another directory ID now. One unchanged
+// member, or one that has followed last, proves that the others were only moved.
+func (t *term) isCopyOf(last *peerpb.BackupWriters_Writer, idByReplica map[uint64]uint64) (isCopy bool) {
+	for replicaID, actual := range idByReplica {
+		expected, isKnown := last.DirectoryIdByReplica[replicaID]
 		if isKnown && actual == expected {
 			return false
 		}
 		isCopy = isCopy || isKnown
 	}
-	return isCopy
+	return isCopy && !t.hasFollowed(last)
 }

@@ -9,10 +9,10 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// A copy of whole disks cannot be told from its stopped original, so it continues the backup. When the
-// original returns, it finds entries that it never had, and records that fork as an empty blob with the
-// name of the cell. Either copy can be the one that records it, so the other continues to upload. But
-// nothing expires, and no restore is silent, until an operator has decided.
+// A copy with the same directory IDs cannot be told from its stopped original, so it continues the backup.
+// When the original returns, it finds entries that it never had, and records that fork as an empty blob
+// with the name of the cell. Either copy can be the one that records it, so the other continues to upload.
+// But nothing expires, and no restore is silent, until an operator has decided.
 const (
 	forksDirectory = "forks"
 	forkLossName   = "fork"
@@ -21,10 +21,10 @@ const (
 // errForked is the errDiverged of a copy that has the same incarnation, and so the same claim to the backup.
 var errForked = fmt.Errorf("%w", errDiverged)
 
-// recordFork does nothing if the inode numbers show that this is the copy.
+// recordFork does nothing if the directory IDs show that this is the copy.
 func (s *shipper) recordFork(ctx context.Context) error {
 	writers := *s.writers.Load()
-	if isCopyOf(writers[len(writers)-1], listInodes(s.service.describeMembers(ctx, s.term))) {
+	if s.isCopyOf(writers[len(writers)-1], listDirectoryIDs(s.service.describeMembers(ctx, s.term))) {
 		return nil
 	}
 	return s.target.forks.writeEmptyBlob(ctx, s.cell.String())

@@ -82,7 +82,7 @@ func (s *Service) DescribeMember(_ context.Context, request *peerpb.CellLog) (*p
 	return &peerpb.MemberDescription{
 		FirstIndex:        log.FirstIndex(),
 		ReplicaId:         source.replica.TermState().ReplicaID,
-		Inode:             s.findInode(source.replica),
+		DirectoryId:       s.findDirectoryID(source.replica),
 		UptimeNanoseconds: int64(time.Since(s.startTime)),
 	}, nil
 }

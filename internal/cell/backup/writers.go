@@ -137,12 +137,12 @@ func (s *shipper) claimBackup(ctx context.Context, writer writerID) (chain, erro
 		return found, nil
 	}
 	members := s.service.describeMembers(ctx, s.term)
-	inodeByReplica, settings := listInodes(members), s.leader.Retention.Settings()
+	directoryIDs, settings := listDirectoryIDs(members), s.leader.Retention.Settings()
 	continuesLast := found.lastListed != segmentName{} && last.Incarnation == s.leadership.incarnation
-	if continuesLast && isCopyOf(last, inodeByReplica) && settings.ConfirmedRevision <= last.LastRevision {
+	if continuesLast && s.isCopyOf(last, directoryIDs) && settings.ConfirmedRevision <= last.LastRevision {
 		return chain{}, errCopied
 	}
-	if delay := s.getClaimDelay(found, last.Term, members); delay > 0 && last.LastIndex != 0 {
+	if delay := s.getClaimDelay(found, last, members); delay > 0 && last.LastIndex != 0 {
 		s.progress.updateState(func(state *progressState) {
 			if errors.Is(state.logFailure, errCopied) {
 				state.logFailure = nil
@@ -160,7 +160,7 @@ func (s *shipper) claimBackup(ctx context.Context, writer writerID) (chain, erro
 	appliedIndex, _ := s.store.Applied()
 	writers = writers.endLastWriter(appliedIndex, settings.Revision).addWriter(writer)
 	own := writers[len(writers)-1]
-	own.Incarnation, own.InodeByReplica = s.leadership.incarnation, inodeByReplica
+	own.Incarnation, own.DirectoryIdByReplica = s.leadership.incarnation, directoryIDs
 	return found, s.saveWriters(ctx, writers)
 }
 
@@ -184,7 +184,7 @@ func (t *term) findOwnChain(ctx context.Context, b cellBackup) (chain, error) {
 // getClaimDelay returns how long another running copy of the cell could still need to show
 // itself by an upload. A copy of an idle cell would otherwise take the backup from its original.
 func (s *shipper) getClaimDelay(
-	found chain, lastWriterTerm uint64, members map[string]*peerpb.MemberDescription,
+	found chain, lastWriter *peerpb.BackupWriters_Writer, members map[string]*peerpb.MemberDescription,
 ) time.Duration {
 	maxSilence := getUploadInterval(s.leader.Retention.Settings()) + maxIdleDelay
 	switch last := found.lastListed; {
@@ -192,8 +192,8 @@ func (s *shipper) getClaimDelay(
 		return 0
 	case last.incarnation < s.leadership.incarnation:
 		return maxSilence - max(s.service.config.WallClock().Sub(max(last.time, found.lastTime).toTime()), 0)
-	case lastWriterTerm != 0 && lastWriterTerm == s.start.FollowedTerm:
-		return 0 // This process has heard from the last writer, so it belongs to the same copy.
+	case s.hasFollowed(lastWriter):
+		return 0
 	default:
 		// A copy was made before any of its processes started.
 		uptime := time.Since(s.service.startTime)

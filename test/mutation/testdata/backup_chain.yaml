@@ -23,3 +23,8 @@ MergeCrossesABranch:
   original: '!isVolumeStart[previous.next()] &&'
   replacement: ''
   tests: TestMergeKeepsEveryBranchOfTheLog
+CopyOfDirectoriesClaimsTheBackup:
+  package: internal/cell/backup
+  original: return isCopy && !t.hasFollowed(last)
+  replacement: return isCopy && t.hasFollowed(last)
+  tests: TestCellIsACopyOnlyIfNoKnownMemberHasKeptItsDirectory
