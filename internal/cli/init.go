@@ -61,18 +61,7 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 				return withExitCode(exitRefused, fmt.Errorf(
 					"restore refused: the nodes already form region %s, which was not changed", region.RegionId))
 			}
-			verb := "Found existing"
-			if region.Created {
-				verb = "Created"
-			}
-			err = printResult(
-				env,
-				region,
-				printLine(
-					fmt.Sprintf("%s region %s with %d cells on %d nodes",
-						verb, region.RegionId, region.CellCount, region.NodeCount),
-				),
-			)
+			err = printResult(env, region, printLine(describeInitialization(region)))
 			if err != nil || len(region.UnacceptedLosses) == 0 {
 				return err
 			}
@@ -97,6 +86,19 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 		command.MarkFlagsMutuallyExclusive("from-backup", restored)
 	}
 	return command
+}
+
+func describeInitialization(region *cellindexv1.InitializeRegionResponse) string {
+	verb := "Found existing"
+	if region.Created {
+		verb = "Created"
+	}
+	text := fmt.Sprintf("%s region %s with %d cells on %d nodes",
+		verb, region.RegionId, region.CellCount, region.NodeCount)
+	if end := region.RestoredUntil; end != nil {
+		text += fmt.Sprintf("\nWrites after %s may be lost.", end.AsTime().Format(time.RFC3339Nano))
+	}
+	return text
 }
 
 func initializeRegion(

@@ -172,10 +172,12 @@ func TestRegionRestoreRefusesACellWhoseUploadsEndedBeforeTheOthers(t *testing.T)
 	f.destroyDisks(f.WaitForCell(lostCell).Voters...)
 	lateTime := time.Now().Add(20 * time.Second) // The ends of working backups differ by less.
 	f.waitUntil(func() bool { return f.fetchBackupStatus().Cells[1].RestorableUntil.AsTime().After(lateTime) })
+	earlyEnd := f.fetchBackupStatus().Cells[0].RestorableUntil.AsTime()
 	f.wipeRegion()
+	f.requireFailure(1, "cell-001 loses any writes after", "backup", "verify", store.url)
 	arguments := f.requireLossRefusal("cell-001 loses any writes after", "init", "--from-backup", store.url)
 	require.NotContains(t, arguments[len(arguments)-1], "cell-002")
-	f.RequireCLI(arguments...)
+	require.Contains(t, f.RequireCLI(arguments...), "Writes after "+earlyEnd.Format(time.RFC3339Nano))
 }
 
 func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {

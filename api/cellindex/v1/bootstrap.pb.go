@@ -9,6 +9,7 @@ package cellindexv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -145,8 +146,10 @@ type InitializeRegionResponse struct {
 	CellCount uint32 `protobuf:"varint,4,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	// One description for each damaged last segment that the region lacks and accepted_losses does not name.
 	UnacceptedLosses []string `protobuf:"bytes,30,rep,name=unaccepted_losses,json=unacceptedLosses,proto3" json:"unaccepted_losses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The earliest end of the restored cells' backups. Any later write may be lost.
+	RestoredUntil *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=restored_until,json=restoredUntil,proto3" json:"restored_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitializeRegionResponse) Reset() {
@@ -214,11 +217,18 @@ func (x *InitializeRegionResponse) GetUnacceptedLosses() []string {
 	return nil
 }
 
+func (x *InitializeRegionResponse) GetRestoredUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestoredUntil
+	}
+	return nil
+}
+
 var File_api_cellindex_v1_bootstrap_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\"\x9a\x03\n" +
+	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x03\n" +
 	"\x17InitializeRegionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
@@ -230,7 +240,7 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"backup_url\x18\x14 \x01(\tR\tbackupUrl\x12(\n" +
 	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\x124\n" +
 	"\x16accept_freed_locations\x18\x19 \x01(\bR\x14acceptFreedLocations\x12'\n" +
-	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xbc\x01\n" +
+	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xff\x01\n" +
 	"\x18InitializeRegionResponse\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1d\n" +
@@ -238,7 +248,8 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x04 \x01(\rR\tcellCount\x12+\n" +
-	"\x11unaccepted_losses\x18\x1e \x03(\tR\x10unacceptedLosses2u\n" +
+	"\x11unaccepted_losses\x18\x1e \x03(\tR\x10unacceptedLosses\x12A\n" +
+	"\x0erestored_until\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\rrestoredUntil2u\n" +
 	"\x10BootstrapService\x12a\n" +
 	"\x10InitializeRegion\x12%.cellindex.v1.InitializeRegionRequest\x1a&.cellindex.v1.InitializeRegionResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
@@ -258,15 +269,17 @@ var file_api_cellindex_v1_bootstrap_proto_msgTypes = make([]protoimpl.MessageInf
 var file_api_cellindex_v1_bootstrap_proto_goTypes = []any{
 	(*InitializeRegionRequest)(nil),  // 0: cellindex.v1.InitializeRegionRequest
 	(*InitializeRegionResponse)(nil), // 1: cellindex.v1.InitializeRegionResponse
+	(*timestamppb.Timestamp)(nil),    // 2: google.protobuf.Timestamp
 }
 var file_api_cellindex_v1_bootstrap_proto_depIdxs = []int32{
-	0, // 0: cellindex.v1.BootstrapService.InitializeRegion:input_type -> cellindex.v1.InitializeRegionRequest
-	1, // 1: cellindex.v1.BootstrapService.InitializeRegion:output_type -> cellindex.v1.InitializeRegionResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: cellindex.v1.InitializeRegionResponse.restored_until:type_name -> google.protobuf.Timestamp
+	0, // 1: cellindex.v1.BootstrapService.InitializeRegion:input_type -> cellindex.v1.InitializeRegionRequest
+	1, // 2: cellindex.v1.BootstrapService.InitializeRegion:output_type -> cellindex.v1.InitializeRegionResponse
+	2, // [2:3] is the sub-list for method output_type
+	1, // [1:2] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bootstrap_proto_init() }

@@ -7,8 +7,10 @@ package cellindexv1
 import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	timestamppb1 "github.com/planetscale/vtprotobuf/types/known/timestamppb"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	io "io"
 )
 
@@ -61,6 +63,7 @@ func (m *InitializeRegionResponse) CloneVT() *InitializeRegionResponse {
 	r.Created = m.Created
 	r.NodeCount = m.NodeCount
 	r.CellCount = m.CellCount
+	r.RestoredUntil = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.RestoredUntil).CloneVT())
 	if rhs := m.UnacceptedLosses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -158,6 +161,9 @@ func (this *InitializeRegionResponse) EqualVT(that *InitializeRegionResponse) bo
 		if vx != vy {
 			return false
 		}
+	}
+	if !(*timestamppb1.Timestamp)(this.RestoredUntil).EqualVT((*timestamppb1.Timestamp)(that.RestoredUntil)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -302,6 +308,18 @@ func (m *InitializeRegionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredUntil != nil {
+		size, err := (*timestamppb1.Timestamp)(m.RestoredUntil).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
 	if len(m.UnacceptedLosses) > 0 {
 		for iNdEx := len(m.UnacceptedLosses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnacceptedLosses[iNdEx])
@@ -412,6 +430,10 @@ func (m *InitializeRegionResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RestoredUntil != nil {
+		l = (*timestamppb1.Timestamp)(m.RestoredUntil).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -842,6 +864,42 @@ func (m *InitializeRegionResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnacceptedLosses = append(m.UnacceptedLosses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredUntil", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RestoredUntil == nil {
+				m.RestoredUntil = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.RestoredUntil).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

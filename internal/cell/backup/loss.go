@@ -31,7 +31,7 @@ func (c chain) findLoss() *Loss {
 	}
 	endTime := "an unknown time"
 	if c.lastListed.time > c.lastTime {
-		endTime = formatTime(c.lastListed.time.toTime())
+		endTime = "at least " + formatTime(c.lastListed.time.toTime())
 	}
 	loss := &Loss{
 		Name: formatLossName(c.cell, c.lastIndex),
@@ -52,34 +52,11 @@ func formatLossName(id routing.CellID, lastIndex uint64) string {
 	return fmt.Sprintf("%v:%d", id, lastIndex)
 }
 
-// NewCellLoss returns the loss of a cell that has no intact snapshot, for the reason cause.
-func NewCellLoss(id routing.CellID, cause error) *Loss {
+// newCellLoss returns the loss of a cell that has no intact snapshot, for the reason cause.
+func newCellLoss(id routing.CellID, cause error) *Loss {
 	return &Loss{
 		Name:        formatLossName(id, 0),
 		Description: fmt.Sprintf("%v loses every bucket of which no other cell has a copy: %v", id, cause),
-	}
-}
-
-// AddEarlyEndLosses sets the Loss of each cell whose backup ends well before the latest of ends, as after
-// failed uploads. A running region has advanced by searchDuration between the first and the last of ends.
-func AddEarlyEndLosses(ends []*End, settings *cellindexv1.RetentionSettings, searchDuration time.Duration) {
-	slices.SortFunc(ends, func(a, b *End) int { return a.Time.Compare(b.Time) })
-	maxSpread := getUploadInterval(settings) + maxShippingDelay + searchDuration
-	for _, end := range ends {
-		id, latest := routing.CellID(end.Point.CellId), ends[len(ends)-1]
-		if latest.Time.Sub(end.Time) <= maxSpread {
-			continue
-		}
-		if end.Loss == nil || end.Loss.isLastSegment {
-			end.Loss = &Loss{
-				Name: formatLossName(id, end.Point.LastIndex),
-				Description: fmt.Sprintf("%v loses any writes after %s, where its backup ends, while %v reaches %s",
-					id, formatTime(end.Time), routing.CellID(latest.Point.CellId), formatTime(latest.Time)),
-			}
-		}
-		if end.mark.incarnation < end.Point.Incarnation {
-			end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, latest.Time.Sub(end.Time))
-		}
 	}
 }
 

@@ -43,9 +43,9 @@ func (r *Region) recordMapVersion(ctx context.Context, version routing.Version) 
 	return versions.deleteBlobsBefore(ctx, name)
 }
 
-// FindMapLoss returns nil unless the region has had a later routing map than the newest intact one.
+// findMapLoss returns nil unless the region has had a later routing map than the newest intact one.
 // The marks of ends show a map whose upload has failed.
-func (r *Region) FindMapLoss(ctx context.Context, ends []*End) (*Loss, error) {
+func (r *Region) findMapLoss(ctx context.Context, ends []End) (*Loss, error) {
 	expected, err := r.findMapVersion(ctx)
 	if err != nil {
 		return nil, err

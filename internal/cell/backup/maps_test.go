@@ -37,8 +37,8 @@ func TestDamagedRoutingMapIsANamedLossUntilItIsWrittenAgain(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, expected.Version(), actual.Version())
 			}
-			findLoss := func(ends ...*End) *Loss {
-				loss, err := region.FindMapLoss(t.Context(), ends)
+			findLoss := func(ends ...End) *Loss {
+				loss, err := region.findMapLoss(t.Context(), ends)
 				require.NoError(t, err)
 				return loss
 			}
@@ -52,7 +52,7 @@ func TestDamagedRoutingMapIsANamedLossUntilItIsWrittenAgain(t *testing.T) {
 			require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, 9)))
 			requireNewest(current)
 			require.Nil(t, findLoss())
-			neverUploaded := &End{mark: mark{mapVersion: current.Version().Next()}}
+			neverUploaded := End{mark: mark{mapVersion: current.Version().Next()}}
 			require.Equal(t, "routing-map:"+current.Version().String(), findLoss(neverUploaded).Name)
 			names, err := region.listMaps(t.Context())
 			require.NoError(t, err)

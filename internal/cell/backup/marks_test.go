@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -30,13 +29,13 @@ func TestMarkShowsMissingLastSegments(t *testing.T) {
 }
 
 func TestEveryCellThatEndsEarlyIsANamedLoss(t *testing.T) {
-	var ends []*End
+	var ends []End
 	var losses []*Loss
 	for id, second := range []int64{0, 0, 0, 95, 100} {
 		point := &peerpb.RestorePoint{CellId: uint32(id + 1), LastIndex: 7}
-		ends = append(ends, &End{Point: point, Time: time.Unix(second, 0)})
+		ends = append(ends, End{Point: point, Time: time.Unix(second, 0)})
 	}
-	AddEarlyEndLosses(slices.Clone(ends), newWindow(time.Hour), 0)
+	addEarlyEndLosses(ends, newWindow(time.Hour), 0)
 	for _, end := range ends {
 		losses = append(losses, end.Loss)
 	}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
@@ -88,50 +86,6 @@ func (r *Region) Initialize(ctx context.Context, routingMap *routing.Map, now ti
 		return err
 	}
 	return r.WriteMap(ctx, routingMap, now)
-}
-
-// End is the last state that the backup of a cell can restore.
-type End struct {
-	Point *peerpb.RestorePoint
-	// Loss is nil if the backup has no later entry.
-	Loss *Loss
-
-	// Time is that of the last entry.
-	Time time.Time
-
-	mark mark
-}
-
-// FindEnd relies on listings, so staging its result can still meet damage. Its error wraps
-// ErrNotRestorable if the cell has no snapshot, and ErrDamaged if none is intact.
-func (r *Region) FindEnd(ctx context.Context, id routing.CellID) (End, error) {
-	newest, err := r.openCell(id).findLastChain(ctx)
-	return r.describeEnd(newest), err
-}
-
-// AvoidDamage follows a failed restore to failed. It downloads the last state of a cell until it
-// has one without damage, which later searches of r find too. Without any, the result has only a Loss.
-func (r *Region) AvoidDamage(
-	ctx context.Context, id routing.CellID, failed *peerpb.RestorePoint,
-) (_ End, hasChanged bool) {
-	verified, err := r.openCell(id).findVerifiedChain(ctx)
-	if errors.Is(err, ErrDamaged) {
-		return End{Loss: NewCellLoss(id, err)}, true
-	}
-	end := r.describeEnd(verified)
-	hasChanged = end.Point.Snapshot != failed.GetSnapshot() || end.Point.LastIndex < failed.GetLastIndex()
-	return end, err == nil && hasChanged
-}
-
-func (r *Region) describeEnd(c chain) End {
-	return End{Loss: c.findLoss(), Time: c.lastTime.toTime(), mark: c.mark, Point: &peerpb.RestorePoint{
-		BackupUrl:   r.url,
-		RegionId:    r.id,
-		CellId:      uint32(c.cell),
-		Snapshot:    c.snapshot.String(),
-		LastIndex:   c.lastIndex,
-		Incarnation: c.snapshot.incarnation,
-	}}
 }
 
 // DescribeLeaderlessCell reads from the store what a leader would report.

@@ -24,7 +24,6 @@ type Verifier struct {
 	routingMap *routing.Map
 	// ownershipByCell holds the last state of each cell that VerifyCell has restored.
 	ownershipByCell map[routing.CellID]ownership.ReplicaState
-	ends            []*End
 }
 
 // Verification describes the last state in the backup of a cell.
@@ -37,7 +36,7 @@ type Verification struct {
 // NewVerifier reads the routing map from which a restore of region would start.
 func NewVerifier(ctx context.Context, reader Reader, region *Region) (*Verifier, error) {
 	routingMap, err := region.ReadNewestMap(ctx)
-	return &Verifier{reader, region, routingMap, map[routing.CellID]ownership.ReplicaState{}, nil}, err
+	return &Verifier{reader, region, routingMap, map[routing.CellID]ownership.ReplicaState{}}, err
 }
 
 // ListCells returns the cells of the region, and the removed ones that a restore to an earlier time reads.
@@ -85,7 +84,7 @@ func (v *Verifier) VerifyCell(ctx context.Context, id routing.CellID) (Verificat
 	if err != nil {
 		return Verification{}, err
 	}
-	v.ownershipByCell[id], v.ends = state, append(v.ends, new(v.region.describeEnd(newest)))
+	v.ownershipByCell[id] = state
 	result := Verification{Time: newest.lastTime.toTime()}
 	for _, record := range state.ListOwned() {
 		err = errors.Join(err, index.VerifyBuckets(view, record.Span, func(objectCount int64) {
@@ -139,7 +138,7 @@ func (v *Verifier) checkInventory(ctx context.Context, b cellBackup, stored inve
 	return nil
 }
 
-// VerifyRegion makes the checks that concern all verified cells together.
+// VerifyRegion follows VerifyCell for all cells, and fails if a restore of the region would name a loss.
 func (v *Verifier) VerifyRegion(ctx context.Context) error {
 	if err := v.region.CheckForks(ctx); err != nil {
 		return err
@@ -151,9 +150,13 @@ func (v *Verifier) VerifyRegion(ctx context.Context) error {
 	if err := v.verifySpans(ctx); err != nil {
 		return err
 	}
-	loss, err := v.region.FindMapLoss(ctx, v.ends)
-	if loss != nil {
-		return fmt.Errorf("the backup is incomplete: %s", loss.Description)
+	ends, err := v.region.FindEnds(ctx, v.routingMap)
+	if err != nil {
+		return err
+	}
+	losses, err := v.region.ListLosses(ctx, ends)
+	if len(losses) > 0 {
+		return fmt.Errorf("the backup is incomplete: %s", losses[0].Description)
 	}
 	return err
 }

@@ -74,6 +74,7 @@ func (s *Service) InitializeRegion(
 		NodeCount:        uint32(len(routingMap.Nodes())),
 		CellCount:        uint32(len(routingMap.DataCells())),
 		UnacceptedLosses: plan.unacceptedLosses,
+		RestoredUntil:    plan.restoredUntil,
 	}, nil
 }
 

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -45,6 +47,7 @@ type regionPlan struct {
 	routingMap       *routing.Map
 	replicasByNode   map[string][]*peerpb.BootstrapReplicaRequest
 	unacceptedLosses []string
+	restoredUntil    *timestamppb.Timestamp
 }
 
 // planRegion requires nodes to be sorted by name.

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -22,7 +22,6 @@ import (
 // restoredCell is a data cell of a backup.
 type restoredCell struct {
 	routing.Cell
-	// End has no Point if the cell has no intact snapshot, and then no Loss if the cell is new.
 	backup.End
 	// state reproduces cell.OwnershipKeyspaces as of Point.
 	state kv.Batch
@@ -88,6 +87,9 @@ func planRestoredRegion(
 	plan := newRegionPlan(routingMap, effectsByCell, listReports(nodes))
 	plan.unacceptedLosses = unacceptedLosses
 	for _, restored := range cells {
+		if restored.Point != nil && (plan.restoredUntil == nil || restored.Time.Before(plan.restoredUntil.AsTime())) {
+			plan.restoredUntil = timestamppb.New(restored.Time)
+		}
 		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
 			if order.Cell.CellId == uint32(restored.ID) {
 				order.StagedStore = restored.Point
@@ -102,41 +104,18 @@ func findRestorePoints(ctx context.Context, stored *backup.Region) (*routing.Map
 	if err != nil {
 		return nil, nil, err
 	}
-	var cells []restoredCell
-	for _, listed := range sourceMap.DataCells() {
-		cells = append(cells, restoredCell{Cell: listed})
+	ends, err := stored.FindEnds(ctx, sourceMap)
+	listed, cells := sourceMap.DataCells(), make([]restoredCell, len(ends))
+	for i, end := range ends {
+		cells[i].Cell = listed[i]
+		err = errors.Join(err, cells[i].setEnd(end))
 	}
-	hasRoute := map[routing.CellID]bool{}
-	for route := range sourceMap.Routes() {
-		hasRoute[route.Cell] = true
-	}
-	findPoint := func(ctx context.Context, i int, listed restoredCell) error {
-		end, err := stored.FindEnd(ctx, listed.ID)
-		switch hasNoSnapshot := errors.Is(err, backup.ErrNotRestorable); {
-		case hasNoSnapshot && !hasRoute[listed.ID]:
-			end = backup.End{} // A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
-		case hasNoSnapshot || errors.Is(err, backup.ErrDamaged):
-			end = backup.End{Loss: backup.NewCellLoss(listed.ID, err)}
-		case err != nil:
-			return err
-		}
-		return cells[i].setEnd(end)
-	}
-	startTime := time.Now()
-	if err := concurrent.ForEach(ctx, maxConcurrentNodes, cells, findPoint); err != nil {
-		return nil, nil, err
-	}
-	settings := peerpb.ReadSettings(sourceMap.ControlBackup()).Retention
-	backup.AddEarlyEndLosses(listEnds(cells), settings, time.Since(startTime))
-	return sourceMap, cells, nil
+	return sourceMap, cells, err
 }
 
-// listEnds omits the cells without a Point.
-func listEnds(cells []restoredCell) (ends []*backup.End) {
-	for i := range cells {
-		if cells[i].Point != nil {
-			ends = append(ends, &cells[i].End)
-		}
+func listEnds(cells []restoredCell) (ends []backup.End) {
+	for _, restored := range cells {
+		ends = append(ends, restored.End)
 	}
 	return ends
 }

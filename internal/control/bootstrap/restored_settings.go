@@ -73,13 +73,13 @@ func checkNoFreedLocations(
 // checkCopiesOfLostSpans refuses a cell that ends more than window before the others, if any cell is lost.
 // It can hold a span that has since moved to the lost cell, which has then delivered its garbage.
 func checkCopiesOfLostSpans(cells []restoredCell, window time.Duration) error {
-	ends, lostIndex := listEnds(cells), slices.IndexFunc(cells, restoredCell.isLost)
-	if lostIndex < 0 || len(ends) == 0 {
+	lostIndex := slices.IndexFunc(cells, restoredCell.isLost)
+	if lostIndex < 0 {
 		return nil
 	}
-	last := slices.MaxFunc(ends, func(a, b *backup.End) int { return a.Time.Compare(b.Time) })
-	for _, end := range ends {
-		if end.Loss != nil && last.Time.Sub(end.Time) > window {
+	latest := backup.FindLatestEnd(listEnds(cells))
+	for _, end := range cells {
+		if end.Point != nil && end.Loss != nil && latest.Time.Sub(end.Time) > window {
 			return fmt.Errorf("the state at %s can have an old copy of a span of %v, and %w",
 				end.Loss.Name, cells[lostIndex].ID, backup.ErrRetired)
 		}

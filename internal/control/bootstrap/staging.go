@@ -79,14 +79,9 @@ func stageStores(ctx context.Context, node initialNode, cells []restoredCell) er
 func checkLosses(
 	ctx context.Context, request *cellindexv1.InitializeRegionRequest, stored *backup.Region, cells []restoredCell,
 ) (unaccepted []string, _ error) {
-	forkLoss, forkErr := stored.FindForkLoss(ctx)
-	mapLoss, mapErr := stored.FindMapLoss(ctx, listEnds(cells))
-	if err := errors.Join(forkErr, mapErr); err != nil {
+	losses, err := stored.ListLosses(ctx, listEnds(cells))
+	if err != nil {
 		return nil, err
-	}
-	losses := []*backup.Loss{forkLoss, mapLoss}
-	for _, restored := range cells {
-		losses = append(losses, restored.Loss)
 	}
 	return backup.CheckLosses(request.AcceptedLosses, losses...)
 }

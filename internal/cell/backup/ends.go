@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+const maxConcurrentCells = 128
+
+// End is the last state that the backup of a cell can restore.
+type End struct {
+	// Point is nil if the cell has no intact snapshot.
+	Point *peerpb.RestorePoint
+	// Loss is nil if the backup has no later entry, or if the cell is new.
+	Loss *Loss
+
+	// Time is that of the last entry.
+	Time time.Time
+
+	mark mark
+}
+
+func (r *Region) describeEnd(c chain) End {
+	return End{Loss: c.findLoss(), Time: c.lastTime.toTime(), mark: c.mark, Point: &peerpb.RestorePoint{
+		BackupUrl:   r.url,
+		RegionId:    r.id,
+		CellId:      uint32(c.cell),
+		Snapshot:    c.snapshot.String(),
+		LastIndex:   c.lastIndex,
+		Incarnation: c.snapshot.incarnation,
+	}}
+}
+
+// FindEnds returns the end of each of routingMap.DataCells. It relies on listings, so staging one can
+// still meet damage.
+func (r *Region) FindEnds(ctx context.Context, routingMap *routing.Map) ([]End, error) {
+	hasRoute := map[routing.CellID]bool{}
+	for route := range routingMap.Routes() {
+		hasRoute[route.Cell] = true
+	}
+	cells, startTime := routingMap.DataCells(), time.Now()
+	ends := make([]End, len(cells))
+	findEnd := func(ctx context.Context, i int, listed routing.Cell) error {
+		newest, err := r.openCell(listed.ID).findLastChain(ctx)
+		switch hasNoSnapshot := errors.Is(err, ErrNotRestorable); {
+		case hasNoSnapshot && !hasRoute[listed.ID]:
+			// A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
+		case hasNoSnapshot || errors.Is(err, ErrDamaged):
+			ends[i].Loss = newCellLoss(listed.ID, err)
+		case err != nil:
+			return err
+		default:
+			ends[i] = r.describeEnd(newest)
+		}
+		return nil
+	}
+	if err := concurrent.ForEach(ctx, maxConcurrentCells, cells, findEnd); err != nil {
+		return nil, err
+	}
+	addEarlyEndLosses(ends, peerpb.ReadSettings(routingMap.ControlBackup()).Retention, time.Since(startTime))
+	return ends, nil
+}
+
+// FindLatestEnd returns the element of ends, which is not empty, with the highest Time.
+func FindLatestEnd(ends []End) End {
+	return slices.MaxFunc(ends, func(a, b End) int { return a.Time.Compare(b.Time) })
+}
+
+// addEarlyEndLosses sets the Loss of each cell whose backup ends well before the latest of ends, as after
+// failed uploads. A running region has advanced by searchDuration between the first and the last of ends.
+func addEarlyEndLosses(ends []End, settings *cellindexv1.RetentionSettings, searchDuration time.Duration) {
+	latest, maxSpread := FindLatestEnd(ends), getUploadInterval(settings)+maxShippingDelay+searchDuration
+	for i := range ends {
+		end := &ends[i]
+		if end.Point == nil || latest.Time.Sub(end.Time) <= maxSpread {
+			continue
+		}
+		if id := routing.CellID(end.Point.CellId); end.Loss == nil || end.Loss.isLastSegment {
+			end.Loss = &Loss{
+				Name: formatLossName(id, end.Point.LastIndex),
+				Description: fmt.Sprintf("%v loses any writes after %s, where its backup ends, while %v reaches %s",
+					id, formatTime(end.Time), routing.CellID(latest.Point.CellId), formatTime(latest.Time)),
+			}
+		}
+		if end.mark.incarnation < end.Point.Incarnation {
+			end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, latest.Time.Sub(end.Time))
+		}
+	}
+}
+
+// ListLosses returns what a restore of the region from ends lacks.
+func (r *Region) ListLosses(ctx context.Context, ends []End) ([]*Loss, error) {
+	forkLoss, forkErr := r.FindForkLoss(ctx)
+	mapLoss, mapErr := r.findMapLoss(ctx, ends)
+	losses := []*Loss{forkLoss, mapLoss}
+	for _, end := range ends {
+		losses = append(losses, end.Loss)
+	}
+	return slices.DeleteFunc(losses, func(loss *Loss) bool { return loss == nil }), errors.Join(forkErr, mapErr)
+}
+
+// AvoidDamage follows a failed restore to failed. It downloads the last state of a cell until it
+// has one without damage, which later searches of r find too. Without any, the result has only a Loss.
+func (r *Region) AvoidDamage(
+	ctx context.Context, id routing.CellID, failed *peerpb.RestorePoint,
+) (_ End, hasChanged bool) {
+	verified, err := r.openCell(id).findVerifiedChain(ctx)
+	if errors.Is(err, ErrDamaged) {
+		return End{Loss: newCellLoss(id, err)}, true
+	}
+	end := r.describeEnd(verified)
+	hasChanged = end.Point.Snapshot != failed.GetSnapshot() || end.Point.LastIndex < failed.GetLastIndex()
+	return end, err == nil && hasChanged
+}
