@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 )
@@ -16,6 +17,8 @@ const (
 	equalMemtablesDivisor   = 3
 	writtenMemtablesDivisor = 6
 	allMemtablesDivisor     = 2
+	// A store's fraction of the writes is rounded, because Pebble reuses a memtable only for one of the same size.
+	writeFractionStepCount = 8
 	// memtableBytesPerEffectByte is the overhead of a skip list for typical effects.
 	memtableBytesPerEffectByte = 1.7
 	// typicalStoreCount is that of a node in a full region. A node with fewer keeps memory for the others.
@@ -70,6 +73,7 @@ func (s *memtableShare) recordEffects(size int) {
 func (s *memtableShare) chooseSize(storeCount int64) int64 {
 	nodeAppliedSize := s.budget.appliedSize.Load()
 	writeFraction := float64(s.appliedSize) / float64(max(nodeAppliedSize-s.nodeAppliedSize, 1))
+	writeFraction = math.Round(writeFraction*writeFractionStepCount) / writeFractionStepCount
 	s.appliedSize, s.nodeAppliedSize = 0, nodeAppliedSize
 
 	capacity := s.budget.cacheSize / memtablesPerStore

@@ -15,6 +15,7 @@ func TestMemtableSizeDependsOnStoresAndWrites(t *testing.T) {
 		"few stores":          {144 << 20, 2, 50, 0, 12 << 20},
 		"equal writes":        {120 << 20, 20, 5, 0, 1 << 20},
 		"all writes":          {120 << 20, 20, 100, 0, 10 << 20},
+		"nearly all writes":   {120 << 20, 20, 97, 0, 10 << 20},
 		"memory is assigned":  {120 << 20, 25, 100, 27 << 20, 3 << 20},
 		"no memory is left":   {120 << 20, 20, 100, 31 << 20, minMemtableSize},
 		"bounded by a replay": {8 << 30, 128, 100, 0, 17 << 20 / 10},
