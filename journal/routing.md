@@ -71,3 +71,16 @@ delay of 1.1 s, a PUT failed in all three cases: moved, moved with a stale map, 
 | Send a copy as the trial | Costs no attempt, but needs a call that can never commit and a second kind of result. Not built |
 | At most two withdrawals, to any cell that the map names | Took 4.95 s with a stale map |
 | **The same, unless the call has followed a redirect that is newer than the map** | Chosen |
+
+The simulation confirms this cause with real nodes. Twenty clients each repeated a PUT for 33 s, while every write between
+data nodes had a random delay. The table has the failed calls of five runs, before and after 5955e31.
+
+| Longest delay, one way | Unmoved bucket, before | Moved, before | Unmoved, after | Moved, after |
+|---|---|---|---|---|
+| 0.4 s | 0, 0, 0, 0, 0 | 8, 3, 5, 10, 11 | 0, 0, 0, 0, 0 | 0, 0, 0, 0, 0 |
+| 0.6 s | 0, 0, 0, 0, 0 | 46, 66, 38, 48, 70 | 0, 20, 0, 0, 0 | 0, 0, 20, 0, 0 |
+| 1.2 s | 0, 140, 0, 0, 140 | 140, 140, 106, 140, 112 | 0, 119, 140, 80, 101 | 140, 140, 0, 20, 140 |
+
+Before, the move alone cut the successes at 0.6 s from 565-736 to 126-243. Now it makes no difference. But the fix would
+not have prevented the whole outage: at round trips of 1 to 2 s a cell often fails for all 33 s, with or without a
+move. Such delays exceed the election timeout of 0.6 s, which is the probable cause.
