@@ -44,3 +44,7 @@ The two values are the followers, over 2 s of the loopback setup. No barrier lac
 
 The rates are equal within their range. With the busy processes, on a shared machine, 24,000 offered calls/s gave 24.1,
 24.0 and 21.0 thousand successes before, and 20.3, 23.7 and 21.4 now. Four of those six runs were void for send lag.
+
+With a quarter of listings, 12,000 offered calls/s gave 12.0 and 11.4 thousand successes before, and 10.3 and 11.6 now; all
+four runs were void for send lag. Slow reads had spent 1.5 to 2.7 s after admission, and now at most 29 ms. So the change
+bounds the delay and makes it visible, but it adds no capacity, and may cost some near saturation.
