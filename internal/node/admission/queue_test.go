@@ -177,6 +177,7 @@ func TestQueue_RequeuedCallPrecedesItsAccountAndCanExpire(t *testing.T) {
 			cell.Requeue(tickets[0])
 			time.Sleep(2 * time.Hour)
 		}
+		synctest.Wait()
 		require.Equal(t, []*testCall{tickets[0].Call, tickets[0].Call, tickets[1].Call}, cell.executed)
 		cell.Close()
 		cell.Requeue(tickets[1])
