@@ -85,7 +85,7 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 	sent.isProxied = sent.stream != nil
 	if !sent.isProxied {
 		sent.stream = recipient.stream
-		if err := s.sendMessageLocked(sent.stream, message); err != nil {
+		if err := s.sendMessageLocked(recipient, message); err != nil {
 			return err
 		}
 	}
@@ -95,13 +95,15 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 	return nil
 }
 
-// sendMessageLocked keeps socket writes out of the mutex of a busy session, whose other calls and
-// replies would wait for them. See journal/etcd-comparison.md.
-func (s *session) sendMessageLocked(stream *transport.Stream, message *callpb.Call) error {
-	if s.isBusyLocked() {
-		return stream.SendAsync(message)
+func (s *session) sendMessageLocked(recipient *member, message *callpb.Call) error {
+	switch {
+	case recipient.load.isHot(s.now):
+		return recipient.stream.SendPaced(message, recipient.load.getLatency(s.client.latency.getMean(), s.now))
+	case s.isBusyLocked():
+		// The session's other calls and replies would wait for a socket write. See journal/etcd-comparison.md.
+		return recipient.stream.SendAsync(message)
 	}
-	return stream.Send(message)
+	return recipient.stream.Send(message)
 }
 
 func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {

@@ -20,19 +20,10 @@ const (
 	maxFollowerFailureCount = 2
 )
 
-// readRouting is the part of a session that decides whether followers get reads without a delay.
+// readRouting is the part of a session that tells the leader about the reads of its followers.
 type readRouting struct {
-	// spreadEndTime is when the leader's report that it is hot expires.
-	spreadEndTime time.Duration
 	// unreportedCount is the next value of Call.follower_read_count.
 	unreportedCount uint32
-}
-
-func (r *readRouting) recordLeaderReply(reply *callpb.Reply, now time.Duration) {
-	r.spreadEndTime = 0
-	if reply.Hot {
-		r.spreadEndTime = now + hotReportLifetime
-	}
 }
 
 // isSampleDue reports whether leader must get the next read, even if that needs a hedge. Its
@@ -52,6 +43,17 @@ type replicaLoad struct {
 	callCount int
 	// latency is a moving average over reads, of which the latest ended at sampleTime.
 	latency, sampleTime time.Duration
+	// hotEndTime is when the replica's report that it is hot expires.
+	hotEndTime time.Duration
+}
+
+func (l *replicaLoad) isHot(now time.Duration) bool { return now < l.hotEndTime }
+
+func (l *replicaLoad) recordReply(reply *callpb.Reply, now time.Duration) {
+	l.hotEndTime = 0
+	if reply.Hot {
+		l.hotEndTime = now + hotReportLifetime
+	}
 }
 
 func (l *replicaLoad) getLatency(defaultLatency, now time.Duration) time.Duration {
@@ -79,7 +81,7 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 		return leader
 	}
 	// The leader resolves any failure but its own overload.
-	isHot := s.now < s.reads.spreadEndTime || s.isBusyLocked() || s.client.config.FollowerReads
+	isHot := leader.load.isHot(s.now) || s.isBusyLocked() || s.client.config.FollowerReads
 	isNew := c.attemptCount == 0 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
 	isSpread := isHot && isNew && s.reads.unreportedCount < callpb.MaxFollowerReadCount
 	if !isSpread && !s.isSilentLocked(leader) {

@@ -36,6 +36,9 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 	}
 	sent, isResult := c.deliveries[deliveryIndex], isFinal(reply.Error)
 	s.client.latency.add(s.now - sent.sendTime)
+	if !reply.ProxyFailed {
+		sent.member.load.recordReply(reply, s.now)
+	}
 	s.updateProxyLocked(sent, reply)
 	if isResult && c.isObjectRead {
 		s.recordReadLocked(c, deliveryIndex)
@@ -49,7 +52,6 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 		s.repeatAttemptLocked(c)
 	case sent.isLeader:
 		c.learnRoute(s.client.routes, reply, s.now)
-		s.reads.recordLeaderReply(reply, s.now)
 		s.handleResultLocked(c, reply)
 	case isResult:
 		// A follower's answer does not show that the session's leader still leads.

@@ -162,3 +162,21 @@ One queue remains behind admission. A leader evaluates writes in a task of the r
 can wait without expiry. Their whole delay counts towards a hot replica. With 80% writes and an eighth of a core per node,
 slow PUTs spent 0.2 to 0.6 s in admission and 1.0 to 1.3 s after it. Holding admission while that queue is long would also
 hold reads during a slow log sync, and was not built.
+
+can wait without expiry. Their whole delay counts towards a hot replica.
+
+## The median on `quarter`
+
+One run on `dense` had a GET p50 of 11.1 ms against 10.2 for 4b33124. The guess was that the loop adds its second goroutine too
+late. Runs of 15 s on the same `quarter` machines refuted it, and the settings stay.
+
+| Variant, in the order of the runs | GET p50; p99, ms | PUT p50; p99, ms | µs per call |
+|---|---|---|---|
+| 4b33124 | 9.2; 59 | 13.0; 60 | 200 |
+| A second goroutine after 1 ms (chosen) | 8.9; 28 | 12.5; 35 | 162 |
+| After 0.3 ms | 8.7; 27 | 13.2; 42 | 200 |
+| After 0.1 ms, polling every 0.2 ms | 9.1; 36 | 14.1; 57 | 221 |
+| After 1 ms (chosen) | 8.2; 29 | 11.5; 41 | 166 |
+| Four read rounds in flight instead of two | 7.9; 39 | 12.0; 54 | 168 |
+| 4b33124 | 10.8; 74 | 15.2; 96 | 199 |
+| After 0.3 ms, polling every 0.2 ms | 12.5; 48 | 17.5; 60 | 198 |

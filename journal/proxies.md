@@ -36,3 +36,24 @@ authorization, limits, deadlines and retry IDs stay with the cell. The control c
   reported in refusals, refused reads repeated at followers, and [paced moves](copy-pacing.md#moves), it failed 58,618, and
   661,000 were proxied. Those failures ended at 27 s, when the first 4-core replica joined. The three changes were not
   measured separately.
+
+## Clients pace their frames too
+
+The frame window never closed in a lasting overload, because replies to earlier calls kept arriving. So a client without
+a proxy sent one packet per call to a replica whose queue held it for 250 ms. The proxy's pacing moved into
+`Stream.SendPaced`, and clients use it for a hot replica. Single runs, in this order, with automation paused:
+
+| Load | Paced | Unpaced | Paced again |
+|---|---|---|---|
+| `quarter`, one bucket at 100,000 calls/s, 25 s: failed calls | 13,946 | 704,130 | 592,041, with a slower machine as the leader |
+| The same: thousand TCP segments per second into the first leader | 28 to 53 | 56 to 67 | 33 to 36, as a follower |
+| `skewed`, 13,000 calls/s from 40 clients, 4-core leader: hot p99 in ms, by 4 s | 21, 32, 21, 29, 155 | 72, 66, 56, 70, 66 | |
+| The same: proxied attempts | 31,782 | 302,307 | |
+| The same from 384 clients: hot p99 in ms | 62 to 96 | 52 to 94 | 87 to 161 |
+
+It gains nothing for 384 clients at 34 calls/s each, which is what proxies are for. At 100,000 calls/s the nodes are then
+limited by work: 22% of the leader's process reads the keys of mutations, and 48% of a follower's evaluates reads.
+
+With this and with follower reads under admission, `hot-13000` failed 0 and 18,444 calls on three 1-core nodes, against
+110,657 before both. In the second run one follower served a tenth of what the other did, and the leadership passed
+through it in the first 4 s.

@@ -1,6 +1,7 @@
 package callserver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -24,7 +25,6 @@ const (
 	proxyRatePerCore = 600
 	// toleratedLoadFactor times that rate keeps random variation from moving clients.
 	toleratedLoadFactor = 1.25
-	maxFrameInterval    = 50 * time.Millisecond
 	// A leader whose address has accepted no connection for connectTimeout is asked for a leadership transfer.
 	connectTimeout = 900 * time.Millisecond
 )
@@ -45,7 +45,8 @@ type proxy struct {
 	lastID      uint64
 	pending     map[uint64]forwardedCall
 	pendingSize int
-	batches     map[*transport.Stream]*batch
+	// replyTimes holds a moving average for each open stream that has answered.
+	replyTimes map[*transport.Stream]time.Duration
 	// rate is that of the window which ended at windowStartTime, when lastID was windowStartID.
 	rate            int
 	windowStartID   uint64
@@ -59,17 +60,9 @@ type forwardedCall struct {
 	arrivalTime time.Time
 }
 
-// batch holds the calls for the next frame to one node. A sender that only waited for the node's answers
-// would fill all of its idle time with packets, so frames are a third of its reply time apart.
-type batch struct {
-	calls    []*callpb.Call
-	sendTime time.Time
-	// replyTime is a moving average, which includes the wait in the batch.
-	replyTime time.Duration
-}
-
 func newProxy(dialer transport.Dialer, maxRate int) *proxy {
-	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall), batches: make(map[*transport.Stream]*batch)}
+	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall)}
+	p.replyTimes = make(map[*transport.Stream]time.Duration)
 	p.replicas = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p
 }
@@ -104,18 +97,23 @@ func (p *proxy) forwardCall(c *call, replica *transport.Stream, now time.Time) {
 	forwarded := c.message.CloneVT()
 	// Send times of different clients must not meet on one connection.
 	forwarded.Forward, forwarded.ForwardAddress, forwarded.SendTime, forwarded.Forwarded = false, "", 0, true
-	isAccepted := p.addCall(forwardedCall{c, replica, forwarded.SizeVT() + forwardedCallOverhead, now}, forwarded)
+	size := forwarded.SizeVT() + forwardedCallOverhead
+	replyTime, isAccepted := p.addCall(forwardedCall{c, replica, size, now}, forwarded)
 	if !isAccepted {
 		c.failForwarding(errProxyFull)
+		return
+	}
+	if err := replica.SendPaced(forwarded, replyTime); err != nil {
+		p.Closed(replica, err)
 	}
 }
 
-// addCall numbers message and adds it to the next frame, unless the proxy is full.
-func (p *proxy) addCall(forwarded forwardedCall, message *callpb.Call) bool {
+// addCall numbers message and makes it pending, unless the proxy is full.
+func (p *proxy) addCall(forwarded forwardedCall, message *callpb.Call) (replyTime time.Duration, isAccepted bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.pendingSize >= maxForwardedSize {
-		return false
+		return 0, false
 	}
 	p.updateRateLocked(forwarded.arrivalTime)
 	p.lastID++
@@ -124,17 +122,11 @@ func (p *proxy) addCall(forwarded forwardedCall, message *callpb.Call) bool {
 	if p.isExcessClientLocked(forwarded.call.stream) {
 		forwarded.call.reply.LeaveProxy = true
 	}
-	next := p.batches[forwarded.replica]
-	if next == nil {
-		next = &batch{replyTime: hotCallDelay}
-		p.batches[forwarded.replica] = next
-	}
-	next.calls = append(next.calls, message)
-	if len(next.calls) == 1 {
-		delay := time.Until(next.sendTime.Add(min(next.replyTime/3, maxFrameInterval)))
-		time.AfterFunc(delay, func() { p.sendBatch(forwarded.replica, next) })
-	}
-	return true
+	return p.getReplyTimeLocked(forwarded.replica), true
+}
+
+func (p *proxy) getReplyTimeLocked(replica *transport.Stream) time.Duration {
+	return cmp.Or(p.replyTimes[replica], hotCallDelay)
 }
 
 // isExcessClientLocked selects, anew in each window, the share of the clients that exceeds maxRate. Every client
@@ -152,29 +144,19 @@ func (p *proxy) isExcessClientLocked(client *transport.Stream) bool {
 	return rank > 1/loadFactor
 }
 
-func (p *proxy) sendBatch(replica *transport.Stream, due *batch) {
-	p.mutex.Lock()
-	calls := due.calls
-	due.calls, due.sendTime = nil, time.Now()
-	p.mutex.Unlock()
-	for _, message := range calls {
-		if err := replica.Queue(message); err != nil {
-			p.Closed(replica, err)
-			break
-		}
-	}
-	replica.Flush()
-}
-
 // takeCall returns nil if another goroutine has taken the call.
 func (p *proxy) takeCall(id uint64) *call {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	forwarded := p.pending[id]
+	forwarded, isPending := p.pending[id]
+	if !isPending {
+		return nil
+	}
 	delete(p.pending, id)
 	p.pendingSize -= forwarded.size
-	if sent := p.batches[forwarded.replica]; sent != nil {
-		sent.replyTime += (time.Since(forwarded.arrivalTime) - sent.replyTime) / 32
+	if forwarded.replica.Err() == nil {
+		mean := p.getReplyTimeLocked(forwarded.replica)
+		p.replyTimes[forwarded.replica] = mean + (time.Since(forwarded.arrivalTime)-mean)/32
 	}
 	return forwarded.call
 }
@@ -216,7 +198,7 @@ func cutReplyID(reply []byte) (id uint64, otherFields []byte, err error) {
 func (p *proxy) Closed(stream *transport.Stream, cause error) {
 	var ids []uint64
 	p.mutex.Lock()
-	delete(p.batches, stream)
+	delete(p.replyTimes, stream)
 	for id, forwarded := range p.pending {
 		if forwarded.replica == stream {
 			ids = append(ids, id)

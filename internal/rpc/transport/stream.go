@@ -76,6 +76,7 @@ type Stream struct {
 	receiving bool
 	liveness  liveness
 	window    frameWindow
+	pacer     framePacer
 	// hasAsyncMessage is true while queue holds a message of SendAsync.
 	hasAsyncMessage bool
 }
@@ -179,6 +180,7 @@ func (s *Stream) queueLocked(message Message, size int) (err error) {
 	}
 	s.queue, err = appendMessage(s.queue, message, size)
 	s.window.recordMessage()
+	s.pacer.isHolding = false
 	// A client need not answer a reply, so its server checks on it only behind a write in progress.
 	if s.peerAddress != "" || s.writing {
 		s.expectAnswerLocked()
@@ -230,7 +232,8 @@ func (s *Stream) tryWriteLocked() {
 }
 
 func (s *Stream) needsWriterLocked() bool {
-	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil && !s.window.containsFrame(s.queue)
+	isHeld := s.window.containsFrame(s.queue) || s.pacer.containsFrame(s.queue)
+	return len(s.queue) > 0 && !s.writing && !s.receiving && s.err == nil && !isHeld
 }
 
 func (s *Stream) wakeWriterLocked() {
