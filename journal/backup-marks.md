@@ -14,6 +14,11 @@ Except where a table has numbers, the rejected options were not built, so their 
 | An empty blob whose name is the end, after each segment | Doubles the PUTs |
 | The same after every tenth segment | Chosen: 10% more PUTs. The last 10 s can still be deleted unnoticed |
 
+Since those 10 s look like lag, `init --from-backup` prints the end of the restored log.
+
+`backup verify` had its own list of region-wide checks, and so passed a backup with a cell that ended early, which the
+restore refused. Both now call one search.
+
 A mark alone would leave those 10 s, and any time in which marks fail, open to freed locations. So the mark also holds
 the time up to which garbage is released, and the leader delivers nothing newer until the mark is stored. The bound is
 then exact, also for a cell that missed a longer window. It is in cell time: a wall clock that is a year ahead for a
@@ -28,8 +33,23 @@ after 15 s, which shows failed uploads. The control cell records each uploaded v
 ## A copy of whole disks
 
 Nothing on the disks or in the store tells such a copy from its stopped original. Machine IDs are copied with the disk,
-and hardware IDs change in ordinary deployments. The first evidence is the return of the other copy, and the situation
-is symmetric: an old copy that is started beside production sees the same.
+and a machine's hardware IDs change in ordinary deployments. We first concluded that no evidence exists, and overlooked
+the disk's own serial number, which follows the data through a replaced machine and not through a copy. It is now mixed
+into the inode number. One run each, with an ext4 image that was copied while its three nodes were stopped:
+
+| Evidence | The backup after 20 s of the copy | The original then |
+|---|---|---|
+| Inode numbers | Continued by the copy | `backup_diverged`; `bucket restore` is refused, and `backup verify` fails |
+| With serial numbers | The same bytes | Continues it, verifies it, and restores a bucket from it |
+
+That run used loop devices. The attributes of NVMe, SCSI, RAID and LVM were tested only in a replica of sysfs.
+
+The comparison also had a false alarm, which new disks would have made common. If the directories are moved one at a
+time and the leader's is the last, the next leader finds every ID changed, and the backup stopped. A leader that has
+followed the last writer now skips the comparison.
+
+Without serial numbers, the first evidence is the return of the other copy. The situation is then symmetric: an old
+copy that is started beside production sees the same.
 
 | Option | Result |
 |---|---|
@@ -70,6 +90,7 @@ now name unit tests. The simulation still runs, but no mutant depends on it for 
 
 ## Left open
 
-- If the original never returns, a restore gives the writes of the copy.
-- A store that is rolled back as a whole, marks included, looks like an earlier loss of the region.
+- If disks without serial numbers are copied and the original never returns, a restore gives the writes of the copy.
+- A store that is rolled back as a whole, marks included, looks like an earlier loss of the region. Nothing shows a
+  deleted record of a retirement or a fork.
 - Segments of layout 1 are not merged, so checks rotate through them until they leave the window.

@@ -80,6 +80,18 @@ longer window then restored a freed location, and the command exited 0.
 If the lost incarnation's last segments are deleted as well, the bound is too early by their duration. The
 [high-water mark](backup-marks.md) now gives the exact one.
 
+## Copies of copies
+
+After restores from A to B and from B to C, `garbage resume` in C retired only B's backup, although A's references the
+same locations. The settings now list every earlier source, and the command retires all of them. In the other direction,
+B's backup counts as retired while A's is, because another copy of A may have freed those locations.
+
+## Plans beside older nodes
+
+The plan of `cell restore` asks other cells for the buckets that have moved into the lost one. Nodes of 4b33124 refuse
+the field of that request, and the plan then omitted those buckets without a word, as it did for an unreadable cell. It
+now asks again without the field, and says so if it still cannot name all buckets.
+
 ## A mark without its command
 
 A command that marks the store and then fails cannot remove the mark, because a cell may have committed its settings.

@@ -1,5 +1,7 @@
 # An import is complete or refused
 
+> **Superseded in part:** the command's sort of locations, by [the last section](#the-checks-move-into-the-cell).
+
 ## Problem
 
 At 4b33124 these exited 0: a truncated export, a key without its delete marker, one location under two keys, a location that a collector had freed, a size
@@ -44,3 +46,24 @@ was 59% busy, and the generator used 2.5 µs per object.
 
 The command parses each line twice, because protojson discards the Base64 text and the presence of `isLatest`. Its memory fell because a run is now also
 limited in lines. Checking 100 million lines took 641 s and 595 MiB, and found the one shared location.
+
+## The checks move into the cell
+
+A direct caller of `ImportBatch` bypassed the checks for shared, released and missing locations and for missing versions, and a router's JSON still accepted
+`vol-12`. The index in the cell had been rejected for its row per object in random order. It needs neither:
+
+| Question | Kept | Reason |
+|---|---|---|
+| Where a location waits for the last batch | An 80-bit fingerprint, in one of 256 rows per batch | The rows of each batch sort after the earlier ones, so their tables need no compaction. An import of one batch stores none |
+| Memory of the comparison | A few of the 256 partitions at a time | About 8,192 fingerprints fit in a CPU cache. With garbage records, each pass must scan them, so it takes 524,288 |
+| A collision | Refuses the import | The probability is 4e-9 for 100 million locations, and `--allow-shared-locations` passes it |
+| Counts between batches | A row beside the import record | Nodes of 4b33124 read that record too |
+| Base64 in JSON | One decoder for the router and the command | It also ended the second parse of each line |
+
+`bucket import` of 2 million lines in random order into one cell, alternating. The command and three nodes shared 7 cores of a busy 32-core machine. The
+second row also has smaller buffers for gRPC and for tables, which were not measured by themselves.
+
+| Checks | Seconds | CPU seconds of the command | Of the nodes |
+|---|---|---|---|
+| In the command (c19c25e) | 16.0, 16.5, 16.4 | 40, 41, 42 | 14.4, 14.1, 14.2 |
+| In the cell | 15.3, 14.9, 15.5 | 36, 36, 38 | 14.8, 14.2, 15.6 |

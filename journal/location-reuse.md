@@ -48,6 +48,21 @@ A page with records now commits one log entry, which replaces the separate remov
 A PUT reads nothing more, except the first one of a term in a bucket with an outstanding page, which loads that page. Beyond 65,536
 unacknowledged records, or 4,000 of one bucket after a failover, PUTs in the affected buckets look in the index of releases.
 
+## The cost of a page
+
+The manual of 4b33124 gave 1.0 ms for a `FetchGarbage` of 1,000 records, and a later run 9.9 ms. That looked like a regression since 4b33124, but its
+binary takes as long. A page made one or two seeks per record to find newer records of its location, and read the import record for each chunk. It now scans
+a backlog of up to 16 times its size instead. Three alternating runs on 7 cores of a busy machine; the last three rows time only the read, in the cell:
+
+| Page of 1,000 records, ms | 4b33124 | Before | After |
+|---|---|---|---|
+| Go client, all of one key | 9.6, 10.3, 9.2 | 10.3, 11.9, 10.8 | 4.5, 5.9, 5.8 |
+| All of one key | | 4.2, 3.7, 3.9 | 2.3, 1.4, 1.7 |
+| Random keys, a backlog of 7 pages | | 12.9, 10.3, 7.3 | 8.8, 6.8, 4.9 |
+| Random keys, 100 pages, which are still searched | | 31, 21, 17 | 20, 15, 23 |
+
+The references of each key must still be read, and the delivery committed, so 1.0 ms was not reached.
+
 ## Records of format version 1
 
 They name no key, and were at first delivered unchecked.

@@ -81,3 +81,6 @@ A PUT makes the same lookup. A listing uses no filters, and gains only from the 
 Only a deferred function on the same goroutine can recover a panic. In Pebble 2.1.7, none that a flush or compaction defers calls our code, and
 the module allows no fork. The process therefore still ends. What could be fixed is the crash loop: each job records its goroutine beside the runtime's crash
 report, and the next process has that one replica rebuilt. Profiler labels cannot identify the store, because Pebble resets them as the panic unwinds.
+
+Two cases still looped. A compaction that panicked before its first table had not been attributed to its store, and a store whose cell had no leader to rebuild
+it was opened again. A store that has ended two processes now stays closed.
