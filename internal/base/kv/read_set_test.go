@@ -1,6 +1,8 @@
 package kv_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +42,27 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 		}
 	}
 	require.True(t, kv.NewWriteSet(kv.Batch{byte(kv.OperationTableChunk), 0, 0}).Affects(ranges))
+}
+
+// BenchmarkWriteSet indexes an entry of 100 PUTs, and checks 100 GETs against it.
+func BenchmarkWriteSet(b *testing.B) {
+	const ownershipKeyspace, objectKeyspace = 0x03, 0x11
+	makeKey := func(keyspace byte, number int) []byte {
+		return fmt.Appendf([]byte{keyspace}, "%016x/%d", uint64(number)*0x9e3779b97f4a7c15, number)
+	}
+	var effects kv.Batch
+	reads, dependencies := kv.NewReadSet(nil), make([][]kv.Range, 100)
+	for i := range dependencies {
+		for _, keyspace := range []byte{0x10, objectKeyspace, 0x17} {
+			effects.Set(makeKey(keyspace, 2*i), nil)
+		}
+		reads.AddKey([]byte{ownershipKeyspace})
+		reads.AddKey(makeKey(objectKeyspace, 2*i+1))
+		dependencies[i] = reads.TakeRanges()
+	}
+	for b.Loop() {
+		if slices.ContainsFunc(dependencies, kv.NewWriteSet(effects).Affects) {
+			b.Fatal("a read of an unwritten key is affected")
+		}
+	}
 }
