@@ -43,8 +43,8 @@ type Call struct {
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
 	garbagePage *index.GarbagePage
 	arrival     readArrival
-	// readRanges holds the keys on which the unconfirmed result of a follower depends.
-	readRanges []kv.Range
+	// dependencies holds the keys on which the unconfirmed result of a follower depends.
+	dependencies []kv.Dependency
 	// next links the reads that share a confirmation.
 	next *Call
 }

@@ -97,7 +97,7 @@ func (r *followerReads) handleBarrier(barrier *replica.ReadBarrier, err error) {
 	}
 	var unaffected, affected []*Call
 	for _, call := range r.unconfirmed {
-		if barrier.Affects(call.readRanges) {
+		if barrier.Affects(call.dependencies) {
 			index.RecycleResponse(call.result.Response)
 			affected = append(affected, call)
 		} else {
@@ -164,7 +164,7 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 		if err := r.cell.evaluateFollowerRead(view, readSet, state, call); err != nil {
 			return err
 		}
-		call.readRanges = readSet.TakeRanges()
+		call.dependencies = readSet.TakeDependencies()
 	}
 	return nil
 }

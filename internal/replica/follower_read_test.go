@@ -42,7 +42,7 @@ func readValue(n *node, r *replica.Replica, key string) (string, error) {
 		barrier = found
 		result <- err
 	})
-	if err := errors.Join(readErr, <-result); err != nil || !barrier.Affects(reads.TakeRanges()) {
+	if err := errors.Join(readErr, <-result); err != nil || !barrier.Affects(reads.TakeDependencies()) {
 		return value, err
 	}
 	r.AwaitBarrier(barrier, func(err error) { result <- err })

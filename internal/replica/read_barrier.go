@@ -32,8 +32,8 @@ type ReadBarrier struct {
 // lazyWriteSet indexes an entry at its first use, which is outside of executor.mu.
 type lazyWriteSet func() *kv.WriteSet
 
-// Affects reports whether any of the entries can change a key in reads.
-func (b *ReadBarrier) Affects(reads []kv.Range) bool {
+// Affects reports whether any of the entries can change a result that depends on reads.
+func (b *ReadBarrier) Affects(reads []kv.Dependency) bool {
 	isAffectedBy := func(getWriteSet lazyWriteSet) bool { return getWriteSet().Affects(reads) }
 	return b != nil && (b.affectsAll || slices.ContainsFunc(b.writeSets, isAffectedBy))
 }

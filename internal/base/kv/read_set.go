@@ -1,31 +1,48 @@
 package kv
 
+// Dependency is a range of keys on which a result depends.
+type Dependency struct {
+	Range
+	// If valuePrefix is set, the range is one key, and any value that begins with it gives the same result.
+	valuePrefix []byte
+}
+
 // ReadSet is a Reader that records the keys on which its results depend, absent keys included.
 type ReadSet struct {
 	reader Reader
-	// ranges[takenCount:] have not been taken.
-	ranges     []Range
-	takenCount int
-	// keys backs the elements of ranges.
+	// dependencies[takenCount:] have not been taken.
+	dependencies []Dependency
+	takenCount   int
+	// keys backs the ranges of dependencies.
 	keys []byte
 }
 
 // NewReadSet returns an empty set that reads from reader.
 func NewReadSet(reader Reader) *ReadSet {
-	return &ReadSet{reader: reader, ranges: make([]Range, 0, 4), keys: make([]byte, 0, 256)}
+	return &ReadSet{reader: reader, dependencies: make([]Dependency, 0, 4), keys: make([]byte, 0, 256)}
 }
 
-// TakeRanges returns the keys that were read since its previous call. All iterators must be closed.
-func (s *ReadSet) TakeRanges() []Range {
-	taken := s.ranges[s.takenCount:]
-	s.takenCount = len(s.ranges)
+// TakeDependencies returns the keys that were read since its previous call. All iterators must be closed.
+func (s *ReadSet) TakeDependencies() []Dependency {
+	taken := s.dependencies[s.takenCount:]
+	s.takenCount = len(s.dependencies)
 	return taken
 }
 
 // AddKey records a key that was read from the same state by other means.
 func (s *ReadSet) AddKey(key []byte) {
 	successor := s.copySuccessor(key)
-	s.ranges = append(s.ranges, Range{Start: successor[:len(key)], End: successor})
+	s.addRange(Range{Start: successor[:len(key)], End: successor})
+}
+
+// NarrowLastGet records that the result uses only valuePrefix of the value that the
+// preceding call, a Get, has returned. It retains valuePrefix.
+func (s *ReadSet) NarrowLastGet(valuePrefix []byte) {
+	s.dependencies[len(s.dependencies)-1].valuePrefix = valuePrefix
+}
+
+func (s *ReadSet) addRange(read Range) {
+	s.dependencies = append(s.dependencies, Dependency{Range: read})
 }
 
 func (s *ReadSet) copySuccessor(key []byte) []byte {
@@ -95,5 +112,6 @@ func (i *recordingIterator) recordScan() {
 	if i.isValid {
 		scanned.End = i.set.copySuccessor(i.Key())
 	}
-	i.set.ranges, i.start = append(i.set.ranges, scanned), nil
+	i.set.addRange(scanned)
+	i.start = nil
 }

@@ -18,7 +18,7 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 	}
 	reads := kv.NewReadSet(store)
 	reads.AddKey([]byte("b"))
-	require.Len(t, reads.TakeRanges(), 1)
+	require.Len(t, reads.TakeDependencies(), 1)
 	_, _, err := reads.Get([]byte("absent"))
 	require.NoError(t, err)
 	iterator, err := reads.NewIterator(kv.Range{Start: []byte("c"), End: []byte("s")})
@@ -26,7 +26,7 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 	require.True(t, iterator.SeekGE([]byte("c")) && iterator.Next() && iterator.SeekGE([]byte("n")))
 	require.False(t, iterator.Next())
 	require.NoError(t, iterator.Close())
-	ranges := reads.TakeRanges()
+	ranges := reads.TakeDependencies()
 
 	for key, expected := range map[string]bool{
 		"absent": true, "absent\x00": false, "b": false, "c": true, "e": true, "f": true, "f\x00": false,
@@ -44,6 +44,24 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 	require.True(t, kv.NewWriteSet(kv.Batch{byte(kv.OperationTableChunk), 0, 0}).Affects(ranges))
 }
 
+func TestWriteSet_AffectsANarrowedReadUnlessEveryValueKeepsThePrefix(t *testing.T) {
+	key := []byte("key")
+	reads := kv.NewReadSet(nil)
+	reads.AddKey(key)
+	reads.NarrowLastGet([]byte("header"))
+	dependencies := reads.TakeDependencies()
+
+	var unchanged, changed, deletion, rangeDeletion kv.Batch
+	unchanged.Set(key, []byte("header and counters"))
+	changed.Set(key, []byte("head"))
+	deletion.Delete(key)
+	rangeDeletion.DeleteRange(kv.AllKeys())
+	require.False(t, kv.NewWriteSet(slices.Concat(unchanged, unchanged)).Affects(dependencies))
+	for _, batch := range []kv.Batch{changed, deletion, rangeDeletion} {
+		require.True(t, kv.NewWriteSet(slices.Concat(unchanged, batch, unchanged)).Affects(dependencies), "%q", batch)
+	}
+}
+
 // BenchmarkWriteSet indexes an entry of 100 PUTs, and checks 100 GETs against it.
 func BenchmarkWriteSet(b *testing.B) {
 	const ownershipKeyspace, objectKeyspace = 0x03, 0x11
@@ -51,14 +69,14 @@ func BenchmarkWriteSet(b *testing.B) {
 		return fmt.Appendf([]byte{keyspace}, "%016x/%d", uint64(number)*0x9e3779b97f4a7c15, number)
 	}
 	var effects kv.Batch
-	reads, dependencies := kv.NewReadSet(nil), make([][]kv.Range, 100)
+	reads, dependencies := kv.NewReadSet(nil), make([][]kv.Dependency, 100)
 	for i := range dependencies {
 		for _, keyspace := range []byte{0x10, objectKeyspace, 0x17} {
 			effects.Set(makeKey(keyspace, 2*i), nil)
 		}
 		reads.AddKey([]byte{ownershipKeyspace})
 		reads.AddKey(makeKey(objectKeyspace, 2*i+1))
-		dependencies[i] = reads.TakeRanges()
+		dependencies[i] = reads.TakeDependencies()
 	}
 	for b.Loop() {
 		if slices.ContainsFunc(dependencies, kv.NewWriteSet(effects).Affects) {

@@ -47,11 +47,7 @@ type usage struct {
 }
 
 func (r *bucketRecord) encode(buffer []byte) []byte {
-	buffer = appendField(appendField(buffer, r.account), r.name)
-	buffer = append(buffer, selectFlag(r.exists, 1), byte(r.versioning))
-	buffer = appendInteger(buffer, r.generation)
-	buffer = appendInteger(buffer, r.creationTimeMs)
-	buffer = appendInteger(buffer, r.lastSequence)
+	buffer = appendInteger(r.encodeHeader(buffer), r.lastSequence)
 	for _, counted := range [...]totals{r.usage.current, r.usage.noncurrent, r.usage.parts, r.usage.garbage} {
 		buffer = counted.encode(buffer)
 	}
@@ -62,6 +58,13 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 		return buffer
 	}
 	return r.delivered.encode(buffer)
+}
+
+// encodeHeader appends the fields that no mutation of an object changes.
+func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
+	buffer = appendField(appendField(buffer, r.account), r.name)
+	buffer = append(buffer, selectFlag(r.exists, 1), byte(r.versioning))
+	return appendInteger(appendInteger(buffer, r.generation), r.creationTimeMs)
 }
 
 // decode overwrites r. The names alias encoded.

@@ -59,10 +59,24 @@ func (r *Reader) findRequestedEntry(
 		return entry{}, err
 	}
 	if readCurrentFirst {
+		bucket.narrowDependencies(request.Key)
 		return bucket.findLatestMarker(request.Key)
 	}
 	r.names.add(names)
 	return bucket.findEntry(request.Key, request.VersionId)
+}
+
+// narrowDependencies keeps a follower's GET of an absent key from waiting for the writes to other keys,
+// which all change the bucket's counters. Such a GET uses only deleteMarkerCount, and only to skip
+// reading the key's marker. Call it directly after open.
+func (b *bucketReader) narrowDependencies(key string) {
+	reads, isRecorded := b.reader.(*kv.ReadSet)
+	if !isRecorded {
+		return
+	}
+	const typicalHeaderSize = 64
+	reads.NarrowLastGet(b.encodeHeader(make([]byte, 0, typicalHeaderSize)))
+	reads.AddKey(encodeHistoryKey(b.routingKey, key, latestMarkerSlot))
 }
 
 // checkIsReadable returns S3's error for a GET of a missing entry or a delete marker.

@@ -15,7 +15,7 @@ FollowerSkipsConfirmation:
 
 FollowerIgnoresBarrier:
   package: internal/cell
-  original: 'if barrier.Affects(call.readRanges) {'
+  original: 'if barrier.Affects(call.dependencies) {'
   replacement: 'if false {'
   tests: TestFollowerReadIncludesEveryAcknowledgedWrite
 
@@ -48,6 +48,18 @@ FollowerIgnoresPendingHandoff:
   original: 'readSet.AddKey(ownershipKey)'
   replacement: ''
   tests: TestFollowerDoesNotReadASpanWhoseHandoffIsPending
+
+AbsentKeyIgnoresPendingMarker:
+  package: internal/cell/index
+  original: 'reads.AddKey(encodeHistoryKey(b.routingKey, key, latestMarkerSlot))'
+  replacement: ''
+  tests: TestGetOfAbsentKeyDependsOnlyOnThatKeyAndTheBucketHeader
+
+AbsentKeyIgnoresPendingBucketDeletion:
+  package: internal/base/kv
+  original: ' || !bytes.HasPrefix(g.writes[index].value, read.valuePrefix)'
+  replacement: ''
+  tests: TestWriteSet_AffectsANarrowedReadUnlessEveryValueKeepsThePrefix
 
 ConfirmationIgnoresTerm:
   package: internal/replica
