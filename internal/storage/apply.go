@@ -123,6 +123,7 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, entryEffects := range effects {
+		after.caches.rows.PrefetchUpdates(entryEffects)
 		for operation, err := range entryEffects.All() {
 			if err == nil {
 				err = s.stageOperation(batch, after, operation)

@@ -59,10 +59,14 @@ func (s *shard) setMemory(index, ring []byte) {
 // resetHead starts far enough from position 0 that an empty slot counts as overwritten.
 func (s *shard) resetHead() { s.head = 2 * uint64(len(s.ring)) }
 
+func (s *shard) locateSet(hash uint64) []byte {
+	setCount := uint64(len(s.index) / setSize)
+	return s.index[(hash>>32*setCount)>>32*setSize:][:setSize]
+}
+
 func (s *shard) findRecord(id rowID) (oldest match) {
-	ringSize, setCount := uint64(len(s.ring)), uint64(len(s.index)/setSize)
-	set := s.index[(id.hash>>32*setCount)>>32*setSize:][:setSize]
-	for ; len(set) > 0; set = set[slotSize:] {
+	ringSize := uint64(len(s.ring))
+	for set := s.locateSet(id.hash); len(set) > 0; set = set[slotSize:] {
 		content := binary.LittleEndian.Uint64(set)
 		position := content & positionMask
 		age := s.head - position
