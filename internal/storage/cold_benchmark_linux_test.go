@@ -24,13 +24,21 @@ func makeColdKey(number int) []byte {
 // BenchmarkColdLookups measures the first lookups after a restart with an empty page cache. A fifth
 // are for absent keys. A node of the deep layout makes about one per table and second. Use -benchtime 1x.
 func BenchmarkColdLookups(b *testing.B) {
+	for _, isPreloaded := range []bool{false, true} {
+		b.Run(fmt.Sprint("preloaded=", isPreloaded), func(b *testing.B) { measureColdLookups(b, isPreloaded) })
+	}
+}
+
+func measureColdLookups(b *testing.B, isPreloaded bool) {
 	directory := b.TempDir()
 	engine := NewEngine(EngineConfig{CacheSize: 448 << 20})
 	b.Cleanup(engine.Close)
 	createColdStore(b, engine, directory)
 	store, finishedCount := openStoreIn(b, engine, directory), 0
-	store.MeasureStats()
-	store.reserveGrowth.Wait()
+	engine.populateHeap(b.Context(), engine.blocks.MaxSize()/2)
+	if isPreloaded {
+		store.PreloadMetadata(b.Context())
+	}
 	for _, lookupsPerTable := range []int{5, 30, 150, 600} {
 		b.Run(fmt.Sprint("until-", lookupsPerTable, "-per-table"), func(b *testing.B) {
 			lookupCount := lookupsPerTable*coldTableCount - finishedCount

@@ -12,9 +12,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/crashlog"
@@ -45,16 +47,19 @@ type EngineConfig struct {
 
 // Engine holds what the stores of one node share. It is safe for concurrent use.
 type Engine struct {
-	config       EngineConfig
-	rows         *rowcache.Cache
-	ranges       *rangecache.Cache
-	blocks       *pebble.Cache
-	files        *pebble.FileCache
-	compactions  *compactionPool
-	idle         scheduling.IdleWaiter
-	warmup       *warmup
-	memtables    memtableBudget
-	blockReserve blockReserve
+	config      EngineConfig
+	rows        *rowcache.Cache
+	ranges      *rangecache.Cache
+	blocks      *pebble.Cache
+	files       *pebble.FileCache
+	compactions *compactionPool
+	idle        scheduling.IdleWaiter
+	warmup      *warmup
+	memtables   memtableBudget
+	// preloadSlot lets one store at a time run PreloadMetadata.
+	preloadSlot *semaphore.Weighted
+	// diskSize is that of all open stores, and so about what the block cache could hold.
+	diskSize atomic.Int64
 }
 
 // NewEngine returns an Engine without stores.
@@ -71,6 +76,7 @@ func NewEngine(config EngineConfig) *Engine {
 		blocks:      newBlockCache(config.CacheSize - rowCacheSize - rangeCacheSize),
 		files:       pebble.NewFileCache(scheduling.GetCoreCount(), maxOpenFileCount),
 		compactions: &compactionPool{freeSlotCount: max(1, scheduling.GetCoreCount()/2)},
+		preloadSlot: semaphore.NewWeighted(1),
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
 	}
 }

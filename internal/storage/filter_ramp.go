@@ -23,6 +23,8 @@ func (r *filterRamp) start(storeSize uint64) {
 	r.remainingLookupCount.Store(int64(storeSize / bytesPerColdLookup))
 }
 
+func (r *filterRamp) finish() { r.remainingLookupCount.Store(0) }
+
 func (r *filterRamp) isCold() bool { return r.remainingLookupCount.Load() > 0 }
 
 func (r *filterRamp) countLookup() {

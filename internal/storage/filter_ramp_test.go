@@ -11,8 +11,10 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-func TestReopenedStoreUsesTheFiltersOfItsLastLevelGradually(t *testing.T) {
-	const coldLookupCount = 16
+const coldLookupCount = 16
+
+// openColdStore returns a reopened store whose keys are in the last level.
+func openColdStore(t *testing.T) *Store {
 	engine := newEngineWithCache(t, vfs.NewMem(), largeCacheSize)
 	store, err := engine.Open(storeDirectory)
 	require.NoError(t, err)
@@ -25,17 +27,22 @@ func TestReopenedStoreUsesTheFiltersOfItsLastLevelGradually(t *testing.T) {
 	})
 	store.compactRange(testKeys)
 	require.NoError(t, errors.Join(store.Flush(), store.Close()))
+	return openStoreIn(t, engine, storeDirectory)
+}
 
-	store = openStoreIn(t, engine, storeDirectory)
-	countFilterUses := func(firstNumber int) int64 {
-		before := store.db.Metrics().Filter.Misses
-		for offset := range coldLookupCount {
-			_, found, err := openView(t, store).Get(makeKey(firstNumber + offset))
-			require.NoError(t, err)
-			require.True(t, found)
-		}
-		return store.db.Metrics().Filter.Misses - before
+// countFilterUses looks up coldLookupCount keys.
+func countFilterUses(t *testing.T, store *Store, firstNumber int) int64 {
+	before := store.db.Metrics().Filter.Misses
+	for offset := range coldLookupCount {
+		_, found, err := openView(t, store).Get(makeKey(firstNumber + offset))
+		require.NoError(t, err)
+		require.True(t, found)
 	}
-	require.Less(t, countFilterUses(0), int64(coldLookupCount/2))
-	require.EqualValues(t, coldLookupCount, countFilterUses(coldLookupCount))
+	return store.db.Metrics().Filter.Misses - before
+}
+
+func TestReopenedStoreUsesTheFiltersOfItsLastLevelGradually(t *testing.T) {
+	store := openColdStore(t)
+	require.Less(t, countFilterUses(t, store, 0), int64(coldLookupCount/2))
+	require.EqualValues(t, coldLookupCount, countFilterUses(t, store, coldLookupCount))
 }

@@ -13,7 +13,7 @@ __attribute__((constructor)) static void configure_malloc(void) {
 	mallopt(M_ARENA_MAX, 1);
 	// With a fixed threshold, freed memtables and filters leave no holes among the blocks.
 	mallopt(M_MMAP_THRESHOLD, 128 << 10);
-	// Free memory at the top of the heap is the blockReserve.
+	// Free memory at the top of the heap is the reserve of Engine.MaintainBlockReserve.
 	mallopt(M_TRIM_THRESHOLD, -1);
 #endif
 }
@@ -26,12 +26,7 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/vokara/cellindex/internal/base/scheduling"
 )
-
-// populationUrgency leaves 99% of a saturated core to other work.
-const populationUrgency = -2
 
 // populateHeap makes size bytes of free memory in the heap resident. It frees them first, so that
 // the cache can use each page at once. The heap never shrinks, and populating a page does not change it.
@@ -46,7 +41,7 @@ func (e *Engine) populateHeap(ctx context.Context, size int64) {
 	for _, chunk := range chunks {
 		C.free(chunk)
 	}
-	pacer = scheduling.NewPacer(&e.idle, func() float64 { return populationUrgency })
+	pacer = e.newIdlePacer()
 	pageMask := uintptr(os.Getpagesize() - 1)
 	for i := 0; i < len(chunks) && ctx.Err() == nil; i++ {
 		start := uintptr(chunks[i])

@@ -15,6 +15,8 @@ const (
 	tableBufferSize = 128 << 10
 	// pacedStepCount is the number of iterator steps between two reads of the clock.
 	pacedStepCount = 16
+	// idleUrgency leaves 99% of a saturated core to other work.
+	idleUrgency = -3
 	// flushCategory is how Pebble labels the tables of a flush.
 	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
@@ -30,6 +32,11 @@ func (s *Store) NewBackgroundView() *View {
 // newBackgroundPacer returns a pacer for work that no call waits for. It is valid until e is closed.
 func (e *Engine) newBackgroundPacer() *scheduling.Pacer {
 	return scheduling.NewPacer(&e.idle, func() float64 { return 0 })
+}
+
+// newIdlePacer is newBackgroundPacer for work that only prepares caches.
+func (e *Engine) newIdlePacer() *scheduling.Pacer {
+	return scheduling.NewPacer(&e.idle, func() float64 { return idleUrgency })
 }
 
 // NewPacedReader returns a reader of v whose iterators yield the processor to other

@@ -83,8 +83,7 @@ func (s *Store) listTables() (fileVerifiers, error) {
 	levels, err := s.db.SSTables()
 	verifiers := fileVerifiers{}
 	for _, table := range slices.Concat(levels...) {
-		// An ingestion can split a table into virtual ones that share its file.
-		verifiers[s.engine.config.FS.PathJoin(s.directory, table.BackingSSTNum.String()+".sst")] = s.verifyTable
+		verifiers[s.getTablePath(table)] = s.verifyTable
 	}
 	return verifiers, err
 }

@@ -11,7 +11,7 @@ type Stats struct {
 // LatestStats returns the last result of MeasureStats, or nil. It never waits.
 func (s *Store) LatestStats() *Stats { return s.latestStats.Load() }
 
-// MeasureStats waits while the store writes its metadata. The result also sizes the engine's blockReserve.
+// MeasureStats waits while the store writes its metadata.
 func (s *Store) MeasureStats() *Stats {
 	metrics := s.db.Metrics()
 	stats := &Stats{
@@ -23,14 +23,13 @@ func (s *Store) MeasureStats() *Stats {
 		CompactionCount:     metrics.Compact.Count,
 	}
 	s.publishStats(stats)
-	s.engine.growBlockReserve(s.health.closing, &s.reserveGrowth)
 	return stats
 }
 
 func (s *Store) publishStats(stats *Stats) {
-	s.engine.blockReserve.diskSize.Add(int64(stats.DiskBytes))
+	s.engine.diskSize.Add(int64(stats.DiskBytes))
 	previous := s.latestStats.Swap(stats)
 	if previous != nil {
-		s.engine.blockReserve.diskSize.Add(-int64(previous.DiskBytes))
+		s.engine.diskSize.Add(-int64(previous.DiskBytes))
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -51,7 +50,6 @@ type Store struct {
 	// diskReadCount is the number of goroutines that may be waiting for a read of the disk.
 	diskReadCount atomic.Int32
 	latestStats   atomic.Pointer[Stats]
-	reserveGrowth sync.WaitGroup
 }
 
 // storeState describes the contents of the database. It is immutable, and is
@@ -116,6 +114,11 @@ func (s *Store) getIncomingDirectory() string {
 	return s.engine.config.FS.PathJoin(s.directory, "incoming")
 }
 
+// getTablePath can return one path for several tables, because an ingestion splits tables into virtual ones.
+func (s *Store) getTablePath(table pebble.SSTableInfo) string {
+	return s.engine.config.FS.PathJoin(s.directory, table.BackingSSTNum.String()+".sst")
+}
+
 // loadState reads the applied position and starts with empty caches. The
 // memtables must be empty.
 func (s *Store) loadState() error {
@@ -140,7 +143,6 @@ func (s *Store) Close() error {
 	defer s.memtables.release()
 	s.health.beginClose()
 	s.publishStats(&Stats{})
-	s.reserveGrowth.Wait()
 	s.sweeper.wait()
 	s.reclaimer.wait()
 	s.tables.removals.Wait()

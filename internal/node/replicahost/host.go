@@ -155,6 +155,7 @@ func Open(config Config) (*Host, error) {
 func (h *Host) Start() {
 	stored := h.listReplicas()
 	h.goroutines.Go(func() { h.disk.run(h.ctx) })
+	h.goroutines.Go(func() { h.config.Engine.MaintainBlockReserve(h.ctx) })
 	h.goroutines.Go(func() { h.recoverStoredReplicas(stored) })
 }
 

@@ -209,6 +209,7 @@ func (r *hostedReplica) serveInstance(application Application, started *replica.
 	helpers.Go(running.runScrubs)
 	helpers.Go(running.shareTables)
 	helpers.Go(running.monitorDiskUsage)
+	helpers.Go(running.preloadMetadata)
 	helpers.Go(func() {
 		_ = concurrent.WaitForClose(ctx, started.Done())
 		cancel()

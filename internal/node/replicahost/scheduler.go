@@ -52,6 +52,13 @@ func (h *Host) recoverStoredReplicas(stored []*hostedReplica) {
 	h.config.Engine.WarmPageCache(ctx)
 }
 
+// preloadMetadata leaves the disk to the replays first.
+func (i *instance) preloadMetadata() {
+	if concurrent.WaitForClose(i.ctx, i.host.recovered) == nil {
+		i.store.PreloadMetadata(i.ctx)
+	}
+}
+
 func (h *Host) replayInOrder(stored []*hostedReplica) {
 	var replays errgroup.Group
 	// A second replay uses a single core while the first waits for the disk.
