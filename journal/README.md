@@ -116,6 +116,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [scenario-command](scenario-command.md) | One command for a layout, histories of thousands of cells, and the rack alarm | |
 | [generator-overload](generator-overload.md) | A generator above its capacity | |
 | [etcd-comparison](etcd-comparison.md) | One cell against etcd | The ratios to unbatched etcd, by its first section |
+| [saturated-cell](saturated-cell.md) | The roofline of a saturated cell, and attempts to reach it | |
 | [bulk-load-and-audit](bulk-load-and-audit.md) | Loading and auditing one large bucket | Preloading by PUT, by [import](import.md) |
 | [one-machine](one-machine.md) | Figures of earlier releases that were not measured again | |
 | [baseline](baseline.md) | The first complete build | |
