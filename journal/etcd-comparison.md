@@ -171,7 +171,18 @@ only raised the longest interval, and did not cover the checks of waiting calls.
 | Before | 137 | 228 | 363 |
 | After | 156 | 187 | 280 |
 
-The target, no more than while serving, is missed. With dead nodes, a quarter of the rest is dialing. Fewer dials would delay recovery.
+That missed the target, no more than while serving. With dead nodes, a quarter of the rest was dialing. Since aa9a46a a client
+redials a node once for all of its cells, and visits only the sessions that are due. These are three alternating runs on an idle
+machine of 32 cores. An asterisk marks a p99 send lag of over 20 ms.
+
+| µs of CPU per call | Serving | Nodes paused | Nodes dead |
+|---|---|---|---|
+| 17b6cba | 243, 187, 195 | 192, 139, 148 | 299, 254\*, 287\* |
+| 392974f | 209, 193, 200 | 129, 111, 124 | 157, 149\*, 142 |
+| 512 cells on 24 nodes, on five cores of a busy machine | 231, 235, 233\* | 212, 221, 220 | 264, 256, 214 |
+
+The target is met with 2,048 cells. In the smaller region, dead nodes cost 14% and 9% more than serving ones in two runs; the cause
+was not examined.
 
 ## Superseded: one RPC per call
 
