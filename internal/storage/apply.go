@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -64,6 +65,9 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 	err := s.limitUnflushedSize(size)
 	if err == nil {
 		s.unflushed.appliedSize.Add(uint64(size))
+		pin := s.state.Load().pin
+		pin.seal()
+		defer pin.release()
 		err = s.commitEffects(position{index, term}, effects)
 	}
 	if err != nil {
@@ -111,46 +115,70 @@ func (s *Store) waitForCompactions() error {
 }
 
 func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
-	during := *s.state.Load()
-	during.isApplying = true
-	after := &storeState{applied: applied, caches: during.caches, filter: during.filter}
-	if applied.index <= during.applied.index {
-		// Versions of the caches must increase.
-		during.caches, after.caches = cachePartitions{}, s.engine.newCachePartitions(applied.index)
+	next := *s.state.Load()
+	if applied.index <= next.applied.index {
+		next.caches = s.engine.newCachePartitions(applied.index) // Their versions must increase.
 	}
-	after.caches.ranges.BeginVersion(applied.index)
+	next.applied, next.pin = applied, &versionPin{db: s.db}
+	next.caches.ranges.BeginVersion(applied.index)
 
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, entryEffects := range effects {
-		after.caches.rows.PrefetchUpdates(entryEffects)
 		for operation, err := range entryEffects.All() {
 			if err == nil {
-				err = s.stageOperation(batch, after, operation)
+				err = s.stageOperation(batch, &next, operation)
 			}
 			if err != nil {
 				return err
 			}
 		}
 	}
-	err := s.stageOperation(batch, after, kv.Operation{Kind: kv.OperationSet, Key: appliedKey, Value: applied.encode()})
-	if err != nil {
+	appliedWrite := kv.Operation{Kind: kv.OperationSet, Key: appliedKey, Value: applied.encode()}
+	next.recordWrite(appliedWrite)
+	if err := s.stageOperation(batch, &next, appliedWrite); err != nil {
 		return err
 	}
-	s.state.Store(&during)
-	during.pin.seal()
-	after.pin = s.newVersionPin()
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := s.commitAndRecord(batch, &next, effects); err != nil {
 		return err
 	}
-	s.state.Store(after)
+	s.state.Store(&next)
 	return nil
 }
 
-// stageOperation adds operation to the batch that leads to state, and to its filter and caches.
+// commitAndRecord adds effects to the memtable, through batch, and to the filter and caches of state.
+// Both mostly wait for memory, so a large batch uses two cores.
+func (s *Store) commitAndRecord(batch *pebble.Batch, state *storeState, effects []kv.Batch) error {
+	if batch.Len() < longTaskEffectsSize {
+		return errors.Join(state.recordEffects(effects), batch.Commit(pebble.NoSync))
+	}
+	var recording errgroup.Group
+	recording.Go(func() (err error) {
+		defer s.health.containPanic(&err)
+		return state.recordEffects(effects)
+	})
+	return errors.Join(batch.Commit(pebble.NoSync), recording.Wait())
+}
+
+func (s *storeState) recordEffects(effects []kv.Batch) error {
+	for _, entryEffects := range effects {
+		for operation, err := range entryEffects.All() {
+			if err != nil {
+				return err
+			}
+			s.recordWrite(operation)
+		}
+	}
+	return nil
+}
+
+func (s *storeState) recordWrite(operation kv.Operation) {
+	s.filter.active.add(operation)
+	s.caches.recordWrite(operation, s.applied.index)
+}
+
+// stageOperation adds operation to the batch that leads to state.
 func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation kv.Operation) error {
-	state.filter.active.add(operation)
-	state.caches.recordWrite(operation, state.applied.index)
 	switch operation.Kind {
 	case kv.OperationSet:
 		return batch.Set(operation.Key, operation.Value, nil)

@@ -80,8 +80,7 @@ func (s *Store) ingestFile(state *storeState, path string) error {
 	if err := vfs.LinkOrCopy(fs, path, linkPath); err != nil {
 		return err
 	}
-	s.state.Load().pin.seal()
-	s.ingestionEpoch.Store(rand.Uint64())
+	state.ingestionEpoch = rand.Uint64()
 	state.caches.recordIngestion(bounds, state.applied.index)
 	if err := s.ingestOrFail(linkPath); err != nil {
 		return err

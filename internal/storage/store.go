@@ -33,12 +33,10 @@ type Store struct {
 	metadata       metadataChecksums
 	tableChecksums tableChecksums
 
-	state atomic.Pointer[storeState]
-	// ingestionEpoch gets a random value before each ingestion.
-	ingestionEpoch atomic.Uint64
-	isIngesting    atomic.Bool
-	unflushed      unflushedCounter
-	filterRamp     filterRamp
+	state       atomic.Pointer[storeState]
+	isIngesting atomic.Bool
+	unflushed   unflushedCounter
+	filterRamp  filterRamp
 
 	// Only Apply uses these. lastFlush is nil before its first flush.
 	memtables      *memtableShare
@@ -52,18 +50,15 @@ type Store struct {
 	latestStats   atomic.Pointer[Stats]
 }
 
-// storeState describes the contents of the database. It is immutable, and is
-// replaced both before and after each write to the database. A reader that sees
-// the same state before and after opening an iterator therefore knows what the
-// iterator reads, unless isApplying is set.
+// storeState is what a new View reads. It is immutable. Apply replaces it once the
+// database, the caches and the filter all have the next version.
 type storeState struct {
 	applied position
 	pin     *versionPin
-	// caches is zero during a change that it does not track, and new afterwards.
-	caches cachePartitions
-	filter memtableFilter
-	// isApplying means that the database may already be past applied.
-	isApplying bool
+	caches  cachePartitions
+	filter  memtableFilter
+	// ingestionEpoch gets a random value at each ingestion.
+	ingestionEpoch uint64
 }
 
 // Open opens or creates the store in directory. Its cost does not depend on the
@@ -127,7 +122,7 @@ func (s *Store) loadState() error {
 		s.sizeUntilFlush = s.memtables.drawFlushThreshold()
 		filter := memtableFilter{}.rotate(s.sizeUntilFlush)
 		caches := s.engine.newCachePartitions(applied.index)
-		s.state.Store(&storeState{applied: applied, pin: s.newVersionPin(), caches: caches, filter: filter})
+		s.state.Store(&storeState{applied: applied, pin: &versionPin{db: s.db}, caches: caches, filter: filter})
 	}
 	return err
 }

@@ -57,6 +57,10 @@ func TestViewsAreAtomicAndFreshDuringApply(t *testing.T) {
 			if index%16 == 0 {
 				effects.DeleteRange(testKeys) // Makes the readers fill the cache again.
 			}
+			if index%25 == 0 {
+				// Makes Apply update the caches on a second goroutine.
+				effects.Set([]byte{firstBulkKeyspace}, make([]byte, longTaskEffectsSize))
+			}
 			for number := range keyCount {
 				effects.Set(makeKey(number), binary.AppendUvarint(nil, index+1))
 			}

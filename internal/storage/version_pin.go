@@ -10,50 +10,45 @@ import (
 // all hit a cache opens none. It is safe for concurrent use.
 //
 // Invariant: the database holds that version until isSealed is set. From then on
-// iterator holds it, for as long as viewCount > 0. Every write calls seal first.
+// iterator holds it, for as long as userCount > 0. Every write calls seal first.
 type versionPin struct {
-	db             *pebble.DB
-	ingestionEpoch uint64
+	db *pebble.DB
 
 	mutex     sync.Mutex
-	viewCount int
+	userCount int
 	isSealed  bool
 	iterator  *pebble.Iterator
 	sealErr   error
 }
 
-func (s *Store) newVersionPin() *versionPin {
-	return &versionPin{db: s.db, ingestionEpoch: s.ingestionEpoch.Load()}
-}
-
-// tryAcquire fails once the pin is sealed. Otherwise the caller must call release.
+// tryAcquire fails if the version is gone. Otherwise the caller must call release.
 func (p *versionPin) tryAcquire() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isSealed {
-		p.viewCount++
+	if p.isSealed && p.userCount == 0 {
+		return false
 	}
-	return !p.isSealed
+	p.userCount++
+	return true
 }
 
 func (p *versionPin) release() {
 	p.mutex.Lock()
-	p.viewCount--
-	iterator, isUnused := p.iterator, p.viewCount == 0
+	p.userCount--
+	iterator, isUnused := p.iterator, p.userCount == 0
 	p.mutex.Unlock()
 	if isUnused && iterator != nil {
 		_ = iterator.Close() // It has read nothing.
 	}
 }
 
-// seal allows the database to change.
+// seal allows the database to change, and acquires p for the writer.
 func (p *versionPin) seal() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isSealed && p.viewCount > 0 {
-		p.iterator, p.sealErr = p.db.NewIter(nil)
-	}
+	p.iterator, p.sealErr = p.db.NewIter(nil)
 	p.isSealed = true
+	p.userCount++
 }
 
 func (p *versionPin) openIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,7 +14,10 @@ import (
 // longTaskLookupCount lookups, as in a DeleteObjects, delay the event loop by about a millisecond.
 const longTaskLookupCount = 256
 
-var errViewClosed = errors.New("the view is closed")
+var (
+	errViewClosed   = errors.New("the view is closed")
+	errWriteAborted = errors.New("a panic has interrupted a write to the store")
+)
 
 // View is a kv.Reader of the state at the time of its creation. It pins memtables
 // and files, and is unaffected by an ingestion.
@@ -45,13 +47,9 @@ type View struct {
 
 // NewView returns a view that the caller must close. It never waits for Apply.
 func (s *Store) NewView() *View {
-	if err := s.health.getFailure(); err != nil {
+	state, err := s.acquireState()
+	if err != nil {
 		return &View{store: s, err: err}
-	}
-	state := s.state.Load()
-	isPinned := state.pin.tryAcquire()
-	if !isPinned {
-		return s.newViewDuringWrite()
 	}
 	return &View{
 		store:          s,
@@ -59,28 +57,24 @@ func (s *Store) NewView() *View {
 		caches:         state.caches,
 		appliedIndex:   state.applied.index,
 		filter:         &state.filter,
-		ingestionEpoch: state.pin.ingestionEpoch,
+		ingestionEpoch: state.ingestionEpoch,
 	}
 }
 
-// newViewDuringWrite opens an iterator at once, and determines which state it reads.
-func (s *Store) newViewDuringWrite() *View {
-	before, epoch := s.state.Load(), s.ingestionEpoch.Load()
-	view := s.newUncachedView(s.newLookupOptions())
-	after := s.state.Load()
-	view.ingestionEpoch = epoch
-	if s.ingestionEpoch.Load() != epoch {
-		view.ingestionEpoch = rand.Uint64()
+// acquireState returns the current state, whose pin the caller must release.
+func (s *Store) acquireState() (*storeState, error) {
+	for previous := (*storeState)(nil); ; {
+		state := s.state.Load()
+		switch err := s.health.getFailure(); {
+		case err != nil:
+			return nil, err
+		case state == previous:
+			return nil, errWriteAborted // Apply otherwise replaces a state before it releases its pin.
+		case state.pin.tryAcquire():
+			return state, nil
+		}
+		previous = state
 	}
-	if before == after && !before.isApplying {
-		view.caches, view.appliedIndex = before.caches, before.applied.index
-	} else if applied, err := view.readApplied(); err == nil && before.caches == after.caches {
-		view.caches, view.appliedIndex = before.caches, applied.index
-	}
-	if before.filter == after.filter {
-		view.filter = &before.filter
-	}
-	return view
 }
 
 func (s *Store) newLookupOptions() *pebble.IterOptions {
