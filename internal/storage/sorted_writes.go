@@ -34,9 +34,8 @@ func (s sortedWrites) searchRange(bounds kv.Range) (start, end int) {
 	return start, max(start, end)
 }
 
-// add replaces the writes that the later one at offset overrides.
-func (s *sortedWrites) add(offset int) {
-	write := s.transaction.decodeWrite(offset)
+// addWrite replaces the earlier writes that write, which is at offset, overrides.
+func (s *sortedWrites) addWrite(write kv.Operation, offset int) {
 	if write.Kind == kv.OperationDeleteRange {
 		start, end := s.searchRange(kv.Range{Start: write.Key, End: write.End})
 		s.offsets = slices.Delete(s.offsets, start, end)
@@ -81,7 +80,7 @@ func (t *Transaction) listWritesIn(bounds kv.Range) sortedWrites {
 		write := t.decodeWrite(offset)
 		keyspace := kv.GetKeyspace(write.Key)
 		if write.Kind == kv.OperationDeleteRange || (keyspace >= s.firstKeyspace && keyspace <= s.lastKeyspace) {
-			s.add(offset)
+			s.addWrite(write, offset)
 		}
 	}
 	s.visitedCount = len(t.offsets)
