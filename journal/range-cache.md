@@ -59,4 +59,35 @@ to 9 to 13 ms over its six shapes, in single runs on a busy machine.
 | Checking for long scans only during the prefetch | Two pipelined deletions could then cross a million tombstones inside the evaluation |
 | Sorting large batches before applying them | Skip-list insertion fell from 1.82 to 0.59 s of a profile, and the sort took 0.98 s: 2% of `BenchmarkPurge` |
 
-Deleting objects without versions still takes 1.8 times as long as at 556257d, probably because each also writes a key to the index of releases.
+## Deleting objects without versions
+
+These still took 1.8 times as long as at 556257d. Each deletion also writes a key to the index of releases. Those keys begin with a hash, so each costs a search of the
+memtable's skip list, where a batch's own keys are adjacent. In a profile, that search was 80% of the leader's added time in `Apply`. A mutation now writes its releases
+last and in order. `EmptyingBucket -large-count 500000`, copied to 556257d, in three alternating runs on ten cores of an idle AMD EPYC VM, in ms:
+
+| Measure | 556257d | 7a8cfa2 |
+|---|---|---|
+| Objects: DeleteObjects p50 | 5.2, 5.1, 4.8 | 8.2, 7.4, 8.0 |
+| … LIST p99 | 7.0, 5.6, 5.6 | 8.2, 7.9, 7.1 |
+| … another account's PUT p99 | 8.4, 7.0, 6.8 | 12.3, 10.0, 10.3 |
+| … its GET p99 | 2.6, 2.5, 2.4 | 4.8, 4.3, 4.1 |
+| Versions: DeleteObjects p50 | 15, 16, 17 | 17, 16, 16 |
+| … LIST p99 | 25, 30, 28 | 8.7, 7.1, 7.8 |
+| … another account's PUT p99 | 22, 23, 24 | 20, 16, 16 |
+
+A batch of 64 KiB or more then began to update the caches and the memtable's filter on a second core, while Pebble inserts it. That requires that no view sees the new
+version early, so the writer keeps the previous one open, and views no longer find out which version they read. Opening that iterator costs 0.7% of a one-core node
+with 20 replicas. Four alternating runs with 300,000 objects, on ten cores of a loaded machine, in ms:
+
+| Measure | 556257d | Before | After |
+|---|---|---|---|
+| DeleteObjects p50 | 10.4, 10.9, 10.7, 10.6 | 13.8, 16.0, 15.1, 15.5 | 12.8, 13.2, 12.6, 13.3 |
+| Another account's PUT p99 | 17.6, 18.9, 19.1, 17.7 | 23.3, 21.7, 20.2, 20.6 | 17.6, 18.9, 17.0, 18.0 |
+
+Three earlier runs, under a heavier load, gave a p50 of 12.5, 14.7 and 15.6 against 14.5, 15.8 and 15.2 before, and 10.3, 11.7 and 11.6 for 556257d.
+
+| Not built | Reason |
+|---|---|
+| Release keys in the order of their object keys | It would remove the search, but needs a new stored format |
+| Inserting one entry as several concurrent Pebble batches | A flush between them would make a part of the entry durable |
+| Answering before the leader applies the entry | The following listing would wait instead |

@@ -26,7 +26,7 @@ Most of the rise was the request path's. Lookups probably rose because the prelo
 ## Views without iterators
 
 A view used to open a Pebble iterator, and a second one for keys outside the memtables. It now opens one when a read misses the caches. If a write arrives
-first, the writer opens it. A Pebble snapshot was no alternative: it takes the database's mutex, and changes what compactions keep.
+first, the writer opens it; it now [always does](range-cache.md#deleting-objects-without-versions). A Pebble snapshot was no alternative: it takes the database's mutex, and changes what compactions keep.
 
 | µs per `standard` call | 4b33124 | With lazy iterators | Plus the [range cache](range-cache.md) |
 |---|---|---|---|
@@ -58,6 +58,20 @@ A node now predicts its replica count from `init` or the routing map, and may us
 With 20 replicas the memory is not there, and most of the regression remains. With eight shared cores, sizes from 1 to 8 MiB all gave 12 to 16 ms: the cost is
 the compactions' CPU. The guess that writes waited for flushes was wrong, since a higher flush threshold alone changed nothing there.
 
+### Sizes by each store's writes
+
+The prediction was then replaced. Each store chooses its size at every flush, from its fraction of the node's writes, and sets unexported fields of Pebble to
+apply it. That fraction is rounded to eighths, because Pebble reuses a memtable only at the same size; the rounding was not timed by itself.
+The p99 in ms, with the benchmark copied to 556257d, in three alternating runs on ten cores of an idle AMD EPYC VM:
+
+| Replicas per node | 556257d | 7a8cfa2 |
+|---|---|---|
+| 4 | 17.9, 18.9, 18.2 | 13.3, 12.8, 15.0 |
+| 20 | 18.2, 18.0, 18.3 | 16.7, 14.3, 15.0 |
+
+That includes every other change since. On a machine that other work loaded, one pair of runs of a slightly earlier build gave 47 against 30 ms with 20 replicas.
+With a large cache, the bound on a restart's replay still limits each of 20 stores to 11 MiB.
+
 ## Cold stores
 
 The first lookup in a table read its Bloom filter of 430 KiB, and a node of `deep` reaches all its tables within seconds. For its first 256 lookups per table,
@@ -75,6 +89,43 @@ still took 16% of a real one-core node whose cell had just become hot, so a node
 
 From 5 to 30 lookups per table, the populated heap took a lookup from 189, 187 and 164 µs of CPU to 131, 125 and 104.
 A PUT makes the same lookup. A listing uses no filters, and gains only from the heap. Small index blocks cost a warm store CPU ([listing-cost](listing-cost.md)).
+
+### Preparing in idle time
+
+Refilling the heap's reserve as the cache grew took 10% of a hot one-core machine, with 10,000 to 14,000 page faults per second. The node now populates up to half of
+the block cache once, and leaves 99% of a saturated core to other work. After 12 idle seconds, a cell at 12,000 calls/s caused about 830 faults per node and second.
+
+A reopened store also reads the end of each table, and loads its filter, which ends the gradual use of filters. The following runs are on a shared 32-core AMD EPYC VM.
+Three one-core nodes each had 20 replicas, 4 GB of tables and a cgroup of 1,200 MiB. They started with empty page caches, idled for 8 s, and then served `standard`
+at 3,000 calls/s. Three alternating runs, for the first 5 s:
+
+| Per call | Without the preload | With it |
+|---|---|---|
+| Disk reads, of the whole device | 1.24, 1.26, 1.40 | 1.05, 1.00, 1.05 |
+| KiB read | 21, 22, 23 | 15, 15, 18 |
+| µs of CPU | 845, 813, 849 | 804, 766, 729 |
+| p99 in ms | 18, 26, 58 | 33, 22, 16 |
+
+In one run of `BenchmarkColdLookups`, it took the first three rows above from 20, 17 and 13 KiB to 9. A node that is saturated from its start gains nothing.
+Pebble has no call that loads all index blocks into its cache, so those reach only the page cache.
+
+## A node with more data than memory
+
+The same nodes at 3,500 calls/s, after 12 s of load, in three alternating runs. Shares are of the nodes' three cores.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| A goroutine of the loop grows its stack once, at its start. Share of `runtime.newstack` | 5.4, 5.1, 5.1% | 1.0, 1.2, 1.0% | Yes |
+| One `io_submit` for the logs that are ready in a pass of the loop. Share of that system call | 4.7, 5.2, 4.2% | 4.3, 4.6, 4.4% | No: it delays each sync by a pass, and was not committed |
+
+The CPU per call, 778, 811 and 763 µs before the first change and 747, 818 and 757 after, does not resolve its gain. What remains is flat: lookups take 20%,
+half of it in reads of the disk, listings 6%, and compactions 1 to 6%. An idle node uses about 6% of its core, and little of that in its stores.
+
+| Wrong guess | What showed it |
+|---|---|
+| Changing threads at a disk read costs 11%, so reads need io_uring and coroutines | `perf record -p` reprograms a timer at each context switch. Sampled by core, `futex` took 2% |
+| Compactions take 27% | The nodes had been killed within 5 s of an import, and their replay had ingested tables a second time |
+| Reads or range deletions trigger compactions or flushes in a hot cell | In 45 s at 12,000 calls/s, L0's depth started every compaction. Flushes and compactions took 2.3% |
 
 ## Panics on Pebble's goroutines
 
