@@ -80,6 +80,13 @@ longer window then restored a freed location, and the command exited 0.
 If the lost incarnation's last segments are deleted as well, the bound is too early by their duration. The
 [high-water mark](backup-marks.md) now gives the exact one.
 
+## Enabling a backup again
+
+A test failed in 7 of 40 runs on a loaded machine: `backup enable` after `backup disable` exited 0, and a restore then
+refused the backup because it ended where it was disabled. A leader identified its progress by the URL. For up to a
+second after the backup was disabled, it still had the earlier interval, and reported that for the same URL. The
+progress now includes the time of the activation.
+
 ## Copies of copies
 
 After restores from A to B and from B to C, `garbage resume` in C retired only B's backup, although A's references the

@@ -44,9 +44,16 @@ type Retention struct {
 	ownershipChangeTime atomic.Int64
 }
 
+// BackupActivation identifies a period in which the backup is enabled at one URL.
+type BackupActivation struct {
+	// URL is empty while the backup is disabled.
+	URL        string
+	enableTime time.Time
+}
+
 // BackupProgress is what a leader knows about its cell's backup. It is immutable.
 type BackupProgress struct {
-	URL string
+	Activation BackupActivation
 	// CellTime is that of the last restorable entry, or 0 if it is unknown.
 	CellTime time.Duration
 	// ReleasedTime is the cell time up to which the backup records that garbage may have been delivered.
@@ -71,10 +78,16 @@ func (r *Retention) storeSettings(settings *peerpb.CellSettings) {
 
 func (r *Retention) isBackupEnabled() bool { return r.Settings().GetBackupUrl() != "" }
 
-// getBackupProgress ignores the progress at an earlier URL.
+// GetBackupActivation changes even if the backup is disabled and enabled again between two calls.
+func (r *Retention) GetBackupActivation() BackupActivation {
+	settings := r.Settings()
+	return BackupActivation{settings.GetBackupUrl(), settings.GetBackupEnableTime().AsTime()}
+}
+
+// getBackupProgress ignores the progress of an earlier activation.
 func (r *Retention) getBackupProgress() *BackupProgress {
 	progress := r.backup.Load()
-	if progress.URL != "" && progress.URL == r.Settings().GetBackupUrl() {
+	if progress.Activation.URL != "" && progress.Activation == r.GetBackupActivation() {
 		return progress
 	}
 	return noBackupProgress

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -19,14 +20,32 @@ func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
 	retention.initialize(newCellSettings(settings), now)
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
 
-	retention.SetBackupProgress(BackupProgress{URL: url, CellTime: now - 2*time.Hour, ReleasedTime: now})
+	current := retention.GetBackupActivation()
+	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now - 2*time.Hour, ReleasedTime: now})
 	release := retention.HoldGarbage()
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
 	release()
 	require.Equal(t, 3*time.Hour, retention.getOrphanDelay(now))
 
-	retention.SetBackupProgress(BackupProgress{URL: url, CellTime: now, ReleasedTime: now - 4*time.Hour})
+	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now, ReleasedTime: now - 4*time.Hour})
 	require.Equal(t, 4*time.Hour, retention.getOrphanDelay(now))
+}
+
+func TestBackupThatIsEnabledAgainDoesNotReportItsEarlierInterval(t *testing.T) {
+	enableAt := func(second int64) *peerpb.CellSettings {
+		instant := timestamppb.New(time.Unix(second, 0))
+		return newCellSettings(&cellindexv1.RetentionSettings{BackupUrl: "file:///backup", BackupEnableTime: instant})
+	}
+	var retention Retention
+	retention.initialize(enableAt(1), time.Hour)
+	retention.SetBackupProgress(BackupProgress{
+		Activation: retention.GetBackupActivation(),
+		Status:     &cellindexv1.CellBackupStatus{RestorableUntil: timestamppb.New(time.Unix(2, 0))},
+	})
+	retention.storeSettings(enableAt(3))
+	var report peerpb.CellReport
+	retention.addToReport(&report, time.Now())
+	require.Nil(t, report.Backup.RestorableUntil)
 }
 
 func TestLagOfABackupWithoutProgressStartsWithTheTerm(t *testing.T) {

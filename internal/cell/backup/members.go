@@ -162,7 +162,7 @@ func (s *shipper) requestSegment(ctx context.Context, address string, next *segm
 	defer cancel()
 	response, err := peerpb.NewCellBackupServiceClient(connection).ShipSegment(ctx, &peerpb.ShipSegmentRequest{
 		Log:          s.service.identifyLog(s.term),
-		BackupUrl:    s.progress.url,
+		BackupUrl:    s.progress.activation.URL,
 		Volume:       next.name.volume.String(),
 		FirstIndex:   next.FirstIndex,
 		LastIndex:    lastIndex,

@@ -41,8 +41,8 @@ type progressState struct {
 
 // progress shares a progressState between the tasks of a term, and publishes it to the leader.
 type progress struct {
-	retention *cell.Retention
-	url       string
+	retention  *cell.Retention
+	activation cell.BackupActivation
 
 	mutex sync.Mutex
 	state progressState
@@ -79,7 +79,7 @@ func (p *progress) updateState(change func(*progressState)) {
 	}
 	p.addProblemsLocked(status)
 	p.retention.SetBackupProgress(cell.BackupProgress{
-		URL:          p.url,
+		Activation:   p.activation,
 		CellTime:     p.lastRestorable.Cell,
 		ReleasedTime: p.state.releasedCellTime,
 		LagStart:     cmp.Or(p.lastRestorable.Wall, p.state.lagStart),

@@ -28,12 +28,12 @@ const (
 // runShippers follows the backup URL in the cell's settings until the term ends.
 func (s *Service) runShippers(t *term) {
 	for ; t.ctx.Err() == nil; concurrent.Sleep(t.ctx, settingsPollInterval) {
-		url := t.leader.Retention.Settings().GetBackupUrl()
-		if url == "" {
+		activation := t.leader.Retention.GetBackupActivation()
+		if activation.URL == "" {
 			continue
 		}
-		tracker := &progress{retention: t.leader.Retention, url: url}
-		region, err := s.OpenRegion(url, s.config.GetRegionID())
+		tracker := &progress{retention: t.leader.Retention, activation: activation}
+		region, err := s.OpenRegion(activation.URL, s.config.GetRegionID())
 		tracker.updateState(func(state *progressState) { state.lagStart, state.logFailure = s.config.WallClock(), err })
 		if err != nil {
 			continue
@@ -53,7 +53,7 @@ func (s *Service) runShippers(t *term) {
 	}
 }
 
-// shipper writes a cell's backup to one URL during one term. It reads the replica's log and
+// shipper writes a cell's backup during one activation and one term. It reads the replica's log and
 // checkpoints, so no call waits for it.
 type shipper struct {
 	*term
@@ -75,7 +75,7 @@ type shipper struct {
 }
 
 func (s *shipper) isCurrent(ctx context.Context) bool {
-	return ctx.Err() == nil && s.leader.Retention.Settings().BackupUrl == s.progress.url
+	return ctx.Err() == nil && s.leader.Retention.GetBackupActivation() == s.progress.activation
 }
 
 func (s *shipper) retainLog(firstIndex uint64) {
@@ -135,7 +135,7 @@ func (s *shipper) estimateBackupEnd() time.Time {
 	return time.Time{}
 }
 
-// runAttempt continues from the state of the store, until an error or a change of the URL or the layout.
+// runAttempt continues from the state of the store, until an error or a change of the activation or the layout.
 func (s *shipper) runAttempt(ctx context.Context, checks *checker) error {
 	writer := s.getWriter()
 	if err := s.resumeLog(ctx, writer); err != nil {
