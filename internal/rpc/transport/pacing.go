@@ -24,9 +24,11 @@ func (p *framePacer) containsFrame(frame []byte) bool {
 // SendPaced is Send, except that message waits for others if it closely follows a paced frame.
 // replyTime is the peer's recent latency, including that wait. Any other message ends the wait.
 func (s *Stream) SendPaced(message Message, replyTime time.Duration) error {
-	size, now := message.SizeVT(), time.Now()
+	size := message.SizeVT()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// Under the mutex, a frameTime after now proves that its releaseFrame is still to run.
+	now := time.Now()
 	mayHold := len(s.queue) == 0 || s.pacer.isHolding
 	err := s.queueLocked(message, size)
 	if !s.pacer.frameTime.After(now) {

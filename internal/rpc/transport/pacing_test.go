@@ -47,3 +47,17 @@ func TestSendPaced_DelaysNoOtherMessage(t *testing.T) {
 		require.Zero(t, stream.QueuedSize())
 	})
 }
+
+// The test uses the real clock, because a goroutine that waits for a mutex stops that of synctest.
+func TestSendPaced_HoldsNoFrameAfterWaitingForTheMutexPastTheRelease(t *testing.T) {
+	stream := newStream("", nil)
+	stream.mutex.Lock()
+	// No timer is pending, as if releaseFrame had acquired the mutex ahead of SendPaced.
+	stream.pacer.frameTime = time.Now().Add(maxFrameInterval)
+	result := make(chan error)
+	go func() { result <- stream.SendPaced(textMessage("x"), 0) }()
+	time.Sleep(maxFrameInterval)
+	stream.mutex.Unlock()
+	require.NoError(t, <-result)
+	require.False(t, stream.pacer.isHolding)
+}
