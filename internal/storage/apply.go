@@ -162,6 +162,7 @@ func (s *Store) commitAndRecord(batch *pebble.Batch, state *storeState, effects 
 
 func (s *storeState) recordEffects(effects []kv.Batch) error {
 	for _, entryEffects := range effects {
+		s.caches.rows.PrefetchUpdates(entryEffects)
 		for operation, err := range entryEffects.All() {
 			if err != nil {
 				return err
