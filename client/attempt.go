@@ -89,7 +89,7 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 			return err
 		}
 	}
-	recipient.load.callCount++
+	recipient.load.pendingCost += c.getCost()
 	c.deliveries[c.deliveryCount] = sent
 	c.deliveryCount++
 	return nil
@@ -139,7 +139,7 @@ func (s *session) endAttemptLocked(c *call) {
 		s.queued.Release(c.flow)
 	}
 	for _, sent := range c.deliveries[:c.deliveryCount] {
-		sent.member.load.callCount--
+		sent.member.load.pendingCost -= c.getCost()
 	}
 	c.attempt = attempt{}
 }

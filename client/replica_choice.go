@@ -16,6 +16,8 @@ const (
 	hotCallCount = 64
 	// loadSampleLifetime lets a replica that was slow, and so gets few reads, regain its share.
 	loadSampleLifetime = 2 * time.Second
+	// mutationCost is about the CPU time of a mutation on its leader, in GETs. See journal/saturated-cell.md.
+	mutationCost = 8
 	// maxFollowerFailureCount failures leave a read to the leader.
 	maxFollowerFailureCount = 2
 )
@@ -39,8 +41,8 @@ func (r *readRouting) takeUnreportedCount() (count uint32) {
 
 // replicaLoad is what one client observes of a replica's speed.
 type replicaLoad struct {
-	// callCount counts the calls in flight.
-	callCount int
+	// pendingCost is the sum of call.getCost over the calls in flight.
+	pendingCost int
 	// latency is a moving average over reads, of which the latest ended at sampleTime.
 	latency, sampleTime time.Duration
 	// hotEndTime is when the replica's report that it is hot expires.
@@ -66,6 +68,13 @@ func (l *replicaLoad) getLatency(defaultLatency, now time.Duration) time.Duratio
 func (l *replicaLoad) addSample(sample, now time.Duration) {
 	latency := l.getLatency(sample, now)
 	l.latency, l.sampleTime = latency+(sample-latency)/4, now
+}
+
+func (c *call) getCost() int {
+	if c.isMutation {
+		return mutationCost
+	}
+	return 1
 }
 
 func (c *call) mayUseFollower() bool {
@@ -111,7 +120,7 @@ func (s *session) drawReplicaLocked(c *call) (drawn *member) {
 			continue
 		}
 		latency := max(m.load.getLatency(s.client.hedges.readLatency.getMean(), s.now), time.Microsecond)
-		weight := 1 / (float64(1+m.load.callCount) * latency.Seconds())
+		weight := 1 / (float64(1+m.load.pendingCost) * latency.Seconds())
 		if s.isSilentLocked(m) {
 			weight *= silentReplicaWeight
 		}

@@ -22,7 +22,7 @@ that the nodes use. A call takes 28 µs. These are shares of the three nodes' CP
 | The rest: Raft, the log, barriers, Go's scheduler | 19% | Go's collector takes under 1% |
 
 Even free storage writes, the first three rows, would leave 20 µs. The target therefore needs another storage engine and more.
-Three fifths of the written keys are bucket records, garbage records and releases, so a new stored format could save about a tenth.
+An estimated three fifths of the written keys are bucket records, garbage records and releases, so a new stored format could save about a tenth.
 
 ## Method
 
@@ -35,7 +35,7 @@ This cannot measure a lasting effect, as on a cache's contents.
 |---|---|---|---|---|---|
 | A pending bucket record affects no read | +3.0 | −3.4 | +5.7 | −4.6 | In the form below |
 | Prefetch the row cache for a batch of writes | +1.0 | −1.9 | +2.7 | −3.0 | Yes |
-| The client counts a mutation in flight as eight reads | +1.3 | −0.8 | +2.6 | −1.6 | No: two smaller sets gave +1.0 and −0.9, and it changes the spreading of every hot cell |
+| The client counts a mutation in flight as eight reads | +1.3 | −0.8 | +2.6 | −1.6 | Yes. Three smaller sets gave rates of +1.0, −0.9 and +0.8 |
 | Sort each applied batch, and drop overwritten keys | −0.2 | +0.4 | +1.9 | −2.1 | No, for the third time |
 | A follower executes a LIST only after it has applied the barrier | +0.8 | −2.6 | −0.6 | −0.5 | No: it would need a leader |
 | A second entry in flight needs 128 commands instead of 16 | +0.6 | −2.0 | −0.3 | +0.8 | No: loopback does not show its cost |
@@ -53,7 +53,7 @@ Single switches, with a standard error of about 1.3:
 | No frame window, *idle* | −1.5 | +2.9 |
 | A follower asks only the leader for a barrier, *busy* | −3.9 | +1.4 |
 
-**Wrong guesses.** Uneven reads do not limit the rate: the nodes use 1.5 to 1.7 cores each, and evening that out gained nothing.
+**Wrong guesses.** Uneven reads barely limit the rate: the nodes use 1.5 to 1.7 cores each, and evening that out gains 1%.
 Nor does the client: 9% of the calls in flight wait there, 35% for a follower's barrier and 30% for their commit. Two read
 rounds seemed to gain 2% as a single switch, which the larger set did not confirm.
 
@@ -82,8 +82,25 @@ rates have a standard error of 4%.
 | Profile-guided optimization | 122 | 36.8 | It gains nothing |
 | The key's hash chooses the replica of a read | 127 | 36.3 | All clients of one hot key would choose the same replica |
 
-## Not built
+## Views during a write
 
-A view that opens during `Apply` reads its version from Pebble, and misses the row cache for the keys of that batch. That is 2.5%
-of a *busy* profile. If the writer always opened an iterator, such views could share it, and `newViewDuringWrite` would go. But
-every small write would pay for that iterator: by [storage-cpu](storage-cpu.md), almost 1% of a call at ordinary load.
+A view that opened during `Apply` read its version from Pebble, and missed the row cache for the keys of that batch. That was 2.5%
+of a *busy* profile. Since 96428da, the writer keeps the previous version open for such views.
+
+## Result
+
+Three alternating runs of `make bench-etcd ARGS='-objects 200000 -warmup 1s -duration 4s'`, *idle*, give these medians and ranges
+of nine rounds. b5269c4 has neither the weight of mutations nor 96428da.
+
+| | 4b33124 | b5269c4 |
+|---|---|---|
+| One cell, thousand calls/s | 152 (130–157) | 151 (141–178) |
+| … µs of CPU per call | 31.9 (30.2–37.1) | 31.5 (25.9–35.1) |
+| Batched etcd, thousand calls/s | 63 (48–67) | 66 (51–75) |
+| Ratio of the medians | 2.43 | 2.27 |
+
+The cell's rates are equal within the noise. The host delayed the first run of 4b33124, whose other six rounds have a median of 154.
+An earlier build, without etcd's rounds in between, had served 168 (151–178) against 153 (130–176). The difference is not explained.
+One suspect is the pacing of frames to a hot replica, which came in between: forced on, it cost 2 to 4% of the rate, *busy*.
+
+In the same runs, `benchmarks/cpu-per-call` with the nodes on 12 cores gave 132, 136 and 133 µs, and b5bbf82 224, 219 and 205.
