@@ -81,7 +81,9 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 	if size := message.SizeVT(); size > callpb.MaxCallSize {
 		return fmt.Errorf("%w: %d bytes, expected at most %d", transport.ErrMessageTooLarge, size, callpb.MaxCallSize)
 	}
-	sent.stream = recipient.sendThroughProxy(message, s.now)
+	if c.mayUseProxy() {
+		sent.stream = recipient.sendThroughProxy(message, s.now)
+	}
 	sent.isProxied = sent.stream != nil
 	if !sent.isProxied {
 		sent.stream = recipient.stream

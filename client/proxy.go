@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
@@ -20,6 +21,12 @@ func hasMissedPing(stream *transport.Stream) bool {
 }
 
 func hasFailed(stream *transport.Stream) bool { return stream.Err() != nil || hasMissedPing(stream) }
+
+// mayUseProxy excludes the retries after a fault. A partitioned node delays a call for up to 3 s as its
+// replica, as its proxy, or as the target of that proxy, and the call's timeout covers only one such delay.
+func (c *call) mayUseProxy() bool {
+	return c.attemptCount == 1 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
+}
 
 // sendThroughProxy returns the stream to the proxy of m, or nil if it has not sent message.
 func (m *member) sendThroughProxy(message *callpb.Call, now time.Duration) *transport.Stream {

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 // useProxy returns a client that calls the hot leader of cell 1 through proxy. The counter of account is 3.
@@ -53,4 +56,23 @@ func TestClient_SendsNoCallToAProxyThatHasNeverAnswered(t *testing.T) {
 			synctest.Wait()
 		}
 	})
+}
+
+func TestClient_RetriesThroughItsProxyOnlyAfterAnOverload(t *testing.T) {
+	for reason, expectedProxiedCount := range map[cellindexv1.Error_Reason]int{
+		cellindexv1.Error_OVERLOADED:  2,
+		cellindexv1.Error_UNAVAILABLE: 1,
+	} {
+		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+			c, account, _ := useProxy(t, region)
+			region.updateState(func() {
+				region.refuse = func(*callpb.Call) *cellindexv1.Error {
+					region.refuse = nil
+					return cellindexv1.NewError(reason, "the first attempt fails")
+				}
+			})
+			requirePut(t, c, account, 4)
+			require.EqualValues(t, expectedProxiedCount, c.Stats().ProxiedCalls, "reason %v", reason)
+		})
+	}
 }
