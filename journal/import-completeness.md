@@ -67,3 +67,15 @@ second row also has smaller buffers for gRPC and for tables, which were not meas
 |---|---|---|---|
 | In the command (c19c25e) | 16.0, 16.5, 16.4 | 40, 41, 42 | 14.4, 14.1, 14.2 |
 | In the cell | 15.3, 14.9, 15.5 | 36, 36, 38 | 14.8, 14.2, 15.6 |
+
+That import was bound by its command, which hid the cost. A preload of 2.4 billion objects then took 984 s instead of 746 s, though on other machines. In
+`BenchmarkPreload`, whose buckets mostly fit in one batch, the checks are 2% of the CPU samples. A larger bucket also stores, replicates and deletes 17 bytes
+per location. With `--allow-shared-locations` and no garbage, no check reads those, so the cell now omits them, and `bench preload` sets that option.
+
+One bucket of 6 million objects on three 1-core nodes, one run each on a busy machine. The last two rows include other changes to the nodes.
+
+| Checks | Seconds | User CPU seconds of the nodes | MB written |
+|---|---|---|---|
+| None in the cell | 40.8 | 21.5 | 1,527 |
+| In the cell | 46.8 | 24.5 | 1,826 |
+| In the cell, with shared locations allowed | 42.5 | 22.6 | 1,527 |

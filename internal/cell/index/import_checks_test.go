@@ -120,6 +120,14 @@ func TestSharedLocationIsFoundInEachPassAndLeavesNoClaims(t *testing.T) {
 	}))
 }
 
+func TestImportThatAllowsSharedLocationsStoresNoClaims(t *testing.T) {
+	f, options := newEmptyFixture(t), &pb.ImportOptions{AllowSharedLocations: true}
+	require.NoError(t, f.importSegments(options, newSegment(0, &pb.ObjectVersion{Key: "a", Location: []byte("A")})))
+	require.NoError(t, kv.Scan(f.store, encodeClaimRange(f.getBucketScope().Key), func(key, _ []byte) error {
+		return fmt.Errorf("claims are stored at %x", key)
+	}))
+}
+
 func TestImportContinuesAfterBatchesWithoutATally(t *testing.T) {
 	f := newEmptyFixture(t)
 	segments := splitIntoSegments([]*pb.ObjectVersion{

@@ -97,6 +97,9 @@ type claimSet struct {
 
 func (s *claimSet) addVersion(imported *cellindexv1.ObjectVersion, lineNumber int64) error {
 	needsRecord := imported.WriteId != 0 && sequence(imported.WriteId) <= s.garbage.bucket.delivered.last.chunk
+	if s.options.GetAllowSharedLocations() && !needsRecord && s.garbage.bucket.usage.garbage.count == 0 {
+		return nil // No check would read its claims.
+	}
 	owner := claimant{lineNumber, uint32(xxhash.Sum64String(imported.Key)), needsRecord}
 	err := s.addLocation(imported.Key, imported.Location, owner)
 	for _, part := range imported.Parts {

@@ -41,6 +41,15 @@ func TestImportInvalidatesAGarbagePageThatWasReadEarlier(t *testing.T) {
 	require.ErrorIs(t, err, pb.Error_UNAVAILABLE)
 }
 
+func TestImportThatAllowsSharedLocationsRefusesAFreedOne(t *testing.T) {
+	h := buildHistory(t, "put:A")
+	exported := h.exportVersions()
+	h.applySteps("delete")
+	h.acknowledgeGarbage(h.fetchGarbage(0)...)
+	err := h.importSegments(&pb.ImportOptions{AllowSharedLocations: true}, newLastSegment(0, exported...))
+	require.ErrorContains(t, err, "line 1: a location may have been freed")
+}
+
 func TestImportedLocationsAreCheckedAgainstGarbage(t *testing.T) {
 	const pending, delivered, acknowledged = 0, 1, 2
 	allowsSharing := &pb.ImportOptions{AllowSharedLocations: true}
