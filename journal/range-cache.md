@@ -86,6 +86,20 @@ with 20 replicas. Four alternating runs with 300,000 objects, on ten cores of a 
 
 Three earlier runs, under a heavier load, gave a p50 of 12.5, 14.7 and 15.6 against 14.5, 15.8 and 15.2 before, and 10.3, 11.7 and 11.6 for 556257d.
 
+**On an idle machine the gain did not show, and the regression remains.** Three alternating runs as in the first table, on another such VM:
+
+| Measure | 556257d | 393d2a1 |
+|---|---|---|
+| Objects: DeleteObjects p50 | 5.1, 5.0, 5.9 | 8.6, 7.8, 7.7 |
+| … LIST p99 | 5.6, 5.9, 6.0 | 8.6, 6.8, 6.8 |
+| … another account's PUT p99 | 8.5, 7.3, 7.9 | 12.9, 10.1, 9.7 |
+| … its GET p99 | 2.9, 2.6, 2.7 | 5.6, 4.4, 4.0 |
+| Versions: DeleteObjects p50 | 15, 15, 20 | 17, 16, 17 |
+| … LIST p99 | 29, 27, 32 | 9.2, 7.8, 8.1 |
+| … another account's PUT p99 | 23, 22, 24 | 20, 16, 17 |
+
+The change stays for its gain under load, and because views are simpler.
+
 | Not built | Reason |
 |---|---|
 | Release keys in the order of their object keys | It would remove the search, but needs a new stored format |

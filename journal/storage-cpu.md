@@ -69,6 +69,7 @@ The p99 in ms, with the benchmark copied to 556257d, in three alternating runs o
 | 4 | 17.9, 18.9, 18.2 | 13.3, 12.8, 15.0 |
 | 20 | 18.2, 18.0, 18.3 | 16.7, 14.3, 15.0 |
 
+Three later pairs on another such VM, with 393d2a1, gave 17.9, 15.4 and 16.3 against 14.7, 19.1 and 19.0 with 4 replicas, and 16.2, 15.5 and 18.0 against 15.9, 20.6 and 20.5 with 20.
 That includes every other change since. On a machine that other work loaded, one pair of runs of a slightly earlier build gave 47 against 30 ms with 20 replicas.
 With a large cache, the bound on a restart's replay still limits each of 20 stores to 11 MiB.
 
