@@ -68,7 +68,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [snapshot-files](snapshot-files.md) | Snapshots as the files of a checkpoint | The sender and the pacing, by [copy-pacing](copy-pacing.md) |
 | [copy-pacing](copy-pacing.md) | The source and the rate of a copy | |
 | [import](import.md) | Importing buckets as tables | Files without a count, by [import-completeness](import-completeness.md) |
-| [import-completeness](import-completeness.md) | Refusing an import that lacks data or references freed bytes | |
+| [import-completeness](import-completeness.md) | Refusing an import that lacks data or references freed bytes | The command's sort of locations, by its last section |
 | [moves](moves.md) | The journal and the handoff of a move | Copying through the memtable, by [table-shipping](table-shipping.md) |
 | [move-tables](move-tables.md) | Encoding and verifying a span as tables | Sending tables through the log, by [table-shipping](table-shipping.md) |
 | [cutover-latency](cutover-latency.md) | Slow calls during a move | Sending tables through the log, by [table-shipping](table-shipping.md) |

@@ -1,5 +1,7 @@
 # One event loop per node
 
+> **Superseded in part:** the `TaskQueue`, by [follower-overload](follower-overload.md).
+
 **Problem.** With 384 clients almost no call shares a packet, and a call passed through four or five goroutines. On a
 1-core virtual machine it cost 15 context switches and 680 µs. This entry supersedes the workers of
 [admission.md](admission.md) and the rule for direct writes in [transport.md](transport.md).

@@ -47,7 +47,7 @@ Exit codes: 0 moved, 1 error or canceled, 2 invalid usage, 3 refused, 4 wait tim
 	flags.Var(
 		(*byteSize)(&request.BytesPerSecond),
 		"rate-limit",
-		"Bytes to copy per second, before compression (default: no limit)",
+		"Bytes to copy per second, before compression (default: the node's limit)",
 	)
 	options.addFlags(flags)
 	return command
