@@ -92,15 +92,16 @@ of a *busy* profile. Since 96428da, the writer keeps the previous version open f
 Three alternating runs of `make bench-etcd ARGS='-objects 200000 -warmup 1s -duration 4s'`, *idle*, give these medians and ranges
 of nine rounds. b5269c4 has neither the weight of mutations nor 96428da.
 
-| | 4b33124 | b5269c4 |
-|---|---|---|
-| One cell, thousand calls/s | 152 (130–157) | 151 (141–178) |
-| … µs of CPU per call | 31.9 (30.2–37.1) | 31.5 (25.9–35.1) |
-| Batched etcd, thousand calls/s | 63 (48–67) | 66 (51–75) |
-| Ratio of the medians | 2.43 | 2.27 |
+| | 4b33124 | b5269c4 | 4b33124, second set | 85fadcd |
+|---|---|---|---|---|
+| One cell, thousand calls/s | 152 (130–157) | 151 (141–178) | 151 (134–160) | 153 (137–158) |
+| … µs of CPU per call | 31.9 (30.2–37.1) | 31.5 (25.9–35.1) | 32.5 (30.8–36.7) | 31.3 (30.2–36.6) |
+| Batched etcd, thousand calls/s | 63 (48–67) | 66 (51–75) | 61 (48–71) | 63 (56–69) |
+| Ratio of the medians | 2.43 | 2.27 | 2.47 | 2.42 |
 
-The cell's rates are equal within the noise. The host delayed the first run of 4b33124, whose other six rounds have a median of 154.
-An earlier build, without etcd's rounds in between, had served 168 (151–178) against 153 (130–176). The difference is not explained.
-One suspect is the pacing of frames to a hot replica, which came in between: forced on, it cost 2 to 4% of the rate, *busy*.
+The cell's rates are equal within the noise, and the ratios differ by etcd's noise. **The gains above, about 5% in all, do not
+show here.** A build without the first two had even served 168 (151–178) against 153 (130–176), without etcd's rounds in between.
+That is not explained. One suspect is the pacing of frames to a hot replica, which came in between: forced on, it cost 2 to 4%
+of the rate, *busy*. Whether a replica becomes hot in these runs was not checked.
 
-In the same runs, `benchmarks/cpu-per-call` with the nodes on 12 cores gave 132, 136 and 133 µs, and b5bbf82 224, 219 and 205.
+In the first set, `benchmarks/cpu-per-call` with the nodes on 12 cores gave 132, 136 and 133 µs, and b5bbf82 224, 219 and 205.
