@@ -94,3 +94,16 @@ capacity of 5,000 calls, and its test allows 1,000 refusals. Before, 100 account
 The last version first starved late clients, at 10 to 18% of an equal share, because early ones filled the queue's memory. A full queue now
 lowers the limit at once: 37 to 44%. A cell at half speed for 4 s, with 40 clients, failed 11 to 58 of 7,000 calls before, and none now.
 At a quarter of its speed for 3 s it still fails some.
+
+## Refusals failed calls that the queue would have served
+
+On a slow set of machines (663 µs per call instead of about 520), three cold regions of `skewed` failed 49, 2,120 and 6,755 calls.
+All had waited in their client after a refusal. The logs showed two causes.
+
+- **A refused call could not return.** It was admitted only below half of its *remaining* timeout, while new calls were admitted up
+  to 2.5 s. The first backlog peaked at 2.2 to 2.4 s.
+- **The limit fell with the age of a backlog, even one that did not grow.** During the relief copy the cell was 2% short of the
+  offered rate, with a p50 of 0.9 s. The limit had reached 250 ms, so clients were throttled, and the unlucky ones held a call for 3.75 s.
+
+The limit is now 3.5 s or three quarters of the remaining timeout, and falls only from the first refusal. The price is that an
+account's calls can wait for up to 3.5 s for as long as its backlog does not grow. Other accounts have their own queues.

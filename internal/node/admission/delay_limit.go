@@ -5,11 +5,11 @@ import "time"
 const (
 	// In a lasting overload, a call may wait for maxQueueDelay behind those of its own account.
 	maxQueueDelay = 250 * time.Millisecond
-	// When a backlog begins, the limit is initialQueueDelay. It falls linearly over catchUpDuration.
-	initialQueueDelay = 2500 * time.Millisecond
+	// The limit is initialQueueDelay until a call is refused. It then falls linearly over catchUpDuration.
+	initialQueueDelay = 3500 * time.Millisecond
 	catchUpDuration   = 15 * time.Second
-	// A backlog has ended once no wait has exceeded maxQueueDelay for backlogLifetime.
-	backlogLifetime = 5 * time.Second
+	// An overload has ended once no call has been refused for overloadLifetime.
+	overloadLifetime = 5 * time.Second
 	// maxGrowthFactor bounds the measured growth, which is arbitrarily fast during a stall and does not
 	// predict the later wait.
 	maxGrowthFactor = 4
@@ -30,12 +30,12 @@ func (b backlog) estimateDelay(growthLimit float64) time.Duration {
 
 // delayLimit decides how long a call may wait in the queue of a cell. All accounts share it.
 //
-// A stall, an election or cold caches leave a backlog that drains by itself.
-// Refusing it would shrink the clients' windows and prolong the outage. At first
-// it looks the same as an overload, so the limit depends on the age of the backlog.
+// A stall, an election, cold caches or the copy of a replica leave a backlog that drains by itself.
+// Refusals would spread it unevenly over the clients, and fail calls that the queue would serve in time.
+// At first it looks the same as an overload, so the limit depends on how long refusals have lasted.
 // See journal/admission.md.
 type delayLimit struct {
-	backlogStartTime, backlogEndTime time.Time
+	overloadStartTime, overloadEndTime time.Time
 }
 
 // admitCall reports whether a call that arrives now may wait behind queued.
@@ -43,16 +43,19 @@ func (l *delayLimit) admitCall(queued backlog, now, expiryTime time.Time) bool {
 	if queued.estimateDelay(1) <= maxQueueDelay {
 		return true
 	}
-	if now.After(l.backlogEndTime) {
-		l.backlogStartTime = now
+	if now.After(l.overloadEndTime) {
+		l.overloadStartTime = now
 	}
-	l.backlogEndTime = now.Add(backlogLifetime)
-	remainingFraction := 1 - now.Sub(l.backlogStartTime).Seconds()/catchUpDuration.Seconds()
-	limit := min(time.Duration(remainingFraction*float64(initialQueueDelay)), expiryTime.Sub(now)/2)
-	return queued.estimateDelay(maxGrowthFactor) < limit
+	remainingFraction := 1 - now.Sub(l.overloadStartTime).Seconds()/catchUpDuration.Seconds()
+	limit := min(time.Duration(remainingFraction*float64(initialQueueDelay)), expiryTime.Sub(now)*3/4)
+	if queued.estimateDelay(maxGrowthFactor) < limit {
+		return true
+	}
+	l.overloadEndTime = now.Add(overloadLifetime)
+	return false
 }
 
 // recordOverload lowers the limit to maxQueueDelay at once.
 func (l *delayLimit) recordOverload(now time.Time) {
-	l.backlogStartTime, l.backlogEndTime = now.Add(-catchUpDuration), now.Add(backlogLifetime)
+	l.overloadStartTime, l.overloadEndTime = now.Add(-catchUpDuration), now.Add(overloadLifetime)
 }

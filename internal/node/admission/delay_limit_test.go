@@ -11,31 +11,39 @@ func TestDelayLimit_AdmitCall(t *testing.T) {
 	const timeout = 5 * time.Second
 	for _, test := range []struct {
 		name string
-		// An earlier backlog lasted for earlierDuration, and was followed by none for idleDuration.
+		// Calls were refused for earlierDuration, and then none for idleDuration.
 		earlierDuration, idleDuration time.Duration
 		queued                        backlog
 		timeout                       time.Duration
 		expected                      bool
 	}{
 		{"new backlog", 0, 0, backlog{2 * time.Second, 1}, timeout, true},
-		{"over half of the timeout", 0, 0, backlog{2 * time.Second, 1}, 3 * time.Second, false},
-		{"over the initial limit", 0, 0, backlog{3 * time.Second, 1}, time.Hour, false},
-		{"draining backlog", 0, 0, backlog{3 * time.Second, 0.5}, timeout, true},
-		{"flood", 0, 0, backlog{time.Second, 3}, timeout, false},
+		{"retry that fits into its timeout", 0, 0, backlog{2 * time.Second, 1}, 3 * time.Second, true},
+		{"over three quarters of the timeout", 0, 0, backlog{2 * time.Second, 1}, 2500 * time.Millisecond, false},
+		{"over the initial limit", 0, 0, backlog{4 * time.Second, 1}, time.Hour, false},
+		{"draining backlog", 0, 0, backlog{4 * time.Second, 0.5}, timeout, true},
+		{"flood", 0, 0, backlog{time.Second, 4}, timeout, false},
 		{"short stall", 0, 0, backlog{2 * maxQueueDelay, 1000}, timeout, true},
-		{"older backlog", catchUpDuration / 2, 0, backlog{2 * time.Second, 1}, timeout, false},
+		{"older overload", catchUpDuration / 2, 0, backlog{2 * time.Second, 1}, timeout, false},
 		{"long wait in a lasting overload", 2 * catchUpDuration, 0, backlog{2 * maxQueueDelay, 1}, timeout, false},
 		{"short wait in a lasting overload", 2 * catchUpDuration, 0, backlog{maxQueueDelay, 3}, timeout, true},
-		{"new backlog after an overload", catchUpDuration, backlogLifetime, backlog{2 * time.Second, 1}, timeout, true},
+		{"after an overload", catchUpDuration, overloadLifetime, backlog{2 * time.Second, 1}, timeout, true},
 	} {
 		var limit delayLimit
 		now := time.Now()
 		for range test.earlierDuration / time.Second {
-			limit.admitCall(backlog{time.Second, 1}, now, now.Add(timeout))
+			require.False(t, limit.admitCall(backlog{timeout, 1}, now, now.Add(timeout)))
 			now = now.Add(time.Second)
 		}
 		now = now.Add(test.idleDuration)
 		require.Equal(t, test.expected, limit.admitCall(test.queued, now, now.Add(test.timeout)), test.name)
+	}
+}
+
+func TestDelayLimit_KeepsAdmittingABacklogThatDoesNotGrow(t *testing.T) {
+	var limit delayLimit
+	for now, end := time.Now(), time.Now().Add(4*catchUpDuration); now.Before(end); now = now.Add(time.Second) {
+		require.True(t, limit.admitCall(backlog{2 * time.Second, 1}, now, now.Add(5*time.Second)))
 	}
 }
 
@@ -47,8 +55,8 @@ func TestDelayLimit_RecordOverload(t *testing.T) {
 	}{
 		{"short wait", 0, maxQueueDelay, true},
 		{"long wait", 0, maxQueueDelay + 1, false},
-		{"long wait at the end of the backlog", backlogLifetime, maxQueueDelay + 1, false},
-		{"new backlog", backlogLifetime + 1, initialQueueDelay - 1, true},
+		{"long wait at the end of the overload", overloadLifetime, maxQueueDelay + 1, false},
+		{"new backlog", overloadLifetime + 1, initialQueueDelay - 1, true},
 	} {
 		var limit delayLimit
 		overloadTime := time.Now()

@@ -95,7 +95,8 @@ func TestQueue_BoundsTheBatchesThatWaitForTheDisk(t *testing.T) {
 
 func TestQueue_RefusesOnlyTheOverloadingAccount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const roundCount = 110
+		// At three times the capacity, a new call waits for twice the duration of the overload.
+		const roundCount = int(initialQueueDelay / 2 / (10 * time.Millisecond))
 		cell := newTestCell(t)
 		cell.callDuration = 10 * time.Millisecond
 		cell.unitDuration = cell.callDuration
