@@ -88,3 +88,84 @@ It also omits multipart uploads, TLS, read leases, full disks and S3 backup stor
 | `verify`: `mass-removal` | Requires the reason of a refusal | None; read only | Stricter |
 
 The stalled and slow snapshot tests no longer exercise the stream of keys, which nodes of protocol version 1 still use.
+
+## Second check: a hot bucket, partitions and TLS
+
+Follower reads, paced frames, proxies and the store's views have changed since the first check, which had no hot replica and no partition.
+The recorder and checker are new, and again not in the repository. They use the public client and the command line, and take only
+process control and link blocking from `internal/testing`.
+
+### Method
+
+A pass runs 9 data nodes on one core each, with 5 cells, mutual TLS, and a backup with a restore window of 20 s. 96 clients send 9,000 reads/s
+to one bucket and 1,500 to 19 others. Every 3 s, 300 listings of 1,000 keys make that bucket's replicas hot. Buckets move throughout, the hot
+one too. Nine further clients each reach only one node, and so keep reading from a deposed leader or an isolated follower.
+
+Each of 35 writers owns four keys, and sends plain and conditional PUTs and DELETEs. Some only add and remove a bucket's sole delete marker.
+With one writer the keys form one register, so a greedy pass over its GETs and listings decides linearizability exactly, without a search.
+
+Faults hit the hot cell's leader, a follower, or another node, which may be a proxy: kill, pause, wipe, an old disk copy, a partition from
+peers, clients or both, a one-way partition, a drain, and the loss of a rack. Others stop the control cell, pause a whole cell, or cut all power.
+
+| Promise | Check | Result |
+|---|---|---|
+| P1 | The final listing has exactly the acknowledged versions, and scrubs match | Holds for 222,453 versions |
+| P2 | Every answered GET and listing | Holds |
+| P3 | No call fails unless its cell lacks a majority | **Fails under one fault**; see below |
+| P4 | Maintenance of two voters, or of one while another is dead, exits 3; a drained node is wiped | Holds |
+| P5 | A move fails no call | Holds for 269 moves, 43 of them of the hot bucket |
+| P6 | Every bucket answers within 90 s | At most 3.1 s |
+| P7 | Without the control cell, a node restarts, and a new client creates buckets | Holds |
+| P8 | A rack is killed; a key of 20 MiB | No other call fails |
+| Exactly-once retries | A repeated request returns its first response | Holds for 230,615 |
+| Garbage accounting | Exactly the released locations are delivered, none within the window | Holds for 562,593 |
+| Restores | A bucket returns to a time under load; `backup verify` | Holds in every pass |
+
+### Results
+
+The Go code of these passes is that of 80daeea.
+
+| Pass | Load | Calls | Faults | Follower reads | Proxied | Wrong answers | Failed under a minority fault |
+|---|---|---|---|---|---|---|---|
+| Every kind of fault | 421 s | 5,147,876 | 68 | 2,230,658 | 1,322,904 | 0 | 0 |
+| Partitions and pauses of 6 s | 223 s | 2,682,081 | 24 | 1,038,010 | 750,316 | 0 | **57** |
+| 24,000 hot reads/s from 192 clients, plain TCP and so no partition | 220 s | 5,903,103 | 34 | 3,167,401 | 768,140 | 0 | 0 |
+| Every kind, with `--read-lease` | 144 s | 1,740,964 | 25 | 693,769 | 462,911 | 0 | 0, and 97 false reports |
+
+The same code passes `verify --tls` (307,705 calls, 71 faults, 114 moves), `verify restores`, and `scenarios/local.yaml` with an upgrade from 4b33124.
+
+The checker detects a planted stale read in every versioned bucket. If an exchange also confirms reads that arrive after its start, it reports
+42,963 violations in 223,789 calls. If a GET of an absent key does not depend on the key's delete marker, it reports 267 in 220,395.
+
+### A hot leader that can send to its peers but not receive
+
+All 57 failures followed this fault. Writes then wait for about 2 s, and a call through a proxy for up to 3 s. Each row below has three runs
+of six such faults, each of 6 s, and about 2 million calls. The first two rows ran alternately.
+
+| Version | Faults that failed a call | Failed calls, by run | Hot bucket's p99 during a fault |
+|---|---|---|---|
+| Any attempt may use a proxy | 14 of 18 | 231, 667, 654 | 2.2 to 4.2 s |
+| Retries after a fault go directly (32abb0d) | 4 of 18 | 280, 92, 84 | 1.6 to 2.7 s |
+| Also with the later admission limit (4149b35) | 6 of 18 | 56, 68, 23 | 2.1 to 2.5 s |
+
+The isolated node could delay one call several times: as its follower, as its proxy, and as a proxy's target. 32abb0d removes that.
+In what remains, the cell refuses a part of the backlog, and the client then drops the calls that have spent three quarters of their timeout.
+The last two rows fail only from the fourth fault of a run on. The guess that admission's falling delay limit explains this is unconfirmed,
+and 4149b35 does not end it. A proxy that gave up on a silent replica sooner than after 3 s would shorten the backlog; that was not tried.
+
+A proxy also couples cells. While one cell's nodes were paused, writes to other cells took up to 1.4 s, and reads up to 2.6 s.
+
+### Errors of the check
+
+The 97 reports were calls that timed out in the paused cell, according to the errors that were printed. The check had asked `Client.Locate`,
+which names the previous cell until the new one has answered. Their bucket's owner was not recorded. A further pass recorded the owners, and moved a
+bucket just before four of five pauses. A move into the paused cell reproduced the reports, and a move out of it failed no call.
+
+An early pass on three cores failed 3 calls under the one-way fault, while tests and a linter ran on those cores.
+
+### Found by reading the changes
+
+| Bug | Effect | Fix |
+|---|---|---|
+| `SendPaced` read the clock before it had the stream's mutex | A frame could be held without a timer, until the next message | 71e1eaf |
+| 96428da dropped the only call of `PrefetchUpdates` | The gain in [saturated-cell](saturated-cell.md) was absent | 5bd2129; not measured again |
