@@ -107,3 +107,7 @@ All had waited in their client after a refusal. The logs showed two causes.
 
 The limit is now 3.5 s or three quarters of the remaining timeout, and falls only from the first refusal. The price is that an
 account's calls can wait for up to 3.5 s for as long as its backlog does not grow. Other accounts have their own queues.
+
+**Real machines did not confirm a gain.** With the new limit (4149b35), two cold regions on the same machines failed 2,690 and 3,508
+calls. Nearly all of those fell in the warm-up, and so not in the relief copy. On one machine, the failures under
+[a one-way partition](promise-check.md) fell from 456 to 147.
