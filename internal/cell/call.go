@@ -87,7 +87,7 @@ func (c *Cell) Submit(calls ...*Call) {
 		switch {
 		case call.HandoffProof != nil && leader.activateFor(call):
 		case call.Request.IsMutation():
-			mutations = append(mutations, (*mutation)(call))
+			mutations = append(mutations, newCommand(call))
 			leader.load.sampleCall(call.Key, callCounts{writes: 1})
 		default:
 			reads = append(reads, call)

@@ -50,10 +50,20 @@ func TestRetryResultsCountTowardTheEntrySize(t *testing.T) {
 			(&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket}).Envelope(),
 		))
 		var calls []*cell.Call
-		for range 8 {
-			calls = append(calls, f.newDeletion(unversioned, 1000, 1024))
+		for range 32 {
+			calls = append(calls, f.newDeletion(unversioned, 250, 1024)) // A larger one would begin an entry anyway.
 		}
-		require.GreaterOrEqual(t, f.countEntries(calls), uint64(4), "each result has about 1 MiB")
+		require.GreaterOrEqual(t, f.countEntries(calls), uint64(4), "each result has about 256 KiB")
+	})
+}
+
+func TestOnlyLargeDeletionsBeginAnEntry(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		countEntriesAfterPut := func(objectCount int) uint64 {
+			return f.countEntries([]*cell.Call{new(f.newPut(bucketKey, "k")), f.newDeletion(bucketKey, objectCount, 1)})
+		}
+		require.EqualValues(t, 1, countEntriesAfterPut(255))
+		require.EqualValues(t, 2, countEntriesAfterPut(256))
 	})
 }
 

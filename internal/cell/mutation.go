@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	// A caller that sets a request ID and no deadline gets a new deadline with
 	// each call. Its results are retained for deduplicationWindow.
 	deduplicationWindow = 10 * time.Minute
+
+	// A deletion of minBulkObjectCount objects has about the effects of a full batch of single mutations.
+	minBulkObjectCount = 256
 )
 
 // errFenced marks a mutation that must be evaluated again after the fence.
@@ -30,6 +34,13 @@ var errFenced = cellindexv1.NewError(cellindexv1.Error_MOVING, "the bucket is be
 // Every mutation passes through the log, also one that is refused or is a
 // duplicate. Its entry then proves that the state which decided it is committed.
 type mutation Call
+
+func newCommand(call *Call) replica.Command {
+	if len(call.Request.GetDeleteObjects().GetObjects()) >= minBulkObjectCount {
+		return replica.BulkCommand{Command: (*mutation)(call)}
+	}
+	return (*mutation)(call)
+}
 
 func (m *mutation) Prefetch(reader kv.Reader) {
 	m.identity = dedup.Identify(m.Key, m.Request)

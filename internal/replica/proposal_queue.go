@@ -35,6 +35,8 @@ type proposal struct {
 	index uint64
 }
 
+func (p *proposal) isBulk() bool { return len(p.commands) > 0 && isBulkCommand(p.commands[0]) }
+
 func (q *proposalQueue) addCommands(commands ...Command) { q.queued = append(q.queued, commands...) }
 
 // hasBatch limits the entries that are evaluated and not yet applied.
@@ -50,9 +52,13 @@ func (q *proposalQueue) hasBatch() bool {
 	case entryCount == 1 && (len(q.queued) >= minPipelinedCommandCount || isFunctionCommand(q.queued[0])):
 		// A function shares its entry with no other command, so waiting gains nothing.
 		return true
+	case entryCount >= maxPipelinedEntryCount:
+		return false
+	case slices.ContainsFunc(q.proposed, (*proposal).isBulk):
+		// The new entry can commit while the leader applies the bulk entry. See journal/storage-cpu.md.
+		return true
 	default:
-		return entryCount < maxPipelinedEntryCount &&
-			(len(q.queued) >= minDeepPipelineCommandCount || slices.ContainsFunc(q.queued, isBulkCommand))
+		return len(q.queued) >= minDeepPipelineCommandCount || slices.ContainsFunc(q.queued, isBulkCommand)
 	}
 }
 

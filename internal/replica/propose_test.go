@@ -81,6 +81,32 @@ func TestLargeBatchIsSplitInOrder(t *testing.T) {
 	})
 }
 
+func TestCommandsDoNotWaitForABulkEntryInFlight(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		// No simulated time passes before the count, so no entry commits.
+		countEntriesInFlight := func(first replica.Command) uint64 {
+			previousCount := leader.Replica().Status().Counters.EntriesProposed
+			leader.Replica().Propose(first)
+			synctest.Wait()
+			var commands []*incrementCommand
+			for range 10 {
+				commands = append(commands, proposeIncrement(leader.Replica(), "counter"))
+				synctest.Wait()
+			}
+			entryCount := leader.Replica().Status().Counters.EntriesProposed - previousCount
+			for i, command := range commands {
+				require.NoError(t, <-command.result)
+				require.Equal(t, commands[0].value+i, command.value)
+			}
+			return entryCount
+		}
+		newIncrement := func() replica.Command { return &incrementCommand{key: "counter", result: make(chan error, 1)} }
+		require.EqualValues(t, 8, countEntriesInFlight(replica.BulkCommand{Command: newIncrement()}))
+		require.EqualValues(t, 1, countEntriesInFlight(newIncrement()))
+		g.RequireEqualDigests()
+	})
+}
+
 func TestWriteTakesFourMessagesAndOneSyncPerReplica(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		time.Sleep(20 * time.Millisecond)
