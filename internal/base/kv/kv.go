@@ -12,8 +12,8 @@ var ErrCorruption = errors.New("corrupt data")
 // Reader reads keys in unsigned byte order. A Reader is not safe for
 // concurrent use.
 type Reader interface {
-	// Get returns the value of key. The caller may retain the value and must
-	// not modify it. A read error is never reported as found == false.
+	// Get returns the value of key, and does not retain key. The caller may retain the value
+	// and must not modify it. A read error is never reported as found == false.
 	Get(key []byte) (value []byte, found bool, err error)
 
 	// NewIterator returns an unpositioned iterator over bounds.

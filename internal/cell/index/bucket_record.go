@@ -116,11 +116,13 @@ type bucketReader struct {
 	bucketRecord
 	reader     kv.Reader
 	routingKey routing.Key
+	// keyBuffer is empty. Its capacity holds the storage key of one read or write.
+	keyBuffer []byte
 }
 
 // load reads the bucket record, which is zero if none is stored.
 func (b *bucketReader) load(reader kv.Reader, routingKey routing.Key) error {
-	*b = bucketReader{reader: reader, routingKey: routingKey}
+	*b = bucketReader{reader: reader, routingKey: routingKey, keyBuffer: b.keyBuffer}
 	encoded, found, err := reader.Get(encodeBucketKey(routingKey))
 	if err != nil || !found {
 		return err

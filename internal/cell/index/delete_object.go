@@ -35,6 +35,11 @@ func (b *bucketWriter) deleteObject(request *cellindexv1.DeleteObjectRequest) (*
 
 func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.Response, error) {
 	response := &cellindexv1.DeleteObjectsResponse{}
+	var results []cellindexv1.DeleteResult // One allocation holds the elements of response.Results.
+	if count := len(request.Objects); !request.Quiet {
+		results = make([]cellindexv1.DeleteResult, 0, count)
+		response.Results = make([]*cellindexv1.DeleteResult, 0, count)
+	}
 	for _, object := range request.Objects {
 		markerID, err := b.applyDeletion(convertDeleteEntry(object))
 		rejection, rejected := errors.AsType[*cellindexv1.Error](err)
@@ -42,13 +47,14 @@ func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) 
 			return nil, err
 		}
 		if rejected || !request.Quiet {
-			response.Results = append(response.Results, &cellindexv1.DeleteResult{
+			results = append(results, cellindexv1.DeleteResult{
 				Key:                   object.Key,
 				VersionId:             object.VersionId,
 				DeleteMarker:          markerID != "",
 				DeleteMarkerVersionId: markerID,
 				Error:                 rejection,
 			})
+			response.Results = append(response.Results, &results[len(results)-1])
 		}
 	}
 	return response.Envelope(), nil

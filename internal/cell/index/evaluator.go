@@ -80,6 +80,7 @@ func (e *Evaluator) Flush(writer kv.Writer) {
 func (e *Evaluator) Reset() {
 	for _, bucket := range e.writers[:len(e.batch)] {
 		*bucket = bucketWriter{
+			bucketReader:    bucketReader{keyBuffer: bucket.keyBuffer},
 			valueBuffer:     bucket.valueBuffer,
 			pendingGarbage:  bucket.pendingGarbage[:0],
 			pendingReleases: bucket.pendingReleases[:0],

@@ -180,7 +180,7 @@ func (b *bucketWriter) addGarbage(key string, item garbageItem) {
 	if b.pendingGarbageCount == 0 {
 		b.pendingChunk = b.allocateSequence()
 	}
-	item.ordinal, item.key = byte(b.pendingGarbageCount), []byte(key)
+	item.ordinal, item.key = byte(b.pendingGarbageCount), append(b.valueBuffer, key...)
 	b.pendingReleases = append(b.pendingReleases, newRelease(b.pendingChunk, &item))
 	b.pendingGarbage = item.encode(b.pendingGarbage)
 	b.usage.garbage.add(item.records)

@@ -154,7 +154,7 @@ func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *
 	}
 	item.records.subtract(removed)
 	if item.records.count == 0 && item.hasKey() {
-		b.writer.Delete(newRelease(id.chunk, item).encodeKey(b.routingKey))
+		b.writer.Delete(b.encodeTransientReleaseKey(newRelease(id.chunk, item)))
 	}
 	deliveries.removeRecord(id, item.key, location)
 	b.usage.garbage.subtract(removed)

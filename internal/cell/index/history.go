@@ -36,7 +36,7 @@ func readEntry(reader kv.Reader, storageKey []byte) (result entry, err error) {
 }
 
 func (b *bucketReader) findLatest(key string) (entry, error) {
-	latest, err := readEntry(b.reader, encodeCurrentKey(b.routingKey, key))
+	latest, err := readEntry(b.reader, b.encodeTransientCurrentKey(key))
 	if err == nil && !latest.found {
 		latest, err = b.findLatestMarker(key)
 	}
@@ -96,6 +96,7 @@ func (b *bucketReader) scanHistory(key string, firstSlot sequence, visit func(*v
 	})
 }
 
+// encodeEntryKey returns a key that may alias keyBuffer.
 func (b *bucketReader) encodeEntryKey(key string, target *entry) []byte {
 	switch {
 	case !target.isLatest:
@@ -103,7 +104,7 @@ func (b *bucketReader) encodeEntryKey(key string, target *entry) []byte {
 	case target.isDeleteMarker:
 		return encodeHistoryKey(b.routingKey, key, latestMarkerSlot)
 	default:
-		return encodeCurrentKey(b.routingKey, key)
+		return b.encodeTransientCurrentKey(key)
 	}
 }
 

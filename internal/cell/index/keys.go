@@ -82,8 +82,11 @@ func Keyspaces() []byte {
 type text interface{ string | []byte }
 
 func encodeKeyPrefix(space keyspace, routingKey routing.Key, suffixSize int) []byte {
-	encoded := make([]byte, 0, keyPrefixSize+suffixSize)
-	return append(append(encoded, space), routingKey[:]...)
+	return appendKeyPrefix(make([]byte, 0, keyPrefixSize+suffixSize), space, routingKey)
+}
+
+func appendKeyPrefix(buffer []byte, space keyspace, routingKey routing.Key) []byte {
+	return append(append(buffer, space), routingKey[:]...)
 }
 
 // encodeSpanRange returns the keys of space whose routing key is in span.
@@ -101,6 +104,18 @@ func encodeBucketKey(routingKey routing.Key) []byte {
 
 func encodeCurrentKey[T text](routingKey routing.Key, key T) []byte {
 	return append(encodeKeyPrefix(currentKeyspace, routingKey, len(key)), key...)
+}
+
+// encodeTransientPrefix is encodeKeyPrefix into keyBuffer. The next call overwrites its result.
+func (b *bucketReader) encodeTransientPrefix(space keyspace, suffixSize int) []byte {
+	if size := keyPrefixSize + suffixSize; cap(b.keyBuffer) < size {
+		b.keyBuffer = make([]byte, 0, size)
+	}
+	return appendKeyPrefix(b.keyBuffer, space, b.routingKey)
+}
+
+func (b *bucketReader) encodeTransientCurrentKey(key string) []byte {
+	return append(b.encodeTransientPrefix(currentKeyspace, len(key)), key...)
 }
 
 // encodeShiftedKey returns a lower bound of the entries of every object key at or after key.

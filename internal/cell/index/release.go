@@ -64,8 +64,9 @@ func newRelease(chunk sequence, item *garbageItem) release {
 	return release{xxhash.Sum64(item.key), subject, chunk, kind, item.ordinal}
 }
 
-func (r release) encodeKey(routingKey routing.Key) []byte {
-	encoded := binary.BigEndian.AppendUint64(encodeReleasePrefix(routingKey, r.keyHash, r.kind), r.subject)
+func (b *bucketReader) encodeTransientReleaseKey(r release) []byte {
+	encoded := binary.BigEndian.AppendUint64(b.encodeTransientPrefix(releaseKeyspace, releaseSuffixSize), r.keyHash)
+	encoded = binary.BigEndian.AppendUint64(append(encoded, r.kind), r.subject)
 	return append(binary.BigEndian.AppendUint64(encoded, ^uint64(r.chunk)), ^r.ordinal)
 }
 
@@ -74,7 +75,7 @@ func (r release) encodeKey(routingKey routing.Key) []byte {
 func (b *bucketWriter) flushReleases() {
 	slices.SortFunc(b.pendingReleases, func(x, y release) int { return cmp.Compare(x.keyHash, y.keyHash) })
 	for _, pending := range b.pendingReleases {
-		b.writer.Set(pending.encodeKey(b.routingKey), nil)
+		b.writer.Set(b.encodeTransientReleaseKey(pending), nil)
 	}
 	b.pendingReleases = b.pendingReleases[:0]
 }
