@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"hash/maphash"
-	"iter"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -102,9 +101,6 @@ func (t *Transaction) Get(key []byte) ([]byte, bool, error) {
 	}
 	return t.getView().Get(key)
 }
-
-// PrefetchRows implements kv.RowPrefetcher.
-func (t *Transaction) PrefetchRows(keys iter.Seq[[]byte]) { t.getView().PrefetchRows(keys) }
 
 // NewIterator implements kv.Reader. The iterator does not see later writes.
 func (t *Transaction) NewIterator(bounds kv.Range) (kv.Iterator, error) {

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -107,13 +106,6 @@ func (v *View) Get(key []byte) ([]byte, bool, error) {
 		v.caches.rows.Fill(key, v.appliedIndex, rowcache.Row{Value: value, Exists: found})
 	}
 	return value, found, err
-}
-
-// PrefetchRows implements kv.RowPrefetcher.
-func (v *View) PrefetchRows(keys iter.Seq[[]byte]) {
-	if v.caches.rows != nil && v.err == nil {
-		v.caches.rows.PrefetchRows(keys)
-	}
 }
 
 func (v *View) getUncached(key []byte) ([]byte, bool, error) {

@@ -40,7 +40,6 @@ func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) 
 		results = make([]cellindexv1.DeleteResult, 0, count)
 		response.Results = make([]*cellindexv1.DeleteResult, 0, count)
 	}
-	b.prefetchCurrentRows(request.Objects)
 	for _, object := range request.Objects {
 		markerID, err := b.applyDeletion(convertDeleteEntry(object))
 		rejection, rejected := errors.AsType[*cellindexv1.Error](err)

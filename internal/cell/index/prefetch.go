@@ -47,7 +47,6 @@ func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request 
 	case *cellindexv1.Request_DeleteObject:
 		bucket.prefetchEntry(body.DeleteObject.Key, body.DeleteObject.VersionId)
 	case *cellindexv1.Request_DeleteObjects:
-		bucket.prefetchCurrentRows(body.DeleteObjects.Objects)
 		for _, object := range body.DeleteObjects.Objects {
 			bucket.prefetchEntry(object.Key, object.VersionId)
 		}
@@ -93,23 +92,6 @@ func (p *Prefetcher) openBucket(bucket *bucketReader, reader kv.Reader, routingK
 		slot.Store(hint)
 	}
 	return true
-}
-
-// prefetchCurrentRows overlaps the CPU cache misses of the lookups of objects.
-func (b *bucketReader) prefetchCurrentRows(objects []*cellindexv1.ObjectIdentifier) {
-	prefetcher, canPrefetch := b.reader.(kv.RowPrefetcher)
-	if !canPrefetch {
-		return
-	}
-	storageKey := encodeKeyPrefix(currentKeyspace, b.routingKey, 0)
-	prefetcher.PrefetchRows(func(yield func([]byte) bool) {
-		for _, object := range objects {
-			storageKey = append(storageKey[:keyPrefixSize], object.Key...)
-			if !yield(storageKey) {
-				return
-			}
-		}
-	})
 }
 
 func (b *bucketReader) prefetchEntry(key, versionID string) { _, _ = b.findEntry(key, versionID) }

@@ -2,7 +2,6 @@ package rowcache
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 )
@@ -16,31 +15,17 @@ const prefetchGroupSize = 32
 func (p *Partition) PrefetchUpdates(writes kv.Batch) {
 	hashes := make([]uint64, 0, prefetchGroupSize)
 	for write, err := range writes.All() {
-		if err == nil && p.filledKeyspaces[kv.GetKeyspace(write.Key)].Load() {
-			hashes = p.addToGroup(hashes, write.Key)
+		if err != nil || !p.filledKeyspaces[kv.GetKeyspace(write.Key)].Load() {
+			continue
+		}
+		id, _, _ := p.locateKey(write.Key)
+		hashes = append(hashes, id.hash)
+		if len(hashes) == prefetchGroupSize {
+			p.cache.prefetchRecords(hashes)
+			hashes = hashes[:0]
 		}
 	}
 	p.cache.prefetchRecords(hashes)
-}
-
-// PrefetchRows is PrefetchUpdates for a Get of each of keys.
-func (p *Partition) PrefetchRows(keys iter.Seq[[]byte]) {
-	hashes := make([]uint64, 0, prefetchGroupSize)
-	for key := range keys {
-		hashes = p.addToGroup(hashes, key)
-	}
-	p.cache.prefetchRecords(hashes)
-}
-
-// addToGroup appends the hash of key to hashes. It prefetches and empties a full group.
-func (p *Partition) addToGroup(hashes []uint64, key []byte) []uint64 {
-	id, _, _ := p.locateKey(key)
-	hashes = append(hashes, id.hash)
-	if len(hashes) < prefetchGroupSize {
-		return hashes
-	}
-	p.cache.prefetchRecords(hashes)
-	return hashes[:0]
 }
 
 // prefetchRecords reads without the shards' mutexes, which is harmless because any slot gives a valid
