@@ -136,3 +136,65 @@ report, and the next process has that one replica rebuilt. Profiler labels canno
 
 Two cases still looped. A compaction that panicked before its first table had not been attributed to its store, and a store whose cell had no leader to rebuild
 it was opened again. A store that has ended two processes now stays closed.
+
+## Another account's PUT while a bucket is emptied
+
+**Problem.** Its p99 in `EmptyingBucket` stayed above that of 556257d. [range-cache](range-cache.md) blamed the
+hashed release keys. All runs below are on ten cores of a 32-core Xeon VM, whose other cores and disk were busy.
+
+Timestamps on the leader, for 500 deletions of 1,000 objects, each an entry of 211 KB. One run, in ms:
+
+| A PUT that arrives with the deletion waits for | Median | Mean of the slowest 40 |
+|---|---|---|
+| The deletion's evaluation | 1.9 | 2.1 |
+| Its replication, of which the sync is 1.1 | 1.9 | 3.4 |
+| Its apply, of which about 70% is searching the skip list | 2.6 | 3.2 |
+| The PUT's own entry | 2.4 | 4.8 |
+
+The release keys explain the apply, but not the last row. With fewer than 16 waiting commands only one entry was in
+flight, so the PUT's commit began after the deletion's apply. That append also told the followers to apply the deletion.
+
+Five alternating rounds of `EmptyingBucket/objects -large-count 500000`, in ms. Each row adds to the one above.
+
+| Build | PUT p99 | DeleteObjects p50 |
+|---|---|---|
+| 556257d | 10.0, 11.2, 13.0, 13.9, 12.0 | 6.1, 6.0, 7.6, 7.3, 7.3 |
+| 101d82f | 11.7, 12.8, 13.8, 13.0, 15.3 | 8.1, 9.0, 9.9, 8.6, 10.3 |
+| A deletion of 256 objects or more is a bulk command | 14.9, 12.7, 12.8, 12.0, 14.9 | 9.2, 10.1, 7.1, 8.9, 10.5 |
+| Entries may follow a bulk entry in flight | 9.3, 10.9, 10.6, 10.4, 10.1 | 8.3, 10.3, 9.0, 8.9, 9.8 |
+| **Reused key buffers, one allocation for results** | 8.8, 10.3, 9.5, 10.7, 10.4 | 7.9, 8.4, 8.3, 8.9, 8.6 |
+| Grouped prefetch of cached rows (removed; f41c6f1) | 11.2, 11.7, 13.7, 11.2, 9.8 | 7.9, 8.7, 7.7, 8.6, 8.1 |
+
+The first change gains nothing alone; it marks the entry for the second. Why the prefetch cost the PUT was not found.
+Three further alternating rounds, with the row in bold as "After":
+
+| Measure | 556257d | 101d82f | After |
+|---|---|---|---|
+| Objects: PUT p99 | 12.7, 14.4, 14.3 | 14.3, 13.1, 13.7 | 11.1, 12.2, 11.9 |
+| Objects: DeleteObjects p50 | 6.9, 7.5, 7.3 | 10.4, 9.4, 9.3 | 9.9, 8.7, 9.1 |
+| Objects: GET p99 | 2.7, 3.1, 2.5 | 4.3, 3.7, 3.2 | 4.0, 3.8, 4.5 |
+| Objects: LIST p99 | 6.3, 6.8, 6.0 | 7.0, 6.6, 6.0 | 6.9, 6.7, 7.5 |
+| Versions: PUT p99 | 24.2, 23.7, 21.9 | 17.8, 16.6, 20.8 | 13.8, 14.3, 14.6 |
+| Versions: DeleteObjects p50 | 17.7, 16.5, 16.1 | 15.2, 14.4, 17.1 | 16.4, 16.6, 16.1 |
+
+The PUT's p99 was below that of 556257d in all eight rounds. On this machine 101d82f was only 6% above it on average,
+against 23 to 52% on the idle EPYC VM, where the change has not been run. **DeleteObjects and the GET remain slower.**
+
+| Other effects, three alternating pairs | 101d82f | After |
+|---|---|---|
+| Saturated `Interfaces/DeleteObjects/1000`, calls/s, in runs under a second | 144, 127, 152 | 230, 213, 203 |
+| `MoveUnderLoad`, 2 million objects at 10,000 calls/s: seconds | 3.6, 3.8, 3.6 | 3.1, 3.3, 3.6 |
+| Its neighbours' p99 during the move, ms | 8.9, 6.4, 48 | 11.5, 5.1, 7.4 |
+
+`cpu-per-call` resolves no difference. Eight alternating pairs at 18,750 calls/s gave 208 to 234 µs before (mean 219)
+and 206 to 246 after (221). The p99 was higher afterwards in six of them, so eight simultaneous pairs at 9,000 calls/s
+followed, on exchanged cores. They gave 189 to 228 µs (209) against 196 to 221 (211), and a higher p99 in three.
+
+| Rejected | Reason |
+|---|---|
+| Huge pages for the C heap, and so for memtables | The apply's p99 rose from 5.0, 5.7, 4.2 to 9.1, 7.9, 9.1 ms |
+| Pipelining behind entries of 64 KiB | Needs an exception for the full batches of a saturated leader |
+| Evaluating with the rows that the prefetch read (not built) | A stale row would release the wrong location |
+
+Huge pages took the apply's median from 2.6, 3.1 and 2.1 ms to 2.1, 2.6 and 2.2. A wrong guess was that the log's
+segment rotation makes the tail: only 4 of the 24 slowest deletions overlapped a rotation or another blocking sync.
