@@ -15,8 +15,6 @@ const (
 	tableBufferSize = 128 << 10
 	// pacedStepCount is the number of iterator steps between two reads of the clock.
 	pacedStepCount = 16
-	// idleUrgency leaves 99% of a saturated core to other work.
-	idleUrgency = -3
 	// flushCategory is how Pebble labels the tables of a flush.
 	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
@@ -36,7 +34,7 @@ func (e *Engine) newBackgroundPacer() *scheduling.Pacer {
 
 // newIdlePacer is newBackgroundPacer for work that only prepares caches.
 func (e *Engine) newIdlePacer() *scheduling.Pacer {
-	return scheduling.NewPacer(&e.idle, func() float64 { return idleUrgency })
+	return scheduling.NewIdlePacer(&e.idle)
 }
 
 // NewPacedReader returns a reader of v whose iterators yield the processor to other

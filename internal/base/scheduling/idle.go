@@ -30,8 +30,7 @@ type IdleWaiter struct {
 
 // Wait returns after the runtime has next polled the network. If Loop is busy, it leaves the core to that.
 func (w *IdleWaiter) Wait() {
-	if w.Loop.isBusy() {
-		time.Sleep(busyTimeout)
+	if hasYielded := w.yieldToLoop(); hasYielded {
 		return
 	}
 	yieldThread()
@@ -53,6 +52,15 @@ func (w *IdleWaiter) Wait() {
 	defer w.mutex.Unlock()
 	close(w.roundDone)
 	w.roundDone = nil
+}
+
+// yieldToLoop sleeps for busyTimeout if Loop is busy, and reports whether it did.
+func (w *IdleWaiter) yieldToLoop() bool {
+	isBusy := w.Loop.isBusy()
+	if isBusy {
+		time.Sleep(busyTimeout)
+	}
+	return isBusy
 }
 
 func (w *IdleWaiter) waitForPoll() (err error) {

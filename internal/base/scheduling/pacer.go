@@ -9,6 +9,8 @@ const (
 	// The share of a core grows geometrically with the urgency, from minShare to maxShare.
 	minShare = 0.2
 	maxShare = 0.8
+	// idleUrgency leaves 99% of a saturated core to other work.
+	idleUrgency = -3
 
 	minSliceDuration = 250 * time.Microsecond
 	maxSliceDuration = 10 * time.Millisecond
@@ -20,7 +22,7 @@ const (
 // a saturated node the work keeps between a fifth and four fifths of a core. A
 // Pacer is not safe for concurrent use.
 type Pacer struct {
-	// yield reports false, without waiting, if a processor is idle.
+	// yield reports false, without waiting, if there is no work to yield to.
 	yield        func() bool
 	getUrgency   func() float64
 	sliceEndTime time.Time
@@ -38,6 +40,15 @@ func NewPacer(idle *IdleWaiter, getUrgency func() float64) *Pacer {
 		return true
 	}
 	return &Pacer{yield: yield, getUrgency: getUrgency, sliceEndTime: time.Now().Add(minSliceDuration)}
+}
+
+// NewIdlePacer returns a pacer for optional work, which yields to a busy idle.Loop even if a processor
+// is idle. An idle processor is not an idle core: a virtual machine may share its cores with others.
+func NewIdlePacer(idle *IdleWaiter) *Pacer {
+	pacer := NewPacer(idle, func() float64 { return idleUrgency })
+	yieldProcessor := pacer.yield
+	pacer.yield = func() bool { return idle.yieldToLoop() || yieldProcessor() }
+	return pacer
 }
 
 // YieldIfDue yields if the current slice has ended. Call it about every 100 µs of

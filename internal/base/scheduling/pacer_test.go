@@ -1,12 +1,25 @@
 package scheduling
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+// measureShare returns the fraction of simulated time for which pacer lets work run.
+func measureShare(pacer *Pacer) float64 {
+	const stepCount, stepDuration = 10_000, 50 * time.Microsecond
+	startTime := time.Now()
+	for range stepCount {
+		time.Sleep(stepDuration)
+		pacer.YieldIfDue()
+	}
+	return (stepCount * stepDuration).Seconds() / time.Since(startTime).Seconds()
+}
 
 func TestPacer_SharesProcessor(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -22,21 +35,35 @@ func TestPacer_SharesProcessor(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				const stepCount, stepDuration = 10_000, 50 * time.Microsecond
 				pacer := Pacer{
 					yield:      func() bool { time.Sleep(test.yieldDuration); return true },
 					getUrgency: func() float64 { return test.urgency },
 				}
-				startTime := time.Now()
-				for range stepCount {
-					time.Sleep(stepDuration)
-					pacer.YieldIfDue()
-				}
-				require.InDelta(t,
-					test.expectedShare,
-					(stepCount*stepDuration).Seconds()/time.Since(startTime).Seconds(),
-					0.01,
-				)
+				require.InDelta(t, test.expectedShare, measureShare(&pacer), 0.01)
+			})
+		})
+	}
+}
+
+func TestPacer_OnlyIdleWorkYieldsToLoopWhileProcessorsAreIdle(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
+	// A garbage collection would occupy the idle processors.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	newBackgroundPacer := func(idle *IdleWaiter) *Pacer { return NewPacer(idle, func() float64 { return 0 }) }
+	for name, test := range map[string]struct {
+		newPacer      func(*IdleWaiter) *Pacer
+		isLoopBusy    bool
+		expectedShare float64
+	}{
+		"idle work, busy loop":       {newPacer: NewIdlePacer, isLoopBusy: true, expectedShare: 0},
+		"idle work, idle loop":       {newPacer: NewIdlePacer, isLoopBusy: false, expectedShare: 1},
+		"background work, busy loop": {newPacer: newBackgroundPacer, isLoopBusy: true, expectedShare: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				idle := &IdleWaiter{Loop: &Loop{poller: &poller{}, needsInterrupt: !test.isLoopBusy}}
+				defer idle.Close()
+				require.InDelta(t, test.expectedShare, measureShare(test.newPacer(idle)), 0.01)
 			})
 		})
 	}
