@@ -27,8 +27,8 @@ const (
 // election decides when a replica without a leader campaigns.
 //
 // The Raft library would wait a random time of one to two election timeouts.
-// Here only leaders tick it. A follower drops its leader after one timeout, or
-// as soon as the connection closes, and voters campaign in descriptor order, slow ones last.
+// Here only leaders tick it. A follower drops its leader after one timeout, or as soon as the
+// connection closes or that leader campaigns. Voters campaign in descriptor order, slow ones last.
 // A wrong guess is harmless: a pre-vote fails while a majority has a leader.
 type election struct {
 	local *localState
@@ -146,6 +146,13 @@ func (e *election) receiveVoteRequest(message *peerpb.RaftMessage) {
 	// A replica becomes a voter only after it has installed a snapshot. An empty
 	// one that is asked to vote has lost its disk, and with it its earlier votes.
 	if e.log.appliedIndex == 0 {
+		return
+	}
+	// A leader that campaigns has stepped down. It may be unable to receive, so this replica does not yield to it.
+	isNewCampaign := message.Type == peerpb.RaftMessage_PRE_VOTE && message.Term > e.raft.term()
+	if isNewCampaign && message.From == e.raft.leaderID() {
+		e.raft.dropLeader()
+		e.raft.drainReady()
 		return
 	}
 	// A leader gives up its lease before it orders a successor to campaign.

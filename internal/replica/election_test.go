@@ -67,6 +67,34 @@ func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
 	})
 }
 
+func TestFollowersNeedNoTimeoutAfterTheirLeaderStepsDown(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		initial := leader.Replica().TermState()
+		g.SetFilter(func(_, to *node, _ *peerpb.RaftMessage) deliveryRule { return deliveryRule{Drop: to == leader} })
+		g.WaitUntil("the leader steps down", func() bool { return !leader.Replica().TermState().Serving })
+		time.Sleep(90 * time.Millisecond)
+		successor := g.Nodes()[1].Replica()
+		require.True(t, successor.TermState().Serving)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, initial.Term+1, successor.TermState().Term)
+	})
+}
+
+func TestFollowerKeepsItsLeaderAfterADelayedPreVoteOfTheLastElection(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		putValues(t, leader, "key", 1)
+		expectedTerm := leader.Replica().TermState().Term
+		for _, n := range g.ListOthers(leader) {
+			n.Replica().Step("", &peerpb.RaftMessage{
+				Type: peerpb.RaftMessage_PRE_VOTE, Incarnation: 1, From: 1, To: n.ReplicaID(), Term: expectedTerm,
+			})
+			require.NotNil(t, n.Replica().TermState().Leader)
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, expectedTerm, leader.Replica().TermState().Term)
+	})
+}
+
 func TestVoterWithShorterLogDoesNotWin(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		g.Isolate(g.Nodes()[1])
