@@ -39,6 +39,11 @@ func (s *Server) forwardToNode(c *call, routingMap *routing.Map, now time.Time) 
 			"forward call: no node of the routing map has address %.256q", address))
 		return
 	}
+	stream := s.proxy.replicas.Stream(address)
+	if err := s.proxy.checkReachable(stream); err != nil {
+		c.failForwarding(cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "forward call: %v", err))
+		return
+	}
 	c.reply.LeaveProxy = !s.hasHeadroom(now)
-	s.proxy.forwardCall(c, s.proxy.replicas.Stream(address), now)
+	s.proxy.forwardCall(c, stream, now)
 }

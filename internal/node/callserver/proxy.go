@@ -25,7 +25,8 @@ const (
 	proxyRatePerCore = 600
 	// toleratedLoadFactor times that rate keeps random variation from moving clients.
 	toleratedLoadFactor = 1.25
-	// A leader whose address has accepted no connection for connectTimeout is asked for a leadership transfer.
+	// A replica whose address has accepted no connection for connectTimeout is unreachable. If a client
+	// cannot reach it either, and it leads, it is asked for a leadership transfer.
 	connectTimeout = 900 * time.Millisecond
 )
 
@@ -47,6 +48,10 @@ type proxy struct {
 	pendingSize int
 	// replyTimes holds a moving average for each open stream that has answered.
 	replyTimes map[*transport.Stream]time.Duration
+	// unreachableAddresses holds the replicas for which new calls are refused.
+	unreachableAddresses map[string]bool
+	// isCheckScheduled is true while a timer for checkReplicas runs.
+	isCheckScheduled bool
 	// rate is that of the window which ended at windowStartTime, when lastID was windowStartID.
 	rate            int
 	windowStartID   uint64
@@ -63,6 +68,7 @@ type forwardedCall struct {
 func newProxy(dialer transport.Dialer, maxRate int) *proxy {
 	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall)}
 	p.replyTimes = make(map[*transport.Stream]time.Duration)
+	p.unreachableAddresses = make(map[string]bool)
 	p.replicas = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p
 }
@@ -119,6 +125,7 @@ func (p *proxy) addCall(forwarded forwardedCall, message *callpb.Call) (replyTim
 	p.lastID++
 	message.Id, p.pending[p.lastID] = p.lastID, forwarded
 	p.pendingSize += forwarded.size
+	p.scheduleCheckLocked()
 	if p.isExcessClientLocked(forwarded.call.stream) {
 		forwarded.call.reply.LeaveProxy = true
 	}
@@ -195,7 +202,9 @@ func cutReplyID(reply []byte) (id uint64, otherFields []byte, err error) {
 }
 
 // Closed implements transport.Receiver.
-func (p *proxy) Closed(stream *transport.Stream, cause error) {
+func (p *proxy) Closed(stream *transport.Stream, cause error) { p.failCalls(stream, cause) }
+
+func (p *proxy) failCalls(stream *transport.Stream, cause error) {
 	var ids []uint64
 	p.mutex.Lock()
 	delete(p.replyTimes, stream)

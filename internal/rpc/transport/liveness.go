@@ -12,13 +12,15 @@ type liveness struct {
 	timerRunning bool
 	// unansweredTime is when a message was first queued after the last bytes arrived, or zero.
 	unansweredTime time.Time
+	// pingTime is when EnsurePing first pinged after the last bytes arrived, or zero.
+	pingTime time.Time
 	// silentIntervals counts the timer's expirations since the last bytes arrived.
 	silentIntervals int
 	hasAnswered     bool
 }
 
 func (l *liveness) recordAnswer() {
-	l.unansweredTime, l.silentIntervals = time.Time{}, 0
+	l.unansweredTime, l.pingTime, l.silentIntervals = time.Time{}, time.Time{}, 0
 	l.hasAnswered = true
 }
 
@@ -40,6 +42,36 @@ func (s *Stream) SilentDuration() time.Duration {
 		return 0
 	}
 	return time.Since(s.liveness.unansweredTime)
+}
+
+// EnsurePing pings the peer, unless that has sent nothing since an earlier call. It returns the age of
+// the unanswered ping, which unlike SilentDuration excludes the time that the peer needs for a request.
+func (s *Stream) EnsurePing() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.liveness.pingTime.IsZero() {
+		s.liveness.pingTime = time.Now()
+		s.expectAnswerLocked()
+		s.queuePingLocked()
+	}
+	return time.Since(s.liveness.pingTime)
+}
+
+// IsAcknowledged reports whether the peer's kernel is known to acknowledge the stream's packets, which
+// it does however slow its process is. That is known only for a TCP stream with a loop, on Linux.
+func (s *Stream) IsAcknowledged() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.link == nil {
+		return false
+	}
+	conn, ok := s.link.output.wire.(interface{ isAcknowledged() bool })
+	return ok && conn.isAcknowledged()
+}
+
+func (s *Stream) queuePingLocked() {
+	s.queue = appendRecordHeader(s.queue, recordPing, 0)
+	s.wakeWriterLocked()
 }
 
 func (s *Stream) expectAnswerLocked() {
@@ -73,8 +105,7 @@ func (s *Stream) checkLiveness() {
 	}
 	switch l.silentIntervals {
 	case 2: // The first interval can have started before the last bytes arrived.
-		s.queue = appendRecordHeader(s.queue, recordPing, 0)
-		s.wakeWriterLocked()
+		s.queuePingLocked()
 	case maxSilentIntervals:
 		s.failLocked(ErrPeerSilent)
 		return
