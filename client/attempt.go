@@ -57,7 +57,7 @@ func (s *session) startAttemptLocked(c *call, flow *accountFlow, recipient *memb
 	}
 	err := s.deliverLocked(c, recipient)
 	if err == nil {
-		s.scheduleHedgeLocked(c)
+		s.scheduleFirstCheckLocked(c)
 		return
 	}
 	s.endAttemptLocked(c)
@@ -82,7 +82,7 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 		return fmt.Errorf("%w: %d bytes, expected at most %d", transport.ErrMessageTooLarge, size, callpb.MaxCallSize)
 	}
 	if c.mayUseProxy() {
-		sent.stream = recipient.sendThroughProxy(message, s.now)
+		sent.stream = s.sendThroughProxyLocked(recipient, message)
 	}
 	sent.isProxied = sent.stream != nil
 	if !sent.isProxied {

@@ -34,13 +34,6 @@ func (p *hedgePolicy) recordRead(latency time.Duration) {
 
 func (p *hedgePolicy) hasBudget() bool { return p.debt.Load() < maxHedgeDebt }
 
-func (s *session) scheduleHedgeLocked(c *call) {
-	if c.mayUseFollower() {
-		c.hedgeTime = s.now + s.client.hedges.getDelay()
-		s.scheduleCheckLocked(c)
-	}
-}
-
 // hedgeLocked sends a read that is queued or in flight to a further replica, if one is available.
 func (s *session) hedgeLocked(c *call) {
 	waitDuration := s.now - c.stateTime

@@ -8,11 +8,16 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
+// proxyCheckInterval separates the checks of a call that waits for a proxy.
+const proxyCheckInterval = silenceTimeout / 2
+
 // proxyRoute is the way through a node that batches the calls of many clients to one hot replica.
 type proxyRoute struct {
 	// stream is nil if calls go directly.
 	stream     *transport.Stream
 	expiryTime time.Duration
+	// progress counts replies only, so it also stops if the proxy answers pings but cannot reach the replica.
+	progress progress
 }
 
 // hasMissedPing reports whether the peer of stream is not merely slow to execute calls.
@@ -24,24 +29,37 @@ func hasFailed(stream *transport.Stream) bool { return stream.Err() != nil || ha
 
 // mayUseProxy excludes the retries after a fault. A partitioned node delays a call for up to 3 s as its
 // replica, as its proxy, or as the target of that proxy, and the call's timeout covers only one such delay.
+// It also excludes the last hedge, because one fault can stop the proxies of all replicas.
 func (c *call) mayUseProxy() bool {
-	return c.attemptCount == 1 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
+	isLastHedge := c.deliveryCount == maxDeliveryCount-1
+	return !isLastHedge && (c.attemptCount == 1 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED)
 }
 
-// sendThroughProxy returns the stream to the proxy of m, or nil if it has not sent message.
-func (m *member) sendThroughProxy(message *callpb.Call, now time.Duration) *transport.Stream {
+// sendThroughProxyLocked returns the stream to the proxy of m, or nil if it has not sent message.
+func (s *session) sendThroughProxyLocked(m *member, message *callpb.Call) *transport.Stream {
 	stream := m.proxy.stream
-	if stream == nil || message.Forward || !stream.HasAnswered() || stream.SilentDuration() > silenceTimeout {
+	if stream == nil || message.Forward || !stream.HasAnswered() || stream.SilentDuration() > silenceTimeout ||
+		m.proxy.progress.getWaitDuration(s.now) > s.client.latency.getSilenceTimeout() {
 		return nil
 	}
 	message.ForwardAddress = m.address
-	if now < m.proxy.expiryTime {
+	if s.now < m.proxy.expiryTime {
 		if err := stream.Send(message); err == nil {
+			m.proxy.progress.expectResult(s.now)
 			return stream
 		}
 	}
 	m.proxy, message.ForwardAddress = proxyRoute{}, ""
 	return nil
+}
+
+// recordProxyProgressLocked takes any replies on stream, including those to attempts that have ended.
+func (s *session) recordProxyProgressLocked(stream *transport.Stream) {
+	for _, m := range s.search.members {
+		if m.proxy.stream == stream {
+			m.proxy.progress = progress{}
+		}
+	}
 }
 
 // updateProxyLocked follows what a replica, or the proxy in between, says in the reply to sent.
@@ -50,7 +68,7 @@ func (s *session) updateProxyLocked(sent delivery, reply *callpb.Reply) {
 	switch {
 	case reply.ProxyAddress != "" && (route.stream == nil || hasFailed(route.stream)):
 		stream, err := s.client.nodes.getStream(reply.ProxyAddress, s)
-		*route = proxyRoute{stream, s.now + hotReportLifetime}
+		*route = proxyRoute{stream: stream, expiryTime: s.now + hotReportLifetime}
 		if err == nil && !stream.HasAnswered() {
 			// The node may be dead. No call takes the route before an answer.
 			_ = route.stream.Send(&callpb.Call{Kind: callpb.Call_PING, Cell: uint32(pingCell)})
@@ -63,8 +81,18 @@ func (s *session) updateProxyLocked(sent delivery, reply *callpb.Reply) {
 	}
 }
 
-// hasLostProxy reports whether the attempt was sent through a proxy that does not answer.
-func (a *attempt) hasLostProxy() bool {
-	first := a.deliveries[0]
-	return first.isProxied && hasFailed(first.stream)
+// checkProxyLocked reports whether c was sent through a proxy that does not answer. It pings a silent
+// one: a proxy has CPU to spare, and so answers promptly however slow the replica is.
+func (s *session) checkProxyLocked(c *call) (isLost bool) {
+	first, timeout := c.deliveries[0], s.client.latency.getSilenceTimeout()
+	switch {
+	case !first.isProxied:
+		return false
+	case hasFailed(first.stream):
+		return true
+	case first.stream.SilentDuration() < timeout/2:
+		return false
+	}
+	pingAge := first.stream.EnsurePing()
+	return pingAge >= timeout
 }

@@ -76,3 +76,57 @@ func TestClient_RetriesThroughItsProxyOnlyAfterAnOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestClient_WritesOnceAndWithoutALongWaitWhenItsProxyIsPaused(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account, proxy := useProxy(t, region)
+		resume, startTime := proxy.pauseProcess(), time.Now()
+		requirePut(t, c, account, 4)
+		requirePut(t, c, account, 5)
+		require.Less(t, time.Since(startTime), 2*silenceTimeout)
+
+		region.takeAttempts()
+		resume()
+		require.Len(t, region.takeAttempts(), 1, "expected the proxy to forward its copy")
+		requireGet(t, c, account, 5)
+	})
+}
+
+func TestClient_KeepsTheProxyOfASlowReplica(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account, proxy := useProxy(t, region)
+		expected := c.Stats()
+		region.updateState(func() { proxy.replyDelay = 1900 * time.Millisecond })
+		for counter := 4; counter < 10; counter++ {
+			requirePut(t, c, account, counter)
+			expected.ProxiedCalls++
+		}
+		require.Equal(t, expected, c.Stats())
+	})
+}
+
+func TestClient_SendsNewCallsDirectlyWhileItsProxyAnswersOnlyPings(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account, proxy := useProxy(t, region)
+		region.updateState(func() { proxy.silent = true })
+		startPuts(c, account, 1)
+		time.Sleep(silenceTimeout + tickInterval)
+		requirePut(t, c, account, 5)
+	})
+}
+
+func TestClient_HedgesDirectlyWhenTheProxyOfEveryReplicaIsPaused(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account, proxy := useProxy(t, region)
+		for _, node := range region.cells[1].nodes {
+			region.updateState(func() { node.hot, node.proxyAddress = true, proxy.address })
+		}
+		for range 200 {
+			requireGet(t, c, account, 3)
+		}
+		proxy.pauseProcess()
+		startTime := time.Now()
+		requireGet(t, c, account, 3)
+		require.LessOrEqual(t, time.Since(startTime), 4*tickInterval)
+	})
+}

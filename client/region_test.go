@@ -97,6 +97,8 @@ type fakeNode struct {
 	state   *callpb.ReplicaState
 	// silent nodes execute calls and send no replies.
 	silent bool
+	// resumeSignal, unless it is nil, keeps the node from reading its streams until it is closed.
+	resumeSignal chan struct{}
 	// hot and proxyAddress are the values of Reply.hot and Reply.proxy_address.
 	hot          bool
 	proxyAddress string
@@ -245,9 +247,28 @@ func (r *fakeRegion) connectClient(config Config) *Client {
 	return connected
 }
 
+// pauseProcess makes the node ignore even the pings of its streams, from their next message on.
+func (n *fakeNode) pauseProcess() (resume func()) {
+	resumeSignal := make(chan struct{})
+	n.region.updateState(func() { n.resumeSignal = resumeSignal })
+	resume = sync.OnceFunc(func() { close(resumeSignal) })
+	n.region.t.Cleanup(resume)
+	return resume
+}
+
+func (n *fakeNode) waitUntilResumed() {
+	n.region.mutex.Lock()
+	resumeSignal := n.resumeSignal
+	n.region.mutex.Unlock()
+	if resumeSignal != nil {
+		<-resumeSignal
+	}
+}
+
 func (n *fakeNode) Closed(*transport.Stream, error) {}
 
 func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
+	n.waitUntilResumed()
 	n.region.mutex.Lock()
 	defer n.region.mutex.Unlock()
 	for _, message := range messages {

@@ -20,6 +20,7 @@ const (
 func (s *session) handleReplies(stream *transport.Stream, replies []callpb.Reply) {
 	s.lock()
 	defer s.dispatchAndUnlock()
+	s.recordProxyProgressLocked(stream)
 	for i := range replies {
 		s.handleReplyLocked(stream, &replies[i])
 	}

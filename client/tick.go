@@ -65,8 +65,9 @@ func (s *session) checkCallLocked(c *call) {
 	if isRerouted {
 		return
 	}
+	isProxyLost := s.checkProxyLocked(c)
 	switch {
-	case c.hasLostProxy():
+	case isProxyLost:
 		s.repeatAttemptLocked(c)
 	case s.now < c.getStateDeadline():
 	case c.isBackingOff():
@@ -80,9 +81,23 @@ func (s *session) checkCallLocked(c *call) {
 	s.scheduleCheckLocked(c)
 }
 
+// scheduleFirstCheckLocked follows the start of an attempt.
+func (s *session) scheduleFirstCheckLocked(c *call) {
+	if c.mayUseFollower() {
+		c.hedgeTime = s.now + s.client.hedges.getDelay()
+	}
+	if c.mayUseFollower() || c.deliveries[0].isProxied {
+		s.scheduleCheckLocked(c)
+	}
+}
+
 // scheduleCheckLocked must follow each change that makes c.getStateDeadline earlier.
 func (s *session) scheduleCheckLocked(c *call) {
-	interval := max(rerouteTimeout, time.Duration(s.calls.len())*checkIntervalPerCall,
+	interval := rerouteTimeout
+	if c.deliveries[0].isProxied {
+		interval = proxyCheckInterval
+	}
+	interval = max(interval, time.Duration(s.calls.len())*checkIntervalPerCall,
 		s.client.monitor.getMinInterval(s.progress.getWaitDuration(s.now)))
 	dueTime := min(c.expiryTime, s.now+interval)
 	// A hedge needs a replica, so it waits for handleRedialEnd while the cell is down.

@@ -57,3 +57,53 @@ limited by work: 22% of the leader's process reads the keys of mutations, and 48
 With this and with follower reads under admission, `hot-13000` failed 0 and 18,444 calls on three 1-core nodes, against
 110,657 before both. In the second run one follower served a tenth of what the other did, and the leadership passed
 through it in the first 4 s.
+
+## Silent proxies, and a leader that cannot receive
+
+**Problem.** The [second check](promise-check.md) found two violations of P3. Four benchmarks in `test/requestpath` now
+run one hot cell among nine 1-core nodes, with 96 clients, on 12 cores of a machine that had other load.
+
+| Cause | Fix | Gain by itself |
+|---|---|---|
+| A stream pings after 0.5 to 1 s, so a client needed 1.2 s to tell a paused proxy from a slow replica | The client pings after 0.1 s and waits 0.2 s. Both grow with its mean latency | Slowest PUT from 1.34 to 0.34 s |
+| Both hedges of a read could use paused proxies too | The second hedge goes directly | GET p99.9 from 271 and 266 ms to 40 and 35 |
+| The leader stepped down after 0.8 to 1.6 s, and only then did its followers start their 0.7 s | They drop a leader from which they get a pre-vote | PUT p99 from 2.04 s, in one run, to 1.64–1.81. Elections after 0.89 to 1.67 s |
+| A proxy held calls until its stream failed, after 3 s, and then for each redial of 2 s. The other replicas also named the deposed leader as a proxy | It returns the calls once a ping or dial has taken 0.9 s, and refuses others until an answer | At 9,000 calls/s, GET p99 from 1.85 to 0.88 s, in one run |
+
+Old and new ran alternately:
+
+| Benchmark | Figure | Old | New |
+|---|---|---|---|
+| `PausedProxies` | Slowest PUT, ms | 1,343, 1,316, 1,316 | 352, 338, 345 |
+| | GET p99.9, ms | 1,265, 14, 1,168 | 15, 36, 38 |
+| | Slowest GET, ms | 1,398, 35, 1,370 | 37, 389, 300 |
+| `HotLeaderThatCannotReceive` | Failed calls of 742,000 | 1,291, 883, 560 | 0, 0, **6** |
+| | GET p99, s | 2.8, 2.8, 2.5 | 1.4, 1.1, 1.1 |
+| | PUT p99, s | 3.4, 3.2, 2.8 | 1.8, 1.6, 1.8 |
+| `StarvedReplicas` | Failed calls of 218,000 | 6,548, 0, 6, 25,843, 0 | 560, **47,571**, 0, 1,313, 18 |
+| | Thousand proxied calls | 125, 123, 121, 112, 125 | 123, 103, 128, 95, 110 |
+| `StarvedNodes` | Failed calls | 0, 5,638, 0 | 0, 0, 7 |
+| | Thousand proxied calls | 123, 120, 124 | 131, 116, 123 |
+
+Every one-way fault cost one election. The starved cell is at the limit of its capacity, so both versions vary widely.
+It had no election, and temporary counters showed that neither new timeout expired in any of these runs. With 14 busy
+processes per core instead of 24, replies took up to 1.1 s, and four runs of each version failed no call and proxied 122
+to 127 thousand.
+
+### Wrong guesses and rejected options
+
+- **The election was the smaller cause.** With only that and the client changed, GET p99 fell from 2.04 to 1.85 s.
+- **An unanswered ping does not prove a partition.** With starved replicas, proxies returned their calls 7, 0, 1 and 3
+  times per run. They now also require that their kernel retransmits, and did so in none of 12 runs. The network of
+  `--inject-faults` hides the socket, so the one-way benchmark uses the ping alone. A unit test covers real packet loss.
+  A proxy still holds the calls of a paused replica for 3 s, and leaves them to hedges and the leader search.
+- **Not every proxy has spare CPU.** The client's timeout repeated 4 calls in one earlier starved run, and 31 to 115 per
+  one-way run, probably where a hot replica's node was the proxy. The client keeps the route.
+- **A pong ends a stream's silence**, which would send new calls to a proxy that cannot reach the replica. A route
+  therefore counts its own wait for replies. In a further starved run that sent 31 calls directly, and the existing
+  test of the stream's silence 1,412.
+- **No reads for a deposed leader until it follows the next one.** GET p99 fell from 1.24 and 1.29 s to 1.14 twice, and
+  no call failed in three runs. It was not committed, because it also takes a replica out of a hot cell for up to 1 s
+  after a transfer. Such reads still fail at that replica after 0.8 s, which may explain the 6 failed GETs above, and
+  one in an earlier run.
+- **Not tried:** a shorter quorum check and sending every hedge directly, because both act on saturated nodes.
