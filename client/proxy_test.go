@@ -92,6 +92,34 @@ func TestClient_WritesOnceAndWithoutALongWaitWhenItsProxyIsPaused(t *testing.T) 
 	})
 }
 
+func TestClient_ReportsAnUnknownOutcomeForAWriteThatItsProxyMayHaveForwarded(t *testing.T) {
+	for name, disruptProxy := range map[string]func(*fakeNode){
+		"paused proxy": func(proxy *fakeNode) { proxy.pauseProcess() },
+		"returned call": func(proxy *fakeNode) {
+			proxy.region.updateState(func() { proxy.losesForwardedReplies = true })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+				c, account, proxy := useProxy(t, region)
+				disruptProxy(proxy)
+				region.updateState(func() {
+					region.refuse = func(received *callpb.Call) *cellindexv1.Error {
+						if received.ForwardAddress != "" {
+							return nil
+						}
+						return cellindexv1.NewError(cellindexv1.Error_DISK_FULL, "the direct attempt fails")
+					}
+				})
+				var failure *cellindexv1.Error
+				require.ErrorAs(t, <-startPuts(c, account, 1), &failure)
+				require.Contains(t, failure.Message, "the direct attempt fails")
+				require.Equal(t, cellindexv1.Error_UNKNOWN, failure.Outcome)
+			})
+		})
+	}
+}
+
 func TestClient_KeepsTheProxyOfASlowReplica(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account, proxy := useProxy(t, region)

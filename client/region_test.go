@@ -97,6 +97,8 @@ type fakeNode struct {
 	state   *callpb.ReplicaState
 	// silent nodes execute calls and send no replies.
 	silent bool
+	// losesForwardedReplies makes a proxy forward calls, and then report that it cannot reach their replica.
+	losesForwardedReplies bool
 	// resumeSignal, unless it is nil, keeps the node from reading its streams until it is closed.
 	resumeSignal chan struct{}
 	// hot and proxyAddress are the values of Reply.hot and Reply.proxy_address.
@@ -279,6 +281,10 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 		recipient := n.region.findNode(cmp.Or(received.ForwardAddress, n.address))
 		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell, Hot: recipient.hot, ProxyAddress: n.proxyAddress}
 		recipient.handleCall(received, reply)
+		if n.losesForwardedReplies && received.ForwardAddress != "" {
+			reply = &callpb.Reply{Id: received.Id, Cell: received.Cell, LeaveProxy: true, ProxyFailed: true}
+			reply.Error = cellindexv1.NewError(cellindexv1.Error_OUTCOME_UNKNOWN, "the replica is unreachable")
+		}
 		if n.silent {
 			continue
 		}

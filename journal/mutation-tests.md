@@ -37,3 +37,27 @@ and reported no lost write, so that mutant names a unit test of the descriptor's
 `Leader.evaluateReads` checks the term and the ownership again after it has opened its view. Removing the first check changes no answer, because the
 read's confirmation then fails. The second matters only if a handoff and the deletion of its span both commit between two adjacent statements, and no test can stop
 a goroutine there.
+
+## Review of 3874654..a3629a1
+
+Reading the changes found no defect in the product. Of 25 planted bugs, the tests detected 20. The four changed tests
+are as strict as before:
+
+| Test | Planted bugs that it detected |
+|---|---|
+| `TestRetryResultsCountTowardTheEntrySize` | Results are not counted, or count a quarter |
+| `TestQueue_RefusesOnlyTheOverloadingAccount` | No refusal; growth ignored; another account's backlog used |
+| `TestDelayLimit_*` | Eight, in the share of the timeout, the growth, and the start and end of an overload |
+| `TestPacer_SharesProcessor` | A wrong ratio of yield to slice; no bound on the urgency |
+
+Each of the other five now fails a test:
+
+- The client reports `NOT_APPLIED` for a write that it had sent through a paused proxy.
+- It does the same for a write that its proxy has returned.
+- A proxy returns a call that it has already sent with `UNAVAILABLE` instead of `OUTCOME_UNKNOWN`.
+- A pre-vote of the leader ends a follower's lease promise.
+- The idle pacer starves its work. The test expected a share of 0 to 0.01, so an extreme value only made it time out.
+
+One limitation remains. A call that is refused only because its own timeout is short also starts the fall of the
+delay limit, which all accounts of the cell share. One such refusal every 5 s, such as that of a late retry, takes the
+limit to 250 ms although the backlog does not grow. Before 4149b35 any backlog did that.

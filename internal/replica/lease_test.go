@@ -29,6 +29,11 @@ func TestNoTermBeginsDuringALease(t *testing.T) {
 		"closed connection": func(follower, leader *node) {
 			follower.Replica().ReportDisconnected(leader.Member().Address)
 		},
+		"pre-vote of the leader": func(follower, leader *node) {
+			(&isolatedReplica{node: follower}).deliverMessage(&message{
+				Type: peerpb.RaftMessage_PRE_VOTE, From: leader.ReplicaID(), Term: getTerm(leader) + 1,
+			})
+		},
 		"restart": func(follower, _ *node) {
 			follower.Crash()
 			follower.Restart()

@@ -55,7 +55,7 @@ func TestPacer_OnlyIdleWorkYieldsToLoopWhileProcessorsAreIdle(t *testing.T) {
 		isLoopBusy    bool
 		expectedShare float64
 	}{
-		"idle work, busy loop":       {newPacer: NewIdlePacer, isLoopBusy: true, expectedShare: 0},
+		"idle work, busy loop":       {newPacer: NewIdlePacer, isLoopBusy: true, expectedShare: 0.003},
 		"idle work, idle loop":       {newPacer: NewIdlePacer, isLoopBusy: false, expectedShare: 1},
 		"background work, busy loop": {newPacer: newBackgroundPacer, isLoopBusy: true, expectedShare: 1},
 	} {
@@ -63,7 +63,7 @@ func TestPacer_OnlyIdleWorkYieldsToLoopWhileProcessorsAreIdle(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				idle := &IdleWaiter{Loop: &Loop{poller: &poller{}, needsInterrupt: !test.isLoopBusy}}
 				defer idle.Close()
-				require.InDelta(t, test.expectedShare, measureShare(test.newPacer(idle)), 0.01)
+				require.InDelta(t, test.expectedShare, measureShare(test.newPacer(idle)), 0.001)
 			})
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
@@ -35,9 +36,11 @@ func TestProxyHoldsCallsOnlyOnceForAReplicaThatItCannotReach(t *testing.T) {
 				link := faultnet.Link{From: "node-1", To: "node-0"}
 				region.network.SetConditions(link, faultnet.Conditions{Blocked: true})
 				maxLatency := replicaPingDelay + replicaPingTimeout + 2*replicaCheckInterval
-				for range 20 {
+				for i := range 20 {
 					reply, latency := region.callThroughProxy(t)
 					require.True(t, reply.ProxyFailed)
+					isUnknown := reply.Error.Outcome == cellindexv1.Error_UNKNOWN
+					require.Equal(t, i == 0, isUnknown, "only the first call may reach the replica")
 					require.Less(t, latency, maxLatency)
 					maxLatency = replicaCheckInterval
 					time.Sleep(500 * time.Millisecond)

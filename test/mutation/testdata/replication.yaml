@@ -118,6 +118,18 @@ ClientForgetsUnknownOutcome:
   replacement: func (c *call) recordUnknownOutcome() { return
   tests: TestClient_CanceledMutationInFlightHasUnknownOutcome
 
+LostProxyHidesUnknownOutcome:
+  package: client
+  original: 'case isProxyLost:'
+  replacement: 'case isProxyLost: s.endAttemptLocked(c)'
+  tests: TestClient_ReportsAnUnknownOutcomeForAWriteThatItsProxyMayHaveForwarded
+
+ReturnedCallHidesUnknownOutcome:
+  package: client
+  original: 'sent.isProxied && reply.ProxyFailed:'
+  replacement: 'sent.isProxied && reply.ProxyFailed: s.endAttemptLocked(c)'
+  tests: TestClient_ReportsAnUnknownOutcomeForAWriteThatItsProxyMayHaveForwarded
+
 RetryIsAppliedTwice:
   package: internal/cell
   original: m.identity); found || err != nil
