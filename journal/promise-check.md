@@ -169,3 +169,53 @@ An early pass on three cores failed 3 calls under the one-way fault, while tests
 |---|---|---|
 | `SendPaced` read the clock before it had the stream's mutex | A frame could be held without a timer, until the next message | 71e1eaf |
 | 96428da dropped the only call of `PrefetchUpdates` | The gain in [saturated-cell](saturated-cell.md) was absent | 5bd2129; not measured again |
+
+## Third check: large deletions and silent peers
+
+Since the second check, followers drop a leader that sends a pre-vote, proxies and clients leave silent peers sooner,
+and a `DeleteObjects` of 256 or more objects is pipelined and reuses key buffers. A model that wrote none of this
+checked a3629a1 with a new recorder and checker, which are not in the repository. It found no violation.
+
+A pass runs 9 data nodes on one core each, with 4 cells, mutual TLS, and a backup with a restore window of 8 s.
+96 clients send 9,000 calls/s to one bucket and 1,500 to eight others, with 300 listings every 3 s, while buckets move.
+Deletions of 255 to 1,000 keys of varying length race with PUTs of the same keys; both are partly conditional.
+27 further clients each read from only one node. Porcupine checks each key, with five sampled keys of each listing.
+
+| Pass | Load | Calls | Proxied | Faults | Wrong answers | Failed under a minority fault |
+|---|---|---|---|---|---|---|
+| Kills, pauses, a wipe, full and one-way partitions, power loss | 153 s | 1,917,700 | 443,302 | 24 | 0 | 0 |
+| `--read-lease`, mostly faults of the leader | 130 s | 1,626,918 | 415,053 | 20 | 0 | 0 |
+| A versioned hot bucket, partitions and pauses of 6 s | 153 s | 1,963,272 | 539,341 | 18 | 0 | 0 |
+| The leader cannot receive, and the hot bucket stays in its cell | 105 s | 1,350,197 | 387,723 | 12 | 0 | 0 |
+
+| Promise | Result |
+|---|---|
+| P1 | The 895,703 final versions agree with the record, and scrubs match |
+| P2 | Every key is linearizable, through 4,244 large deletions. None of 4,037 listings shows a partial one |
+| P3 | 17,415 calls failed during the pause of a whole cell, all in cells without a majority. No other call failed |
+| P4 | Maintenance and removal of two voters exit 3 |
+| P5 | 104 moves, 17 of the hot bucket, fail no call. Three more were refused because a cell was degraded |
+| P6 | Every bucket accepts a write within 1.3 s of the restart, after each of two power losses |
+| P7 | Without the control cell and the router, a node restarts, and a new client creates a bucket |
+| P8 | A killed or partitioned rack fails no call |
+| Exactly-once retries | 141,842 repeated requests return their first response |
+| Garbage accounting | Exactly the 718,331 released locations are delivered, none within the window of its last use |
+| Restores | `backup verify` passes after each pass |
+
+The second check's P3 failure did not recur. In 29 faults of a hot leader that cannot receive, no call failed, the p99
+of all calls was 0.8 to 1.9 s, and the slowest call took 2.9 s. The p99 of other cells during the loss of a cell was
+not measured.
+
+| Command | Result |
+|---|---|
+| `verify --tls` | Passes: 156,949 calls, none failed, 39 faults, 67 moves |
+| The same with `--read-lease`, partitions and pauses | Passes: 168,774 calls, none failed, 39 faults, 23 moves |
+| `verify restores` | Passes: 200 bucket restores, 36 refusals, 3 cell restores |
+
+In the first pass, Porcupine timed out on three keys. A second search of the saved histories, which places reads
+greedily, finds a serial order for each, and none after a stale read is planted. No pass was repeated. A trial of 24 s
+on a busy machine had 318,210 calls, two faults and no violation.
+
+In every pass, the checker detects five errors planted in the record: a stale read, a lost version, a lost delete
+marker, a leaked location and a freed reference. It reports 19 violations in 173,489 calls for a build whose quiet
+`DeleteObjects` skips its 300th entry, and 691 in 212,045 for the mutant `FollowerIgnoresBarrier`.
