@@ -131,6 +131,16 @@ The last variant had a peak 7 to 9% below that of the run beside it, and was dro
 the flood has fewer successes. The spreading of reads was not varied. The hot cell on 1-core machines with hundreds of
 connections, for which the long slice exists, was not measured again.
 
+Other accounts in the flooded cell are still worse off than at 4b33124. The guess that the higher
+[admission limit](admission.md) causes that was wrong. These ran on an idle 32-core Xeon machine, the first three alternately:
+
+| Commit | Other cells' p99, ms | Other accounts in the cell, ms | The flood's successes, thousand/s |
+|---|---|---|---|
+| 4b33124 | 43, 21 | 62, 53 | 34, 38 |
+| 560d802 | 25, 24 | 135, 132 | 53, 60 |
+| 3874654, before the higher limit | 22, 24 | 152, 146 | 54, 59 |
+| 83d06b4 | 22, 20, 29 | 161, 155, 168 | 60, 62, 54 |
+
 ## What was deleted
 
 | Mechanism | Replacement |
