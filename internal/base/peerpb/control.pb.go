@@ -139,9 +139,11 @@ type ControlState struct {
 	// Nodes read these from the copy in their routing map.
 	RateLimits []*v1.RateLimit `protobuf:"bytes,30,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
 	// The newest that a data cell has reported.
-	Retention     *v1.RetentionSettings `protobuf:"bytes,40,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention *v1.RetentionSettings `protobuf:"bytes,40,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The nodes whose latest report had control_only. Absent until a leader has recorded them.
+	ControlOnlyNodes *NodeSet `protobuf:"bytes,50,opt,name=control_only_nodes,json=controlOnlyNodes,proto3" json:"control_only_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -279,6 +281,58 @@ func (x *ControlState) GetRetention() *v1.RetentionSettings {
 	return nil
 }
 
+func (x *ControlState) GetControlOnlyNodes() *NodeSet {
+	if x != nil {
+		return x.ControlOnlyNodes
+	}
+	return nil
+}
+
+type NodeSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSet) Reset() {
+	*x = NodeSet{}
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSet) ProtoMessage() {}
+
+func (x *NodeSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
+func (*NodeSet) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NodeSet) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type Withdrawal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -290,7 +344,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +356,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +369,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Withdrawal) GetTime() int64 {
@@ -347,7 +401,7 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
-	"\x14RegisterNodeResponse\"\x80\x06\n" +
+	"\x14RegisterNodeResponse\"\xca\x06\n" +
 	"\fControlState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x128\n" +
@@ -370,8 +424,11 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x13has_call_rate_limit\x18\r \x01(\bR\x10hasCallRateLimit\x128\n" +
 	"\vrate_limits\x18\x1e \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
 	"rateLimits\x12=\n" +
-	"\tretention\x18( \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretentionB\x17\n" +
-	"\x15_garbage_grace_period\"L\n" +
+	"\tretention\x18( \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x12H\n" +
+	"\x12control_only_nodes\x182 \x01(\v2\x1a.cellindex.peer.v1.NodeSetR\x10controlOnlyNodesB\x17\n" +
+	"\x15_garbage_grace_period\"\x1f\n" +
+	"\aNodeSet\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"L\n" +
 	"\n" +
 	"Withdrawal\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
@@ -392,36 +449,38 @@ func file_internal_base_peerpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_control_proto_rawDescData
 }
 
-var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_base_peerpb_control_proto_goTypes = []any{
 	(*RegisterNodeRequest)(nil),  // 0: cellindex.peer.v1.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil), // 1: cellindex.peer.v1.RegisterNodeResponse
 	(*ControlState)(nil),         // 2: cellindex.peer.v1.ControlState
-	(*Withdrawal)(nil),           // 3: cellindex.peer.v1.Withdrawal
-	(*v1.RoutingNode)(nil),       // 4: cellindex.v1.RoutingNode
-	(*v1.Automation)(nil),        // 5: cellindex.v1.Automation
-	(*v1.Operation)(nil),         // 6: cellindex.v1.Operation
-	(*v1.Move)(nil),              // 7: cellindex.v1.Move
-	(*v1.RoutingCell)(nil),       // 8: cellindex.v1.RoutingCell
-	(*v1.RateLimit)(nil),         // 9: cellindex.v1.RateLimit
-	(*v1.RetentionSettings)(nil), // 10: cellindex.v1.RetentionSettings
+	(*NodeSet)(nil),              // 3: cellindex.peer.v1.NodeSet
+	(*Withdrawal)(nil),           // 4: cellindex.peer.v1.Withdrawal
+	(*v1.RoutingNode)(nil),       // 5: cellindex.v1.RoutingNode
+	(*v1.Automation)(nil),        // 6: cellindex.v1.Automation
+	(*v1.Operation)(nil),         // 7: cellindex.v1.Operation
+	(*v1.Move)(nil),              // 8: cellindex.v1.Move
+	(*v1.RoutingCell)(nil),       // 9: cellindex.v1.RoutingCell
+	(*v1.RateLimit)(nil),         // 10: cellindex.v1.RateLimit
+	(*v1.RetentionSettings)(nil), // 11: cellindex.v1.RetentionSettings
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
-	4,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
-	5,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
-	6,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
-	7,  // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
-	8,  // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
-	3,  // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
-	9,  // 6: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
-	10, // 7: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
-	0,  // 8: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
-	1,  // 9: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	9,  // [9:10] is the sub-list for method output_type
-	8,  // [8:9] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
+	6,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
+	7,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
+	8,  // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
+	9,  // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
+	4,  // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
+	10, // 6: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
+	11, // 7: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
+	3,  // 8: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
+	0,  // 9: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
+	1,  // 10: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_control_proto_init() }
@@ -436,7 +495,7 @@ func file_internal_base_peerpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_control_proto_rawDesc), len(file_internal_base_peerpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

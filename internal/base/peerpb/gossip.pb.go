@@ -262,8 +262,10 @@ type GossipState struct {
 	DiskFull          bool                  `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The CurrentProtocol of the node's build.
 	ProtocolVersion uint32 `protobuf:"varint,6,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node has replicas on copied files, which their cells have not verified.
+	HasCopiedReplicas bool `protobuf:"varint,20,opt,name=has_copied_replicas,json=hasCopiedReplicas,proto3" json:"has_copied_replicas,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GossipState) Reset() {
@@ -336,6 +338,13 @@ func (x *GossipState) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *GossipState) GetHasCopiedReplicas() bool {
+	if x != nil {
+		return x.HasCopiedReplicas
+	}
+	return false
 }
 
 // GenerationClaim encodes witness.Claim.
@@ -489,14 +498,15 @@ const file_internal_base_peerpb_gossip_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\v25.cellindex.peer.v1.LocateNodesResponse.AddressesEntryR\taddresses\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa1\x02\n" +
 	"\vGossipState\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12O\n" +
 	"\x13routing_map_version\x18\x04 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\x11routingMapVersion\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12)\n" +
-	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\"\xa9\x02\n" +
+	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\x12.\n" +
+	"\x13has_copied_replicas\x18\x14 \x01(\bR\x11hasCopiedReplicas\"\xa9\x02\n" +
 	"\x0fGenerationClaim\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12)\n" +

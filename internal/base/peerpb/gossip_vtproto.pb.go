@@ -115,6 +115,7 @@ func (m *GossipState) CloneVT() *GossipState {
 	r.Address = m.Address
 	r.DiskFull = m.DiskFull
 	r.ProtocolVersion = m.ProtocolVersion
+	r.HasCopiedReplicas = m.HasCopiedReplicas
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -315,6 +316,9 @@ func (this *GossipState) EqualVT(that *GossipState) bool {
 		return false
 	}
 	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
+	}
+	if this.HasCopiedReplicas != that.HasCopiedReplicas {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -656,6 +660,18 @@ func (m *GossipState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasCopiedReplicas {
+		i--
+		if m.HasCopiedReplicas {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
 		i--
@@ -945,6 +961,9 @@ func (m *GossipState) SizeVT() (n int) {
 	}
 	if m.ProtocolVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
+	}
+	if m.HasCopiedReplicas {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1816,6 +1835,26 @@ func (m *GossipState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCopiedReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCopiedReplicas = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1059,8 +1059,10 @@ type ReplicaManifest struct {
 	// A recent descriptor, which names the peers while the store is closed or empty.
 	Cell *CellDescriptor `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Present if the replica is suspect.
-	Suspicion     *Suspicion  `protobuf:"bytes,3,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
-	Owner         *HostTarget `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Suspicion *Suspicion  `protobuf:"bytes,3,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	Owner     *HostTarget `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Identifies the physical files on which the replica last had every entry that it had acknowledged.
+	StorageId     *uint64 `protobuf:"fixed64,20,opt,name=storage_id,json=storageId,proto3,oneof" json:"storage_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1123,13 @@ func (x *ReplicaManifest) GetOwner() *HostTarget {
 		return x.Owner
 	}
 	return nil
+}
+
+func (x *ReplicaManifest) GetStorageId() uint64 {
+	if x != nil && x.StorageId != nil {
+		return *x.StorageId
+	}
+	return 0
 }
 
 type Suspicion struct {
@@ -1313,13 +1322,16 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12!\n" +
 	"\ffrom_archive\x18\x06 \x01(\bR\vfromArchive\"\x18\n" +
-	"\x16RecoverReplicaResponse\"\xd8\x01\n" +
+	"\x16RecoverReplicaResponse\"\x8b\x02\n" +
 	"\x0fReplicaManifest\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x125\n" +
 	"\x04cell\x18\x02 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12:\n" +
 	"\tsuspicion\x18\x03 \x01(\v2\x1c.cellindex.peer.v1.SuspicionR\tsuspicion\x123\n" +
-	"\x05owner\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x05owner\"_\n" +
+	"\x05owner\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x05owner\x12\"\n" +
+	"\n" +
+	"storage_id\x18\x14 \x01(\x06H\x00R\tstorageId\x88\x01\x01B\r\n" +
+	"\v_storage_id\"_\n" +
 	"\tSuspicion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\acorrupt\x18\x02 \x01(\bR\acorrupt\x12 \n" +
@@ -1433,6 +1445,7 @@ func file_internal_base_peerpb_host_proto_init() {
 	}
 	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
+	file_internal_base_peerpb_host_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -423,6 +423,10 @@ func (m *ReplicaManifest) CloneVT() *ReplicaManifest {
 	r.Cell = m.Cell.CloneVT()
 	r.Suspicion = m.Suspicion.CloneVT()
 	r.Owner = m.Owner.CloneVT()
+	if rhs := m.StorageId; rhs != nil {
+		tmpVal := *rhs
+		r.StorageId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -970,6 +974,9 @@ func (this *ReplicaManifest) EqualVT(that *ReplicaManifest) bool {
 		return false
 	}
 	if !this.Owner.EqualVT(that.Owner) {
+		return false
+	}
+	if p, q := this.StorageId, that.StorageId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2059,6 +2066,14 @@ func (m *ReplicaManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StorageId != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.StorageId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.Owner != nil {
 		size, err := m.Owner.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2561,6 +2576,9 @@ func (m *ReplicaManifest) SizeVT() (n int) {
 	if m.Owner != nil {
 		l = m.Owner.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StorageId != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5054,6 +5072,17 @@ func (m *ReplicaManifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.StorageId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

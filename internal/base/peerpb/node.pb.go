@@ -74,15 +74,17 @@ func (x ReplicaReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaReport_State.Descriptor instead.
 func (ReplicaReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type GetNodeReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for NodeReport.calls, which the rounds of the control cell do not need.
-	IncludeCalls  bool `protobuf:"varint,1,opt,name=include_calls,json=includeCalls,proto3" json:"include_calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncludeCalls bool `protobuf:"varint,1,opt,name=include_calls,json=includeCalls,proto3" json:"include_calls,omitempty"`
+	// Asks for NodeReport.initial_placement.
+	IncludeInitialPlacement bool `protobuf:"varint,20,opt,name=include_initial_placement,json=includeInitialPlacement,proto3" json:"include_initial_placement,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GetNodeReportRequest) Reset() {
@@ -122,6 +124,13 @@ func (x *GetNodeReportRequest) GetIncludeCalls() bool {
 	return false
 }
 
+func (x *GetNodeReportRequest) GetIncludeInitialPlacement() bool {
+	if x != nil {
+		return x.IncludeInitialPlacement
+	}
+	return false
+}
+
 type NodeReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -145,6 +154,8 @@ type NodeReport struct {
 	Calls       *CallReport `protobuf:"bytes,41,opt,name=calls,proto3" json:"calls,omitempty"`
 	// Why the leader of the control cell last failed to add the routing map to the backup.
 	MapBackupFailure string `protobuf:"bytes,60,opt,name=map_backup_failure,json=mapBackupFailure,proto3" json:"map_backup_failure,omitempty"`
+	// What the node has stored of BootstrapReplicaRequest.initial_placement.
+	InitialPlacement *InitialPlacement `protobuf:"bytes,70,opt,name=initial_placement,json=initialPlacement,proto3" json:"initial_placement,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -277,6 +288,58 @@ func (x *NodeReport) GetMapBackupFailure() string {
 	return ""
 }
 
+func (x *NodeReport) GetInitialPlacement() *InitialPlacement {
+	if x != nil {
+		return x.InitialPlacement
+	}
+	return nil
+}
+
+// InitialPlacement lists the cells with which a region is being created.
+type InitialPlacement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         []*v1.RoutingCell      `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitialPlacement) Reset() {
+	*x = InitialPlacement{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitialPlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitialPlacement) ProtoMessage() {}
+
+func (x *InitialPlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitialPlacement.ProtoReflect.Descriptor instead.
+func (*InitialPlacement) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InitialPlacement) GetCells() []*v1.RoutingCell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 // CallReport is what clients have recently told a node, and what delays its calls.
 type CallReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -292,7 +355,7 @@ type CallReport struct {
 
 func (x *CallReport) Reset() {
 	*x = CallReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +367,7 @@ func (x *CallReport) String() string {
 func (*CallReport) ProtoMessage() {}
 
 func (x *CallReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +380,7 @@ func (x *CallReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
 func (*CallReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CallReport) GetClientResults() map[uint32]*ClientResults {
@@ -360,7 +423,7 @@ type UnreachableNode struct {
 
 func (x *UnreachableNode) Reset() {
 	*x = UnreachableNode{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +435,7 @@ func (x *UnreachableNode) String() string {
 func (*UnreachableNode) ProtoMessage() {}
 
 func (x *UnreachableNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +448,7 @@ func (x *UnreachableNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreachableNode.ProtoReflect.Descriptor instead.
 func (*UnreachableNode) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UnreachableNode) GetNode() string {
@@ -415,7 +478,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +490,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +503,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClientResults) GetCounts() map[uint32]uint64 {
@@ -472,7 +535,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +547,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +560,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiskReport) GetTotalBytes() uint64 {
@@ -552,7 +615,7 @@ type MachineReport struct {
 
 func (x *MachineReport) Reset() {
 	*x = MachineReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +627,7 @@ func (x *MachineReport) String() string {
 func (*MachineReport) ProtoMessage() {}
 
 func (x *MachineReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +640,7 @@ func (x *MachineReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineReport.ProtoReflect.Descriptor instead.
 func (*MachineReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MachineReport) GetCoreCount() float64 {
@@ -622,13 +685,15 @@ type ProcessReport struct {
 	// User and system time.
 	CpuSeconds      float64 `protobuf:"fixed64,3,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	PeakMemoryBytes uint64  `protobuf:"varint,4,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Random for each process.
+	BootId        uint64 `protobuf:"fixed64,5,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +705,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +718,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProcessReport) GetBuildVersion() string {
@@ -684,6 +749,13 @@ func (x *ProcessReport) GetPeakMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *ProcessReport) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
 type ReplicaReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CellId uint32                 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
@@ -702,13 +774,15 @@ type ReplicaReport struct {
 	Incarnation    uint64       `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Scrub          *ScrubReport `protobuf:"bytes,10,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	UnflushedBytes uint64       `protobuf:"varint,11,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica runs on a copy of its files, which may lack entries that it has acknowledged.
+	IsUnverifiedCopy bool `protobuf:"varint,20,opt,name=is_unverified_copy,json=isUnverifiedCopy,proto3" json:"is_unverified_copy,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +794,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +807,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaReport) GetCellId() uint32 {
@@ -813,6 +887,13 @@ func (x *ReplicaReport) GetUnflushedBytes() uint64 {
 	return 0
 }
 
+func (x *ReplicaReport) GetIsUnverifiedCopy() bool {
+	if x != nil {
+		return x.IsUnverifiedCopy
+	}
+	return false
+}
+
 // ScrubReport covers the scrubs that a replica has led since its process started.
 type ScrubReport struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +907,7 @@ type ScrubReport struct {
 
 func (x *ScrubReport) Reset() {
 	*x = ScrubReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +919,7 @@ func (x *ScrubReport) String() string {
 func (*ScrubReport) ProtoMessage() {}
 
 func (x *ScrubReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +932,7 @@ func (x *ScrubReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubReport.ProtoReflect.Descriptor instead.
 func (*ScrubReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScrubReport) GetCompletedCount() uint64 {
@@ -885,7 +966,7 @@ type PushRoutingMapResponse struct {
 
 func (x *PushRoutingMapResponse) Reset() {
 	*x = PushRoutingMapResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +978,7 @@ func (x *PushRoutingMapResponse) String() string {
 func (*PushRoutingMapResponse) ProtoMessage() {}
 
 func (x *PushRoutingMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +991,7 @@ func (x *PushRoutingMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRoutingMapResponse.ProtoReflect.Descriptor instead.
 func (*PushRoutingMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PushRoutingMapResponse) GetVersion() *v1.RoutingMapVersion {
@@ -928,14 +1009,16 @@ type BootstrapReplicaRequest struct {
 	// The encoded key-value batch with the cell's initial state.
 	InitialEffects []byte `protobuf:"bytes,3,opt,name=initial_effects,json=initialEffects,proto3" json:"initial_effects,omitempty"`
 	// If present, initial_effects apply to this result of StageRestore instead of an empty store.
-	StagedStore   *RestorePoint `protobuf:"bytes,20,opt,name=staged_store,json=stagedStore,proto3" json:"staged_store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StagedStore *RestorePoint `protobuf:"bytes,20,opt,name=staged_store,json=stagedStore,proto3" json:"staged_store,omitempty"`
+	// If present, the node stores it before it creates the replica.
+	InitialPlacement *InitialPlacement `protobuf:"bytes,30,opt,name=initial_placement,json=initialPlacement,proto3" json:"initial_placement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BootstrapReplicaRequest) Reset() {
 	*x = BootstrapReplicaRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1030,7 @@ func (x *BootstrapReplicaRequest) String() string {
 func (*BootstrapReplicaRequest) ProtoMessage() {}
 
 func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1043,7 @@ func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BootstrapReplicaRequest) GetRegionId() string {
@@ -991,6 +1074,13 @@ func (x *BootstrapReplicaRequest) GetStagedStore() *RestorePoint {
 	return nil
 }
 
+func (x *BootstrapReplicaRequest) GetInitialPlacement() *InitialPlacement {
+	if x != nil {
+		return x.InitialPlacement
+	}
+	return nil
+}
+
 type BootstrapReplicaResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -999,7 +1089,7 @@ type BootstrapReplicaResponse struct {
 
 func (x *BootstrapReplicaResponse) Reset() {
 	*x = BootstrapReplicaResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1101,7 @@ func (x *BootstrapReplicaResponse) String() string {
 func (*BootstrapReplicaResponse) ProtoMessage() {}
 
 func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1114,7 @@ func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13}
 }
 
 type ChangeCellRequest struct {
@@ -1047,7 +1137,7 @@ type ChangeCellRequest struct {
 
 func (x *ChangeCellRequest) Reset() {
 	*x = ChangeCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1149,7 @@ func (x *ChangeCellRequest) String() string {
 func (*ChangeCellRequest) ProtoMessage() {}
 
 func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1162,7 @@ func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeCellRequest) GetRegionId() string {
@@ -1206,7 +1296,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1308,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1321,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompareReplicasRequest) GetCellId() uint32 {
@@ -1251,7 +1341,7 @@ type DeleteCellRequest struct {
 
 func (x *DeleteCellRequest) Reset() {
 	*x = DeleteCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1353,7 @@ func (x *DeleteCellRequest) String() string {
 func (*DeleteCellRequest) ProtoMessage() {}
 
 func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1366,7 @@ func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteCellRequest) GetRegionId() string {
@@ -1301,7 +1391,7 @@ type DeleteCellResponse struct {
 
 func (x *DeleteCellResponse) Reset() {
 	*x = DeleteCellResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1403,7 @@ func (x *DeleteCellResponse) String() string {
 func (*DeleteCellResponse) ProtoMessage() {}
 
 func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1416,7 @@ func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{17}
 }
 
 type ChangeCellRequest_ReplaceMember struct {
@@ -1341,7 +1431,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1443,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1456,7 @@ func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ChangeCellRequest_ReplaceMember) GetOldReplicaId() uint64 {
@@ -1391,7 +1481,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1493,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1506,7 @@ func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_CancelReplacement.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13, 1}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 1}
 }
 
 type ChangeCellRequest_ReleasePermit struct {
@@ -1428,7 +1518,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1530,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1543,7 @@ func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReleasePermit.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReleasePermit) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13, 2}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 2}
 }
 
 func (x *ChangeCellRequest_ReleasePermit) GetOperationId() string {
@@ -1471,7 +1561,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1573,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1586,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_FenceControlEpoch.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_FenceControlEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13, 3}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 3}
 }
 
 type ChangeCellRequest_TransferLeadership struct {
@@ -1509,7 +1599,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1611,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1624,7 @@ func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeCellRequest_TransferLeadership.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13, 4}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 4}
 }
 
 func (x *ChangeCellRequest_TransferLeadership) GetReplicaId() uint64 {
@@ -1548,9 +1638,10 @@ var File_internal_base_peerpb_node_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\";\n" +
+	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"w\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
-	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\"\xf9\x04\n" +
+	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\x12:\n" +
+	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\xcb\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1567,7 +1658,10 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	" \x01(\rR\x0fprotocolVersion\x12!\n" +
 	"\fhttp_address\x18( \x01(\tR\vhttpAddress\x123\n" +
 	"\x05calls\x18) \x01(\v2\x1d.cellindex.peer.v1.CallReportR\x05calls\x12,\n" +
-	"\x12map_backup_failure\x18< \x01(\tR\x10mapBackupFailure\"\x8e\x03\n" +
+	"\x12map_backup_failure\x18< \x01(\tR\x10mapBackupFailure\x12P\n" +
+	"\x11initial_placement\x18F \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"C\n" +
+	"\x10InitialPlacement\x12/\n" +
+	"\x05cells\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\"\x8e\x03\n" +
 	"\n" +
 	"CallReport\x12W\n" +
 	"\x0eclient_results\x18\x01 \x03(\v20.cellindex.peer.v1.CallReport.ClientResultsEntryR\rclientResults\x12:\n" +
@@ -1606,13 +1700,14 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\n" +
 	"core_speed\x18\x03 \x01(\x01R\tcoreSpeed\x12\x19\n" +
 	"\bcpu_mask\x18\x04 \x01(\tR\acpuMask\x12!\n" +
-	"\fmemory_bytes\x18\x05 \x01(\x04R\vmemoryBytes\"\xa8\x01\n" +
+	"\fmemory_bytes\x18\x05 \x01(\x04R\vmemoryBytes\"\xc1\x01\n" +
 	"\rProcessReport\x12#\n" +
 	"\rbuild_version\x18\x01 \x01(\tR\fbuildVersion\x12%\n" +
 	"\x0euptime_seconds\x18\x02 \x01(\x04R\ruptimeSeconds\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
-	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\"\x91\x04\n" +
+	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\x12\x17\n" +
+	"\aboot_id\x18\x05 \x01(\x06R\x06bootId\"\xbf\x04\n" +
 	"\rReplicaReport\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12\x1d\n" +
 	"\n" +
@@ -1627,7 +1722,8 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x124\n" +
 	"\x05scrub\x18\n" +
 	" \x01(\v2\x1e.cellindex.peer.v1.ScrubReportR\x05scrub\x12'\n" +
-	"\x0funflushed_bytes\x18\v \x01(\x04R\x0eunflushedBytes\"@\n" +
+	"\x0funflushed_bytes\x18\v \x01(\x04R\x0eunflushedBytes\x12,\n" +
+	"\x12is_unverified_copy\x18\x14 \x01(\bR\x10isUnverifiedCopy\"@\n" +
 	"\x05State\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aRUNNING\x10\x01\x12\x0f\n" +
@@ -1640,12 +1736,13 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xda\x01\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xac\x02\n" +
 	"\x17BootstrapReplicaRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x125\n" +
 	"\x04cell\x18\x02 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12'\n" +
 	"\x0finitial_effects\x18\x03 \x01(\fR\x0einitialEffects\x12B\n" +
-	"\fstaged_store\x18\x14 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\vstagedStore\"\x1a\n" +
+	"\fstaged_store\x18\x14 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\vstagedStore\x12P\n" +
+	"\x11initial_placement\x18\x1e \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"\x1a\n" +
 	"\x18BootstrapReplicaResponse\"\xae\a\n" +
 	"\x11ChangeCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
@@ -1697,87 +1794,92 @@ func file_internal_base_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
 	(*NodeReport)(nil),                           // 2: cellindex.peer.v1.NodeReport
-	(*CallReport)(nil),                           // 3: cellindex.peer.v1.CallReport
-	(*UnreachableNode)(nil),                      // 4: cellindex.peer.v1.UnreachableNode
-	(*ClientResults)(nil),                        // 5: cellindex.peer.v1.ClientResults
-	(*DiskReport)(nil),                           // 6: cellindex.peer.v1.DiskReport
-	(*MachineReport)(nil),                        // 7: cellindex.peer.v1.MachineReport
-	(*ProcessReport)(nil),                        // 8: cellindex.peer.v1.ProcessReport
-	(*ReplicaReport)(nil),                        // 9: cellindex.peer.v1.ReplicaReport
-	(*ScrubReport)(nil),                          // 10: cellindex.peer.v1.ScrubReport
-	(*PushRoutingMapResponse)(nil),               // 11: cellindex.peer.v1.PushRoutingMapResponse
-	(*BootstrapReplicaRequest)(nil),              // 12: cellindex.peer.v1.BootstrapReplicaRequest
-	(*BootstrapReplicaResponse)(nil),             // 13: cellindex.peer.v1.BootstrapReplicaResponse
-	(*ChangeCellRequest)(nil),                    // 14: cellindex.peer.v1.ChangeCellRequest
-	(*CompareReplicasRequest)(nil),               // 15: cellindex.peer.v1.CompareReplicasRequest
-	(*DeleteCellRequest)(nil),                    // 16: cellindex.peer.v1.DeleteCellRequest
-	(*DeleteCellResponse)(nil),                   // 17: cellindex.peer.v1.DeleteCellResponse
-	nil,                                          // 18: cellindex.peer.v1.CallReport.ClientResultsEntry
-	nil,                                          // 19: cellindex.peer.v1.ClientResults.CountsEntry
-	nil,                                          // 20: cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 21: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 22: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 23: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 24: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 25: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 26: cellindex.v1.RoutingMapVersion
-	(*ReplicaStatus)(nil),                        // 27: cellindex.peer.v1.ReplicaStatus
-	(*CellReport)(nil),                           // 28: cellindex.peer.v1.CellReport
-	(*CellDescriptor)(nil),                       // 29: cellindex.peer.v1.CellDescriptor
-	(*RestorePoint)(nil),                         // 30: cellindex.peer.v1.RestorePoint
-	(*Permit)(nil),                               // 31: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 32: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 33: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 34: cellindex.peer.v1.DigestReport
+	(*InitialPlacement)(nil),                     // 3: cellindex.peer.v1.InitialPlacement
+	(*CallReport)(nil),                           // 4: cellindex.peer.v1.CallReport
+	(*UnreachableNode)(nil),                      // 5: cellindex.peer.v1.UnreachableNode
+	(*ClientResults)(nil),                        // 6: cellindex.peer.v1.ClientResults
+	(*DiskReport)(nil),                           // 7: cellindex.peer.v1.DiskReport
+	(*MachineReport)(nil),                        // 8: cellindex.peer.v1.MachineReport
+	(*ProcessReport)(nil),                        // 9: cellindex.peer.v1.ProcessReport
+	(*ReplicaReport)(nil),                        // 10: cellindex.peer.v1.ReplicaReport
+	(*ScrubReport)(nil),                          // 11: cellindex.peer.v1.ScrubReport
+	(*PushRoutingMapResponse)(nil),               // 12: cellindex.peer.v1.PushRoutingMapResponse
+	(*BootstrapReplicaRequest)(nil),              // 13: cellindex.peer.v1.BootstrapReplicaRequest
+	(*BootstrapReplicaResponse)(nil),             // 14: cellindex.peer.v1.BootstrapReplicaResponse
+	(*ChangeCellRequest)(nil),                    // 15: cellindex.peer.v1.ChangeCellRequest
+	(*CompareReplicasRequest)(nil),               // 16: cellindex.peer.v1.CompareReplicasRequest
+	(*DeleteCellRequest)(nil),                    // 17: cellindex.peer.v1.DeleteCellRequest
+	(*DeleteCellResponse)(nil),                   // 18: cellindex.peer.v1.DeleteCellResponse
+	nil,                                          // 19: cellindex.peer.v1.CallReport.ClientResultsEntry
+	nil,                                          // 20: cellindex.peer.v1.ClientResults.CountsEntry
+	nil,                                          // 21: cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 22: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 23: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 24: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 25: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 26: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 27: cellindex.v1.RoutingMapVersion
+	(*v1.RoutingCell)(nil),                       // 28: cellindex.v1.RoutingCell
+	(*ReplicaStatus)(nil),                        // 29: cellindex.peer.v1.ReplicaStatus
+	(*CellReport)(nil),                           // 30: cellindex.peer.v1.CellReport
+	(*CellDescriptor)(nil),                       // 31: cellindex.peer.v1.CellDescriptor
+	(*RestorePoint)(nil),                         // 32: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 33: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 34: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 35: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 36: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
-	26, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	6,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
-	9,  // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
-	8,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
-	7,  // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
-	3,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
-	18, // 6: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
-	4,  // 7: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
-	19, // 8: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
-	20, // 9: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	0,  // 10: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	27, // 11: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	28, // 12: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
-	10, // 13: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	26, // 14: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	29, // 15: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	30, // 16: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
-	21, // 17: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	22, // 18: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	31, // 19: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	23, // 20: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	24, // 21: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	25, // 22: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	5,  // 23: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	32, // 24: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 25: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	33, // 26: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	12, // 27: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	14, // 28: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	15, // 29: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	16, // 30: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 31: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	11, // 32: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	13, // 33: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	29, // 34: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	34, // 35: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	17, // 36: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	31, // [31:37] is the sub-list for method output_type
-	25, // [25:31] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	27, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	7,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
+	10, // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
+	9,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
+	8,  // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
+	4,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
+	3,  // 6: cellindex.peer.v1.NodeReport.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	28, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
+	19, // 8: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
+	5,  // 9: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
+	20, // 10: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
+	21, // 11: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	0,  // 12: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
+	29, // 13: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	30, // 14: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	11, // 15: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
+	27, // 16: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	31, // 17: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	32, // 18: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	3,  // 19: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	22, // 20: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	23, // 21: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	33, // 22: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	24, // 23: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	25, // 24: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	26, // 25: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	6,  // 26: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	34, // 27: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 28: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	35, // 29: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	13, // 30: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	15, // 31: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	16, // 32: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	17, // 33: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 34: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	12, // 35: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	14, // 36: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	31, // 37: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	36, // 38: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	18, // 39: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	34, // [34:40] is the sub-list for method output_type
+	28, // [28:34] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }
@@ -1788,7 +1890,7 @@ func file_internal_base_peerpb_node_proto_init() {
 	file_internal_base_peerpb_backup_proto_init()
 	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_node_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_base_peerpb_node_proto_msgTypes[14].OneofWrappers = []any{
 		(*ChangeCellRequest_ReplaceMember_)(nil),
 		(*ChangeCellRequest_CancelReplacement_)(nil),
 		(*ChangeCellRequest_GrantPermit)(nil),
@@ -1802,7 +1904,7 @@ func file_internal_base_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_node_proto_rawDesc), len(file_internal_base_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ func (m *GetNodeReportRequest) CloneVT() *GetNodeReportRequest {
 	}
 	r := new(GetNodeReportRequest)
 	r.IncludeCalls = m.IncludeCalls
+	r.IncludeInitialPlacement = m.IncludeInitialPlacement
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -56,6 +57,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.HttpAddress = m.HttpAddress
 	r.Calls = m.Calls.CloneVT()
 	r.MapBackupFailure = m.MapBackupFailure
+	r.InitialPlacement = m.InitialPlacement.CloneVT()
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -78,6 +80,33 @@ func (m *NodeReport) CloneVT() *NodeReport {
 }
 
 func (m *NodeReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *InitialPlacement) CloneVT() *InitialPlacement {
+	if m == nil {
+		return (*InitialPlacement)(nil)
+	}
+	r := new(InitialPlacement)
+	if rhs := m.Cells; rhs != nil {
+		tmpContainer := make([]*v1.RoutingCell, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.RoutingCell }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.RoutingCell)
+			}
+		}
+		r.Cells = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *InitialPlacement) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -212,6 +241,7 @@ func (m *ProcessReport) CloneVT() *ProcessReport {
 	r.UptimeSeconds = m.UptimeSeconds
 	r.CpuSeconds = m.CpuSeconds
 	r.PeakMemoryBytes = m.PeakMemoryBytes
+	r.BootId = m.BootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -239,6 +269,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Incarnation = m.Incarnation
 	r.Scrub = m.Scrub.CloneVT()
 	r.UnflushedBytes = m.UnflushedBytes
+	r.IsUnverifiedCopy = m.IsUnverifiedCopy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -300,6 +331,7 @@ func (m *BootstrapReplicaRequest) CloneVT() *BootstrapReplicaRequest {
 	r.RegionId = m.RegionId
 	r.Cell = m.Cell.CloneVT()
 	r.StagedStore = m.StagedStore.CloneVT()
+	r.InitialPlacement = m.InitialPlacement.CloneVT()
 	if rhs := m.InitialEffects; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -554,6 +586,9 @@ func (this *GetNodeReportRequest) EqualVT(that *GetNodeReportRequest) bool {
 	if this.IncludeCalls != that.IncludeCalls {
 		return false
 	}
+	if this.IncludeInitialPlacement != that.IncludeInitialPlacement {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -632,11 +667,51 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.MapBackupFailure != that.MapBackupFailure {
 		return false
 	}
+	if !this.InitialPlacement.EqualVT(that.InitialPlacement) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NodeReport) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NodeReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *InitialPlacement) EqualVT(that *InitialPlacement) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Cells) != len(that.Cells) {
+		return false
+	}
+	for i, vx := range this.Cells {
+		vy := that.Cells[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.RoutingCell{}
+			}
+			if q == nil {
+				q = &v1.RoutingCell{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.RoutingCell) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *InitialPlacement) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*InitialPlacement)
 	if !ok {
 		return false
 	}
@@ -843,6 +918,9 @@ func (this *ProcessReport) EqualVT(that *ProcessReport) bool {
 	if this.PeakMemoryBytes != that.PeakMemoryBytes {
 		return false
 	}
+	if this.BootId != that.BootId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -890,6 +968,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.UnflushedBytes != that.UnflushedBytes {
+		return false
+	}
+	if this.IsUnverifiedCopy != that.IsUnverifiedCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -968,6 +1049,9 @@ func (this *BootstrapReplicaRequest) EqualVT(that *BootstrapReplicaRequest) bool
 		return false
 	}
 	if !this.StagedStore.EqualVT(that.StagedStore) {
+		return false
+	}
+	if !this.InitialPlacement.EqualVT(that.InitialPlacement) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1362,6 +1446,18 @@ func (m *GetNodeReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludeInitialPlacement {
+		i--
+		if m.IncludeInitialPlacement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IncludeCalls {
 		i--
 		if m.IncludeCalls {
@@ -1404,6 +1500,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InitialPlacement != nil {
+		size, err := m.InitialPlacement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.MapBackupFailure) > 0 {
 		i -= len(m.MapBackupFailure)
@@ -1543,6 +1651,63 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *InitialPlacement) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *InitialPlacement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *InitialPlacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Cells) > 0 {
+		for iNdEx := len(m.Cells) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Cells[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Cells[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -1890,6 +2055,12 @@ func (m *ProcessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.PeakMemoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakMemoryBytes))
 		i--
@@ -1945,6 +2116,18 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnverifiedCopy {
+		i--
+		if m.IsUnverifiedCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.UnflushedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnflushedBytes))
@@ -2158,6 +2341,18 @@ func (m *BootstrapReplicaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InitialPlacement != nil {
+		size, err := m.InitialPlacement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.StagedStore != nil {
 		size, err := m.StagedStore.MarshalToSizedBufferVT(dAtA[:i])
@@ -2721,6 +2916,9 @@ func (m *GetNodeReportRequest) SizeVT() (n int) {
 	if m.IncludeCalls {
 		n += 2
 	}
+	if m.IncludeInitialPlacement {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2792,6 +2990,32 @@ func (m *NodeReport) SizeVT() (n int) {
 	l = len(m.MapBackupFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InitialPlacement != nil {
+		l = m.InitialPlacement.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *InitialPlacement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Cells) > 0 {
+		for _, e := range m.Cells {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2946,6 +3170,9 @@ func (m *ProcessReport) SizeVT() (n int) {
 	if m.PeakMemoryBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakMemoryBytes))
 	}
+	if m.BootId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2992,6 +3219,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.UnflushedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnflushedBytes))
+	}
+	if m.IsUnverifiedCopy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3056,6 +3286,10 @@ func (m *BootstrapReplicaRequest) SizeVT() (n int) {
 	}
 	if m.StagedStore != nil {
 		l = m.StagedStore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InitialPlacement != nil {
+		l = m.InitialPlacement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3320,6 +3554,26 @@ func (m *GetNodeReportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeCalls = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeInitialPlacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeInitialPlacement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3823,6 +4077,135 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MapBackupFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialPlacement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.InitialPlacement == nil {
+				m.InitialPlacement = &InitialPlacement{}
+			}
+			if err := m.InitialPlacement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *InitialPlacement) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: InitialPlacement: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: InitialPlacement: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cells = append(m.Cells, &v1.RoutingCell{})
+			if unmarshal, ok := interface{}(m.Cells[len(m.Cells)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Cells[len(m.Cells)-1]); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4854,6 +5237,16 @@ func (m *ProcessReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5178,6 +5571,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnverifiedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnverifiedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5568,6 +5981,42 @@ func (m *BootstrapReplicaRequest) UnmarshalVT(dAtA []byte) error {
 				m.StagedStore = &RestorePoint{}
 			}
 			if err := m.StagedStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialPlacement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.InitialPlacement == nil {
+				m.InitialPlacement = &InitialPlacement{}
+			}
+			if err := m.InitialPlacement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
