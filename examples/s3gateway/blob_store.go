@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 )
 
 // A blobStore is a directory that holds one file per location. One gateway
@@ -21,17 +22,22 @@ import (
 // Invariant: a file enters blobsDirectory only after its label is durable, and
 // loses the label only once the index has accepted the location. So a crash at
 // any step leaves each file incoming, labelled, or known to the index.
-type blobStore string
+type blobStore struct {
+	directory string
+	// locationPrefix identifies the store in its locations. It is empty if the directory has no prefixFile.
+	locationPrefix string
+}
 
 const (
 	incomingDirectory = "incoming"
 	labelsDirectory   = "labels"
 	blobsDirectory    = "blobs"
+	prefixFile        = "location-prefix"
 )
 
-// locationPattern matches the output of rand.Text. It keeps a location that
+// locationPattern matches a locationPrefix and the output of rand.Text. It keeps a location that
 // another writer put into the index from naming a file outside the store.
-var locationPattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+var locationPattern = regexp.MustCompile(`^([A-Z2-7]+-)?[A-Z2-7]{26,}$`)
 
 var errForeignLocation = errors.New("location was not written by this gateway")
 
@@ -49,20 +55,47 @@ type label struct {
 // openBlobStore removes the incoming files of an earlier process, which the
 // index has never been offered.
 func openBlobStore(directory string) (blobStore, error) {
-	err := os.RemoveAll(filepath.Join(directory, incomingDirectory))
-	for _, name := range []string{incomingDirectory, labelsDirectory, blobsDirectory} {
-		err = errors.Join(err, os.MkdirAll(filepath.Join(directory, name), 0o700))
+	store := blobStore{directory: directory}
+	err := os.RemoveAll(store.getPath(incomingDirectory, ""))
+	if err := errors.Join(err, os.MkdirAll(store.getPath(incomingDirectory, ""), 0o700)); err != nil {
+		return blobStore{}, err
 	}
-	return blobStore(directory), errors.Join(err, syncDirectory(directory))
+	if store.locationPrefix, err = store.loadLocationPrefix(); err != nil {
+		return blobStore{}, err
+	}
+	for _, name := range []string{labelsDirectory, blobsDirectory} {
+		err = errors.Join(err, os.MkdirAll(store.getPath(name, ""), 0o700))
+	}
+	return store, errors.Join(err, syncDirectory(directory))
+}
+
+// loadLocationPrefix creates prefixFile in a store that has no blobsDirectory yet.
+func (s blobStore) loadLocationPrefix() (string, error) {
+	stored, err := os.ReadFile(s.getPath("", prefixFile))
+	if err == nil && !locationPattern.MatchString(string(stored)+rand.Text()) {
+		return "", fmt.Errorf("%s has %q, expected a prefix of the names in blobs/", s.getPath("", prefixFile), stored)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return string(stored), err
+	}
+	if _, err := os.Stat(s.getPath(blobsDirectory, "")); !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	prefix := rand.Text()[:8] + "-"
+	file, err := s.receiveBlob(strings.NewReader(prefix))
+	if err != nil {
+		return "", err
+	}
+	return prefix, s.moveIncoming(file.location, "", prefixFile)
 }
 
 func (s blobStore) getPath(directory, name string) string {
-	return filepath.Join(string(s), directory, name)
+	return filepath.Join(s.directory, directory, name)
 }
 
 // receiveBlob writes content to a new location in incomingDirectory.
 func (s blobStore) receiveBlob(content io.Reader) (blob, error) {
-	location, digest := rand.Text(), md5.New()
+	location, digest := s.locationPrefix+rand.Text(), md5.New()
 	file, err := os.Create(s.getPath(incomingDirectory, location))
 	if err != nil {
 		return blob{}, err
@@ -127,6 +160,16 @@ func (s blobStore) remove(directory, location string) error {
 		return err
 	}
 	return nil
+}
+
+// freeBlob is like remove, but an absent file counts as freed only if this store has written location.
+func (s blobStore) freeBlob(location string) error {
+	if match := locationPattern.FindStringSubmatch(location); match != nil && match[1] != s.locationPrefix {
+		if _, err := os.Stat(s.getPath(blobsDirectory, location)); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("free %q: %w", location, errForeignLocation)
+		}
+	}
+	return s.remove(blobsDirectory, location)
 }
 
 func (s blobStore) readLabel(location string) (owner label, err error) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/xml"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -15,6 +16,9 @@ import (
 func (g *gateway) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) error {
 	if aws.ToBool(input.ObjectLockEnabledForBucket) {
 		return s3err.GetAPIError(s3err.ErrNotImplemented)
+	}
+	if err := checkElements(getExchange(ctx).Request.Body(), "LocationConstraint"); err != nil {
+		return err
 	}
 	_, err := g.index.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{
 		Account: g.getAccount(ctx),
@@ -39,10 +43,24 @@ func (g *gateway) HeadBucket(ctx context.Context, input *s3.HeadBucketInput) (*s
 }
 
 func (g *gateway) PutBucketVersioning(ctx context.Context, bucket string, status types.BucketVersioningStatus) error {
+	if err := checkVersioningDocument(getExchange(ctx).Request.Body()); err != nil {
+		return err
+	}
 	_, err := g.index.PutBucketVersioning(ctx, &cellindexv1.PutBucketVersioningRequest{
 		Account: g.getAccount(ctx), Bucket: bucket, Enabled: status == types.BucketVersioningStatusEnabled,
 	})
 	return convertError(err)
+}
+
+func checkVersioningDocument(document []byte) error {
+	var configuration struct{ MfaDelete types.MFADelete }
+	if err := xml.Unmarshal(document, &configuration); err != nil {
+		return s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	if configuration.MfaDelete != "" && configuration.MfaDelete != types.MFADeleteDisabled {
+		return newNotImplemented("MfaDelete is %q, but only Disabled is supported", configuration.MfaDelete)
+	}
+	return checkElements(document, "Status", "MfaDelete")
 }
 
 func (g *gateway) GetBucketVersioning(

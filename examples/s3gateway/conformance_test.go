@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"html"
-	"io"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -22,16 +20,8 @@ import (
 
 // getListing returns the unparsed response to a GET of testBucket.
 func (h *harness) getListing(query string) string {
-	const payloadHash = "UNSIGNED-PAYLOAD"
-	request := requireResult(http.NewRequest(http.MethodGet, h.gatewayURL+"/"+*testBucket+"?"+query, nil))(h.t)
-	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
-	key := aws.Credentials{AccessKeyID: "ACME", SecretAccessKey: "acme-secret"}
-	err := signer.NewSigner().SignHTTP(h.t.Context(), key, request, payloadHash, "s3", s3Region, time.Now())
-	require.NoError(h.t, err)
-	response := requireResult(http.DefaultClient.Do(request))(h.t)
-	defer response.Body.Close()
-	require.Equal(h.t, http.StatusOK, response.StatusCode)
-	document := string(requireResult(io.ReadAll(response.Body))(h.t))
+	status, document := h.sendSignedRequest(http.MethodGet, *testBucket+"?"+query, "")
+	require.Equal(h.t, http.StatusOK, status)
 	require.NotContains(h.t, document, `xmlns=""`, "a parser that checks namespaces would skip the element")
 	return document
 }

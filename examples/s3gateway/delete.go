@@ -93,6 +93,16 @@ func (g *gateway) DeleteObjects(
 	if err := xml.Unmarshal(getConditions(ctx).deleteDocument, &requested); err != nil {
 		return output, s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
+	err := checkElements(getConditions(ctx).deleteDocument,
+		"Quiet", "Object", "Key", "VersionId", "ETag", "Size", "LastModifiedTime")
+	if err != nil {
+		return output, err
+	}
+	for _, object := range requested.Objects {
+		if object.VersionId != nil && *object.VersionId == "" {
+			return output, newInvalidArgument("the VersionId of key %q is empty", aws.ToString(object.Key))
+		}
+	}
 	results, err := g.deleteObjects(ctx, *input.Bucket, requested.Objects...)
 	for _, result := range results {
 		if result.Error != nil {

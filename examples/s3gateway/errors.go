@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 
 	"github.com/versity/versitygw/s3err"
@@ -51,4 +52,20 @@ func describeError(failure *cellindexv1.Error) s3err.APIError {
 		HTTPStatusCode: cmp.Or(mapped.status, http.StatusServiceUnavailable),
 		Description:    failure.Message,
 	}
+}
+
+func newNotImplemented(format string, arguments ...any) error {
+	return newS3Error("NotImplemented", http.StatusNotImplemented, format, arguments...)
+}
+
+func newInvalidArgument(format string, arguments ...any) error {
+	return newS3Error("InvalidArgument", http.StatusBadRequest, format, arguments...)
+}
+
+func newInvalidRequest(format string, arguments ...any) error {
+	return newS3Error("InvalidRequest", http.StatusBadRequest, format, arguments...)
+}
+
+func newS3Error(code string, status int, format string, arguments ...any) error {
+	return s3err.APIError{Code: code, HTTPStatusCode: status, Description: fmt.Sprintf(format, arguments...)}
 }

@@ -25,6 +25,9 @@ func TestOperations(t *testing.T) {
 		"UnknownLocation": testUnknownLocation, "ListingDocuments": testListingDocuments,
 		"ConditionalDeletes": testConditionalDeletes, "S3Responses": testS3Responses,
 		"ConditionalCompletion": testConditionalCompletion, "ContentEncoding": testContentEncoding,
+		"RefusedRequests": testRefusedRequests, "PresignedHeaders": testPresignedHeaders,
+		"ReadConditions": testReadConditions, "CopiedDeleteMarker": testCopiedDeleteMarker,
+		"MultipartChecksums": testMultipartChecksums, "FormUploads": testFormUploads,
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := *shared
@@ -226,7 +229,7 @@ func testCrashBeforeKnownOutcome(t *testing.T, h *harness) {
 	// A context without a signer selects the access key "".
 	crashing := &gateway{
 		index: index,
-		blobs: blobStore(h.getPath("objects")),
+		blobs: blobStore{directory: h.getPath("objects")},
 		keys:  accessKeys{byID: map[string]accessKey{"": {account: testAccount}}},
 	}
 	for _, key := range []string{"never-offered", "committed"} {

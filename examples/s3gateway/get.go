@@ -45,9 +45,6 @@ func (g *gateway) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s
 		Key:               input.Key,
 		VersionId:         input.VersionId,
 		PartNumber:        input.PartNumber,
-		Range:             input.Range,
-		IfMatch:           input.IfMatch,
-		IfNoneMatch:       input.IfNoneMatch,
 		IfModifiedSince:   input.IfModifiedSince,
 		IfUnmodifiedSince: input.IfUnmodifiedSince,
 	})
@@ -89,18 +86,17 @@ func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (
 		return selection{}, errorOutput, convertError(err)
 	}
 	selected := selection{objectVersion: objectVersion{*input.Bucket, response.Object}}
-	conditionErr := backend.EvaluatePreconditions(selected.Etag, selected.getHTTPTime(), backend.PreConditions{
-		IfMatch:       input.IfMatch,
-		IfNoneMatch:   input.IfNoneMatch,
+	conditions := addETagConditions(ctx, "", selected.Etag, backend.PreConditions{
 		IfModSince:    input.IfModifiedSince,
 		IfUnmodeSince: input.IfUnmodifiedSince,
 	})
+	conditionErr := backend.EvaluatePreconditions(selected.Etag, selected.getHTTPTime(), conditions)
 	if len(response.Parts) > 0 {
 		selected.offset, selected.length, selected.isPartial = response.Parts[0].Offset, response.Parts[0].Size, true
 	} else {
 		selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(
 			selected.Size,
-			aws.ToString(input.Range),
+			getEffectiveRange(ctx, selected.Etag),
 		)
 	}
 	headers := selected.buildHeaders()

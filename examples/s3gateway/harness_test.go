@@ -44,12 +44,18 @@ type harness struct {
 	s3         *s3.Client
 }
 
-func startHarness(t *testing.T) *harness {
+// newHarness starts no process.
+func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, binary: os.Getenv("DEVTEST_BINARY"), directory: t.TempDir()}
 	if h.binary == "" {
 		h.binary = h.getPath("cellindex")
 		runCommand(t, exec.Command("go", "build", "-C", "../..", "-o", h.binary, "./cmd/cellindex"))
 	}
+	return h
+}
+
+func startHarness(t *testing.T) *harness {
+	h := newHarness(t)
 	h.startRegion()
 	h.startGateway()
 	h.s3 = h.newS3Client("ACME", "acme-secret")

@@ -5,8 +5,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"flag"
 	"fmt"
@@ -14,7 +12,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -80,14 +77,14 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	if err != nil {
 		return err
 	}
-	tlsConfig, err := loadTLSConfig(selected.certsDirectory)
+	getTLS, err := newTLSLoader(selected.certsDirectory)
 	if err != nil {
 		return err
 	}
 	index, err := client.New(ctx, client.Config{
 		DisableReadLease: true, // The gateway may share the machine of a node.
 		Endpoints:        strings.Split(selected.endpoints, ","),
-		TLS:              tlsConfig,
+		GetTLS:           getTLS,
 		CallTimeout:      callTimeout,
 	})
 	if err != nil {
@@ -101,23 +98,4 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	})
 	collector{index, blobs}.run(ctx, selected.collectInterval)
 	return group.Wait()
-}
-
-func loadTLSConfig(directory string) (*tls.Config, error) {
-	if directory == "" {
-		return nil, nil
-	}
-	certificate, certificateErr := tls.LoadX509KeyPair(
-		filepath.Join(directory, "tls.crt"),
-		filepath.Join(directory, "tls.key"),
-	)
-	authority, authorityErr := os.ReadFile(filepath.Join(directory, "ca.crt"))
-	if err := errors.Join(certificateErr, authorityErr); err != nil {
-		return nil, err
-	}
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool()}
-	if !config.RootCAs.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("ca.crt in %s has no PEM certificate", directory)
-	}
-	return config, nil
 }

@@ -39,7 +39,7 @@ func (g *gateway) CreateMultipartUpload(
 		Key:            *input.Key,
 		ContentType:    aws.ToString(input.ContentType),
 		SystemMetadata: headers.convert(),
-		UserMetadata:   input.Metadata,
+		UserMetadata:   addQueryMetadata(ctx, input.Metadata),
 		Tags:           tags,
 	})
 	result := s3response.InitiateMultipartUploadResult{
@@ -67,7 +67,11 @@ func (g *gateway) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 		UploadId:   *input.UploadId,
 		PartNumber: *input.PartNumber,
 	}
-	err := g.writePart(ctx, request, input.Body)
+	content, err := newUploadReader(ctx, input.Body)
+	if err != nil {
+		return nil, err
+	}
+	err = g.writePart(ctx, request, content)
 	return &s3.UploadPartOutput{ETag: quoteETag(request.Etag)}, err
 }
 
@@ -76,7 +80,6 @@ func (g *gateway) UploadPartCopy(
 	input *s3.UploadPartCopyInput,
 ) (output s3response.CopyPartResult, err error) {
 	source, err := g.findCopySource(ctx, *input.CopySource, backend.PreConditions{
-		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	})
 	if err != nil {
@@ -124,6 +127,9 @@ func (g *gateway) CompleteMultipartUpload(
 	ctx context.Context,
 	input *s3.CompleteMultipartUploadInput,
 ) (_ s3response.CompleteMultipartUploadResult, versionID string, _ error) {
+	if err := g.verifyCompletion(ctx, input); err != nil {
+		return s3response.CompleteMultipartUploadResult{}, "", err
+	}
 	request := &cellindexv1.CompleteMultipartUploadRequest{
 		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
 		IfMatch: getConditions(ctx).ifMatch, IfNoneMatch: getConditions(ctx).ifNoneMatch,
@@ -144,9 +150,6 @@ func (g *gateway) CompleteMultipartUpload(
 }
 
 func (g *gateway) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {
-	if input.IfMatchInitiatedTime != nil {
-		return s3err.GetAPIError(s3err.ErrNotImplemented)
-	}
 	_, err := g.index.AbortMultipartUpload(ctx, &cellindexv1.AbortMultipartUploadRequest{
 		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
 	})

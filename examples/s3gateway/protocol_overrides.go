@@ -5,9 +5,12 @@ import (
 	"context"
 	"encoding/xml"
 	"net/http"
+	"strings"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 )
 
@@ -23,6 +26,16 @@ type (
 
 // getExchange returns the request and response behind the context of a backend method.
 func getExchange(ctx context.Context) *fasthttp.RequestCtx { return ctx.(*fasthttp.RequestCtx) }
+
+func getHeader(ctx context.Context, name string) string {
+	return string(getExchange(ctx).Request.Header.Peek(name))
+}
+
+// getFormFields returns the fields of a POST upload by lowercase name, and nil for another request.
+func getFormFields(ctx context.Context) map[string]string {
+	form, _ := ctx.Value(string(utils.ContextKeyObjectPostResult)).(middlewares.PostObjectResult)
+	return form.Fields
+}
 
 // replaceDocument makes the XML of document the body of a successful response.
 func replaceDocument(ctx context.Context, document any) error {
@@ -49,32 +62,68 @@ func correctResponse(ctx fiber.Ctx) error {
 	return err
 }
 
-// conditions holds the ETag conditions of a deletion or a completion.
+// normalizeRequest rewrites a request once, after its signature has been checked.
+func normalizeRequest(ctx context.Context) {
+	if exchange := getExchange(ctx); ctx.Value(conditionsKey{}) == nil {
+		copyQueryToHeaders(exchange)
+		exchange.SetUserValue(conditionsKey{}, extractConditions(exchange))
+	}
+}
+
+// isHeaderParameter reports whether a query parameter stands for a header, as in a presigned URL.
+func isHeaderParameter(name string) bool {
+	return strings.HasPrefix(strings.ToLower(name), "x-amz-") && !commonParameters.containsName(name)
+}
+
+// copyQueryToHeaders is necessary because versitygw reads x-amz-* values only from headers.
+func copyQueryToHeaders(exchange *fasthttp.RequestCtx) {
+	for rawName, value := range exchange.QueryArgs().All() {
+		name := string(rawName)
+		// By default, the AWS SDK for JavaScript presigns an upload with the checksum of the absent body.
+		isPlaceholder := name == "x-amz-sdk-checksum-algorithm" ||
+			(name == "x-amz-checksum-crc32" && string(value) == "AAAAAA==")
+		if isHeaderParameter(name) && !isPlaceholder {
+			exchange.Request.Header.AddBytesV(name, value)
+		}
+	}
+}
+
+// addQueryMetadata completes the user metadata that versitygw has parsed from the headers as they were received.
+func addQueryMetadata(ctx context.Context, metadata map[string]string) map[string]string {
+	for parameter, value := range getExchange(ctx).QueryArgs().All() {
+		name, isMetadata := strings.CutPrefix(strings.ToLower(string(parameter)), metadataHeaderPrefix)
+		if earlier, isRepeated := metadata[name]; isMetadata && isRepeated {
+			metadata[name] = earlier + "," + string(value)
+		} else if isMetadata {
+			metadata[name] = string(value)
+		}
+	}
+	return metadata
+}
+
+// conditions holds the ETag conditions of a mutation.
 type conditions struct {
 	ifMatch, ifNoneMatch string
 	// deleteDocument is the body of a DeleteObjects request.
 	deleteDocument []byte
 }
 
-// extractConditions removes the ETag conditions from a request whose signature has
-// been checked, because versitygw refuses several that the index supports.
-func extractConditions(ctx context.Context) {
-	exchange := getExchange(ctx)
-	isBatchDeletion := exchange.IsPost() && exchange.QueryArgs().Has("delete")
-	isCompletion := exchange.IsPost() && exchange.QueryArgs().Has("uploadId")
-	if ctx.Value(conditionsKey{}) != nil || (!exchange.IsDelete() && !isBatchDeletion && !isCompletion) {
-		return
+// extractConditions removes the ETag conditions from a mutation, because versitygw refuses
+// several that the index supports, and drops the empty ETag.
+func extractConditions(exchange *fasthttp.RequestCtx) conditions {
+	if exchange.IsGet() || exchange.IsHead() {
+		return conditions{}
 	}
 	extractHeader := func(name string) string {
 		defer exchange.Request.Header.Del(name)
-		return string(exchange.Request.Header.Peek(name))
+		return unquoteWildcard(getHeader(exchange, name))
 	}
 	extracted := conditions{ifMatch: extractHeader("If-Match"), ifNoneMatch: extractHeader("If-None-Match")}
-	if isBatchDeletion {
+	if exchange.IsPost() && exchange.QueryArgs().Has("delete") {
 		extracted.deleteDocument = bytes.Clone(exchange.Request.Body())
 		exchange.Request.SetBody(bytes.ReplaceAll(extracted.deleteDocument, []byte("ETag>"), []byte("Skip>")))
 	}
-	exchange.SetUserValue(conditionsKey{}, extracted)
+	return extracted
 }
 
 func getConditions(ctx context.Context) conditions { return ctx.Value(conditionsKey{}).(conditions) }

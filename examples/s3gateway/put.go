@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -62,6 +63,13 @@ func (g *gateway) writeObject(
 }
 
 func (g *gateway) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
+	if err := checkFormFields(ctx); err != nil {
+		return s3response.PutObjectOutput{}, err
+	}
+	content, err := newUploadReader(ctx, input.Body)
+	if err != nil {
+		return s3response.PutObjectOutput{}, err
+	}
 	tags, err := parseTaggingHeader(input.Tagging)
 	if err != nil {
 		return s3response.PutObjectOutput{}, err
@@ -77,14 +85,14 @@ func (g *gateway) PutObject(ctx context.Context, input s3response.PutObjectInput
 	request := &cellindexv1.PutObjectRequest{
 		Bucket:         *input.Bucket,
 		Key:            *input.Key,
-		IfMatch:        aws.ToString(input.IfMatch),
-		IfNoneMatch:    aws.ToString(input.IfNoneMatch),
+		IfMatch:        getConditions(ctx).ifMatch,
+		IfNoneMatch:    getConditions(ctx).ifNoneMatch,
 		ContentType:    aws.ToString(input.ContentType),
 		SystemMetadata: headers.convert(),
-		UserMetadata:   input.Metadata,
+		UserMetadata:   addQueryMetadata(ctx, input.Metadata),
 		Tags:           tags,
 	}
-	response, err := g.writeObject(ctx, request, input.Body)
+	response, err := g.writeObject(ctx, request, content)
 	return s3response.PutObjectOutput{
 		ETag: *quoteETag(request.Etag), VersionID: omitNullVersion(response.GetVersionId()), Size: &request.Size,
 	}, err
@@ -94,11 +102,14 @@ func (g *gateway) PutObject(ctx context.Context, input s3response.PutObjectInput
 func (g *gateway) findCopySource(
 	ctx context.Context,
 	header string,
-	conditions backend.PreConditions,
+	dateConditions backend.PreConditions,
 ) (objectVersion, error) {
 	bucket, key, versionID, err := backend.ParseCopySource(header)
 	if err != nil {
 		return objectVersion{}, err
+	}
+	if owner := getHeader(ctx, "X-Amz-Source-Expected-Bucket-Owner"); owner != "" && owner != g.getAccount(ctx) {
+		return objectVersion{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
 		Account:   g.getAccount(ctx),
@@ -106,10 +117,14 @@ func (g *gateway) findCopySource(
 		Key:       key,
 		VersionId: versionID,
 	})
+	if errors.Is(err, cellindexv1.Error_METHOD_NOT_ALLOWED) {
+		return objectVersion{}, newInvalidRequest("version %q of the copy source is a delete marker", versionID)
+	}
 	if err != nil {
 		return objectVersion{}, convertError(err)
 	}
 	source := objectVersion{bucket, response.Object}
+	conditions := addETagConditions(ctx, "X-Amz-Copy-Source-", source.Etag, dateConditions)
 	return source, backend.EvaluateCopySourcePreconditions(source.Etag, source.getHTTPTime(), conditions)
 }
 
@@ -119,7 +134,6 @@ func (g *gateway) CopyObject(
 	input s3response.CopyObjectInput,
 ) (output s3response.CopyObjectOutput, err error) {
 	source, err := g.findCopySource(ctx, *input.CopySource, backend.PreConditions{
-		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	})
 	if err != nil {
@@ -128,7 +142,7 @@ func (g *gateway) CopyObject(
 	if isUnchangedSelfCopy(source, input) {
 		return output, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
-	request, err := buildCopyRequest(source.Object, input)
+	request, err := buildCopyRequest(ctx, source.Object, input)
 	if err != nil {
 		return output, err
 	}
@@ -158,14 +172,15 @@ func isUnchangedSelfCopy(source objectVersion, input s3response.CopyObjectInput)
 }
 
 func buildCopyRequest(
+	ctx context.Context,
 	source *cellindexv1.Object,
 	input s3response.CopyObjectInput,
 ) (request *cellindexv1.PutObjectRequest, err error) {
 	request = &cellindexv1.PutObjectRequest{
 		Bucket:         *input.Bucket,
 		Key:            *input.Key,
-		IfMatch:        aws.ToString(input.IfMatch),
-		IfNoneMatch:    aws.ToString(input.IfNoneMatch),
+		IfMatch:        getConditions(ctx).ifMatch,
+		IfNoneMatch:    getConditions(ctx).ifNoneMatch,
 		ContentType:    source.ContentType,
 		SystemMetadata: cmp.Or(source.SystemMetadata, &cellindexv1.SystemMetadata{}),
 		UserMetadata:   source.UserMetadata,
@@ -182,7 +197,7 @@ func buildCopyRequest(
 			input.StorageClass,
 		}
 		request.ContentType = aws.ToString(input.ContentType)
-		request.SystemMetadata, request.UserMetadata = headers.convert(), input.Metadata
+		request.SystemMetadata, request.UserMetadata = headers.convert(), addQueryMetadata(ctx, input.Metadata)
 	}
 	if input.TaggingDirective == types.TaggingDirectiveReplace {
 		request.Tags, err = parseTaggingHeader(input.Tagging)

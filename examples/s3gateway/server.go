@@ -11,6 +11,7 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3err"
 
@@ -39,6 +40,7 @@ func serveS3(ctx context.Context, address string, g *gateway, reportAddress func
 	server, err := s3api.New(g, root, s3Region, g.keys, nil, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
 		s3api.WithMiddleware("/", correctResponse),
+		s3api.WithMiddleware("/", controllers.WrapMiddleware(checkRequest, nil, nil)),
 		s3api.WithConcurrencyLimiter(maxConnectionCount, maxConnectionCount),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) { listening <- addresses[0] }))
 	if err != nil {
@@ -81,6 +83,6 @@ func (*gateway) GetObjectLockConfiguration(context.Context, string) ([]byte, err
 // GetBucketAcl needs no index call: a caller can only name its own account's buckets.
 // It is the only method that versitygw calls between authentication and an operation.
 func (g *gateway) GetBucketAcl(ctx context.Context, _ *s3.GetBucketAclInput) ([]byte, error) {
-	extractConditions(ctx)
+	normalizeRequest(ctx)
 	return json.Marshal(auth.ACL{Owner: g.getAccount(ctx)})
 }

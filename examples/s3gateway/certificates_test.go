@@ -1,0 +1,30 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNewConnectionsUseRotatedCertificates(t *testing.T) {
+	h := newHarness(t)
+	directory := h.getPath("certs")
+	replaceCertificates := func(name string) {
+		require.NoError(t, os.RemoveAll(directory))
+		h.runCLI("cert", "create-ca", h.getPath(name))
+		h.runCLI("cert", "issue", directory, "--ca-dir", h.getPath(name), "--role", "frontend", "--name", name)
+	}
+	replaceCertificates("first")
+	getTLS := requireResult(newTLSLoader(directory))(t)
+	first := getTLS()
+
+	replaceCertificates("second")
+	second := getTLS()
+	require.Equal(t, "second", second.Certificates[0].Leaf.Subject.CommonName)
+	require.False(t, second.RootCAs.Equal(first.RootCAs))
+
+	require.NoError(t, os.Truncate(filepath.Join(directory, "tls.key"), 0))
+	require.Same(t, second, getTLS())
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+)
+
+const lostBucket = "lost"
+
+var lostSpan, healthySpan = &cellindexv1.Span{Last: []byte{1}}, &cellindexv1.Span{First: []byte{1}}
+
+// fakeIndex has a cell that never answers, with lostSpan and lostBucket, and a healthy cell.
+type fakeIndex struct{ garbageLocations []string }
+
+func waitForCallTimeout(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (*fakeIndex) ListSpans() []*cellindexv1.Span { return []*cellindexv1.Span{lostSpan, healthySpan} }
+
+func (*fakeIndex) Locate(_, bucket string) client.CellID {
+	if bucket == lostBucket {
+		return 1
+	}
+	return 2
+}
+
+func (f *fakeIndex) FetchGarbage(
+	ctx context.Context, request *cellindexv1.FetchGarbageRequest,
+) (*cellindexv1.FetchGarbageResponse, error) {
+	if request.Span == lostSpan {
+		return nil, waitForCallTimeout(ctx)
+	}
+	page := &cellindexv1.FetchGarbageResponse{}
+	for _, location := range f.garbageLocations {
+		record := &cellindexv1.GarbageRecord{RecordId: []byte(location), Location: []byte(location)}
+		page.Records = append(page.Records, record)
+	}
+	return page, nil
+}
+
+func (f *fakeIndex) AcknowledgeGarbage(
+	_ context.Context, request *cellindexv1.AcknowledgeGarbageRequest,
+) (*cellindexv1.AcknowledgeGarbageResponse, error) {
+	f.garbageLocations = slices.DeleteFunc(f.garbageLocations, func(location string) bool {
+		return location == string(request.RecordIds[0])
+	})
+	return &cellindexv1.AcknowledgeGarbageResponse{ProcessedCount: 1}, nil
+}
+
+func (*fakeIndex) ResolveLocation(
+	ctx context.Context, request *cellindexv1.ResolveLocationRequest,
+) (*cellindexv1.ResolveLocationResponse, error) {
+	if request.Bucket == lostBucket {
+		return nil, waitForCallTimeout(ctx)
+	}
+	return &cellindexv1.ResolveLocationResponse{State: cellindexv1.ResolveLocationResponse_UNREFERENCED}, nil
+}
+
+func writeLabelledBlob(t *testing.T, store blobStore, bucket string) (location string) {
+	location = requireResult(store.receiveBlob(strings.NewReader("content")))(t).location
+	require.NoError(t, store.publishBlob(location, label{Bucket: bucket}))
+	return location
+}
+
+func writeCommittedBlob(t *testing.T, store blobStore) (location string) {
+	location = writeLabelledBlob(t, store, *testBucket)
+	require.NoError(t, store.remove(labelsDirectory, location))
+	return location
+}
+
+func TestLostCellDoesNotDelayCollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := requireResult(openBlobStore(t.TempDir()))(t)
+		unresolved, unreferenced := writeLabelledBlob(t, store, lostBucket), writeLabelledBlob(t, store, *testBucket)
+		garbage := writeCommittedBlob(t, store)
+		go collector{&fakeIndex{garbageLocations: []string{garbage}}, store}.run(t.Context(), time.Second)
+		time.Sleep(1500 * time.Millisecond)
+		require.NoFileExists(t, store.getPath(blobsDirectory, garbage))
+		require.NoFileExists(t, store.getPath(blobsDirectory, unreferenced))
+
+		unreferenced = writeLabelledBlob(t, store, *testBucket)
+		time.Sleep(time.Second)
+		require.NoFileExists(t, store.getPath(blobsDirectory, unreferenced))
+		require.FileExists(t, store.getPath(blobsDirectory, unresolved))
+	})
+}
+
+func TestCollectorAcknowledgesOnlyGarbageOfItsDirectory(t *testing.T) {
+	for _, hasPrefix := range []bool{true, false} {
+		directory := t.TempDir()
+		if !hasPrefix {
+			require.NoError(t, os.Mkdir(filepath.Join(directory, blobsDirectory), 0o700))
+		}
+		store := requireResult(openBlobStore(directory))(t)
+		present, removedBeforeCrash := writeCommittedBlob(t, store), writeCommittedBlob(t, store)
+		require.NoError(t, store.remove(blobsDirectory, removedBeforeCrash))
+		index := &fakeIndex{garbageLocations: []string{present, removedBeforeCrash}}
+		collectInDirectory := func(directory string) {
+			reopened := requireResult(openBlobStore(directory))(t)
+			require.NoError(t, collector{index, reopened}.collectSpan(t.Context(), healthySpan))
+		}
+
+		emptyDirectory := t.TempDir()
+		for range 2 {
+			collectInDirectory(emptyDirectory)
+			require.Len(t, index.garbageLocations, 2)
+		}
+		collectInDirectory(directory)
+		require.Empty(t, index.garbageLocations)
+		require.NoFileExists(t, store.getPath(blobsDirectory, present))
+	}
+}
