@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -18,6 +20,7 @@ const cellRestoreTimeout = 2 * time.Hour
 
 func newCellRestoreCommand(env *environment) *cobra.Command {
 	var isConfirmed bool
+	var minTimeText string
 	request := &cellindexv1.RestoreCellRequest{}
 	command := &cobra.Command{
 		Use:   "restore CELL",
@@ -33,6 +36,13 @@ refused in the same cases as 'cellindex cell recreate'.`,
 		Args: requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Cell, request.DryRun = arguments[0], !isConfirmed
+			if minTimeText != "" {
+				minTime, err := time.Parse(time.RFC3339, minTimeText)
+				if err != nil {
+					return newUsageError("--min-backup-time", minTimeText, "the RFC 3339 time that the plan names")
+				}
+				request.MinBackupTime = timestamppb.New(minTime)
+			}
 			return env.withControl(command.Context(), func(control *controlConnection) error {
 				control.callTimeout = cellRestoreTimeout
 				return restoreCell(command.Context(), env, control, request)
@@ -40,6 +50,8 @@ refused in the same cases as 'cellindex cell recreate'.`,
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Accept the loss that the plan describes")
+	command.Flags().StringVar(&minTimeText, "min-backup-time", "",
+		"Refuse a state before the `RFC3339` time that the plan names")
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	addAcceptLossFlag(command, &request.AcceptedLosses)
 	return command
@@ -56,7 +68,9 @@ func restoreCell(
 	stopProgress := showElapsedTime(env, "Reading the backup of "+request.Cell)
 	plan, err := planAndApply(ctx, env, !request.DryRun, func(isDryRun bool) (*cellindexv1.CellRecoveryPlan, error) {
 		request.DryRun = isDryRun
-		return cellindexv1.NewBackupServiceClient(control).RestoreCell(ctx, request)
+		plan, err := cellindexv1.NewBackupServiceClient(control).RestoreCell(ctx, request)
+		request.MinBackupTime = cmp.Or(plan.GetBackupTime(), request.MinBackupTime)
+		return plan, err
 	})
 	if err == nil && plan.Applied {
 		err = waitForIncarnation(ctx, env, plan)
@@ -97,6 +111,6 @@ func summarizeRestoration(plan *cellindexv1.CellRecoveryPlan) table {
 	return table{
 		{fmt.Sprintf("%s would be restored on %s.", plan.Cell, voters)},
 		{fmt.Sprintf("Any write after %s would be lost, even if it was acknowledged. To proceed:", end)},
-		{fmt.Sprintf("  cellindex cell restore %s --confirm", plan.Cell)},
+		{fmt.Sprintf("  cellindex cell restore %s --confirm --min-backup-time %s", plan.Cell, end)},
 	}
 }

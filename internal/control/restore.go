@@ -86,6 +86,11 @@ func (s BackupService) restoreCellFrom(
 	if _, err := backup.CheckLosses(request.AcceptedLosses, restoration.source.Loss, fork); err != nil {
 		return nil, newRefusal(err.Error(), nil)
 	}
+	if actual, expected := restoration.source.Time, request.MinBackupTime.AsTime(); actual.Before(expected) {
+		return nil, newRefusal(fmt.Sprintf("the backup of %v is intact only until %s, and the plan named %s; "+
+			"put any damaged file back, or confirm a new plan", restoration.id,
+			actual.UTC().Format(time.RFC3339Nano), expected.Format(time.RFC3339Nano)), nil)
+	}
 	reconnectToCell(ctx, s.Controller.config, restoration.id)
 	plan, err := runCommand(ctx, s.Controller, restoration.planPlacement)
 	if err != nil || request.DryRun {

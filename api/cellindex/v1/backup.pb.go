@@ -658,8 +658,10 @@ type RestoreCellRequest struct {
 	AcceptFreedLocations bool `protobuf:"varint,20,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
 	// See InitializeRegionRequest.
 	AcceptedLosses []string `protobuf:"bytes,40,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The backup_time of the confirmed plan. An earlier state is refused.
+	MinBackupTime *timestamppb.Timestamp `protobuf:"bytes,41,opt,name=min_backup_time,json=minBackupTime,proto3" json:"min_backup_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreCellRequest) Reset() {
@@ -716,6 +718,13 @@ func (x *RestoreCellRequest) GetAcceptFreedLocations() bool {
 func (x *RestoreCellRequest) GetAcceptedLosses() []string {
 	if x != nil {
 		return x.AcceptedLosses
+	}
+	return nil
+}
+
+func (x *RestoreCellRequest) GetMinBackupTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinBackupTime
 	}
 	return nil
 }
@@ -1019,12 +1028,13 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06damage\x18\x14 \x01(\tR\x06damage\x12\x1a\n" +
 	"\bdiverged\x18\x15 \x01(\bR\bdiverged\x12D\n" +
-	"\x10problem_duration\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\x0fproblemDuration\"\xa0\x01\n" +
+	"\x10problem_duration\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\x0fproblemDuration\"\xe4\x01\n" +
 	"\x12RestoreCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x124\n" +
 	"\x16accept_freed_locations\x18\x14 \x01(\bR\x14acceptFreedLocations\x12'\n" +
-	"\x0faccepted_losses\x18( \x03(\tR\x0eacceptedLosses\"L\n" +
+	"\x0faccepted_losses\x18( \x03(\tR\x0eacceptedLosses\x12B\n" +
+	"\x0fmin_backup_time\x18) \x01(\v2\x1a.google.protobuf.TimestampR\rminBackupTime\"L\n" +
 	"\x18AllocateRestoreIDRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\":\n" +
@@ -1100,22 +1110,23 @@ var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
 	14, // 15: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
 	13, // 16: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
 	13, // 17: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
-	14, // 18: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	5,  // 19: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	2,  // 20: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	8,  // 21: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	9,  // 22: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	11, // 23: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	6,  // 24: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	4,  // 25: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	15, // 26: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	10, // 27: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	12, // 28: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 18: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
+	14, // 19: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	5,  // 20: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	2,  // 21: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	8,  // 22: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	9,  // 23: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	11, // 24: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	6,  // 25: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	4,  // 26: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	15, // 27: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	10, // 28: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	12, // 29: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }

@@ -224,6 +224,7 @@ func (m *RestoreCellRequest) CloneVT() *RestoreCellRequest {
 	r.Cell = m.Cell
 	r.DryRun = m.DryRun
 	r.AcceptFreedLocations = m.AcceptFreedLocations
+	r.MinBackupTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.MinBackupTime).CloneVT())
 	if rhs := m.AcceptedLosses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -624,6 +625,9 @@ func (this *RestoreCellRequest) EqualVT(that *RestoreCellRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !(*timestamppb1.Timestamp)(this.MinBackupTime).EqualVT((*timestamppb1.Timestamp)(that.MinBackupTime)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1402,6 +1406,18 @@ func (m *RestoreCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinBackupTime != nil {
+		size, err := (*timestamppb1.Timestamp)(m.MinBackupTime).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.AcceptedLosses) > 0 {
 		for iNdEx := len(m.AcceptedLosses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AcceptedLosses[iNdEx])
@@ -1922,6 +1938,10 @@ func (m *RestoreCellRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinBackupTime != nil {
+		l = (*timestamppb1.Timestamp)(m.MinBackupTime).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3768,6 +3788,42 @@ func (m *RestoreCellRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AcceptedLosses = append(m.AcceptedLosses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinBackupTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MinBackupTime == nil {
+				m.MinBackupTime = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.MinBackupTime).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

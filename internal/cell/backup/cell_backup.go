@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"io"
@@ -97,14 +98,21 @@ func (b cellBackup) checkFile(file *peerpb.BackupSnapshot_File, stored listing) 
 
 // verifyFile reads a file, and records whether it is damaged.
 func (b cellBackup) verifyFile(ctx context.Context, file *peerpb.BackupSnapshot_File) error {
-	hash := xxhash.New()
+	return b.readFile(ctx, file, func(io.Reader) error { return nil })
+}
+
+// readFile is like verifyFile, and passes the content to consume. Damage prevails over an error of consume.
+func (b cellBackup) readFile(
+	ctx context.Context, file *peerpb.BackupSnapshot_File, consume func(io.Reader) error,
+) error {
 	err := b.files.readBlob(ctx, file.Blob, func(content io.Reader) error {
-		_, err := io.Copy(hash, content)
-		return err
+		hash := xxhash.New()
+		consumeErr := consume(io.TeeReader(content, hash))
+		if _, err := io.Copy(hash, content); err != nil || hash.Sum64() == file.Checksum {
+			return cmp.Or(consumeErr, err)
+		}
+		return b.files.newDamageError(file.Blob, "checksum is %#x, expected %#x", hash.Sum64(), file.Checksum)
 	})
-	if err == nil && hash.Sum64() != file.Checksum {
-		err = b.files.newDamageError(file.Blob, "checksum is %#x, expected %#x", hash.Sum64(), file.Checksum)
-	}
 	return b.files.recordOutcome(file.Blob, err)
 }
 
@@ -164,14 +172,13 @@ func (b cellBackup) readTables(
 ) error {
 	for _, table := range effects.Tables() {
 		name := formatTableName(entry, table)
-		encoded, err := b.tables.readBytes(ctx, name)
+		err := b.tables.readBytes(ctx, name, func(encoded []byte) error {
+			if actual := xxhash.Sum64(encoded); actual != table.Hash {
+				return b.tables.newDamageError(name, "checksum is %#x, expected %#x", actual, table.Hash)
+			}
+			return consume(encoded)
+		})
 		if err != nil {
-			return err
-		}
-		if actual := xxhash.Sum64(encoded); actual != table.Hash {
-			return b.tables.newDamageError(name, "checksum is %#x, expected %#x", actual, table.Hash)
-		}
-		if err := consume(encoded); err != nil {
 			return err
 		}
 	}

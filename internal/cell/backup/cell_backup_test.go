@@ -26,6 +26,8 @@ type testStore struct {
 	blob.Store
 	root                      string
 	listedCount, requestCount atomic.Int64
+	// interceptGet, unless it is nil or returns two nils, replaces the response.
+	interceptGet func(ctx context.Context, path string) (io.Reader, error)
 }
 
 func (s *testStore) Put(_ context.Context, path string, content blob.Content) error {
@@ -49,6 +51,11 @@ func (s *testStore) ListTree(ctx context.Context, directory, startAfter string) 
 
 func (s *testStore) Get(ctx context.Context, path string) (io.ReadCloser, error) {
 	s.requestCount.Add(1)
+	if s.interceptGet != nil {
+		if content, err := s.interceptGet(ctx, path); content != nil || err != nil {
+			return io.NopCloser(content), err
+		}
+	}
 	return s.Store.Get(ctx, path)
 }
 

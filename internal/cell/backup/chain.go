@@ -191,7 +191,7 @@ func (c chain) scanEntries(ctx context.Context, visit func(position, kv.Batch) e
 		}
 		segments := make([]peerpb.BackupSegment, len(names))
 		readSegment := func(ctx context.Context, i int, name segmentName) error {
-			return c.readSegment(ctx, name, &segments[i])
+			return c.readAndRecordSegment(ctx, name, &segments[i])
 		}
 		err := concurrent.ForEach(ctx, maxConcurrentRequests, names, readSegment)
 		for i := range segments {

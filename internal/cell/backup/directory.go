@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -61,6 +59,22 @@ func (d directory) newDamageError(name, format string, arguments ...any) error {
 	return fmt.Errorf("%s is %w: %s", d.getPath(name), ErrDamaged, fmt.Sprintf(format, arguments...))
 }
 
+// omitCancellationCause filters every error of the store. An HTTP request fails with the cause of its
+// context, which can be the ErrDamaged of another blob.
+func omitCancellationCause(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil && !errors.Is(ctx.Err(), context.Cause(ctx)) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// countDamagedBlobs covers all directories.
+func (d directory) countDamagedBlobs() int {
+	d.damage.mutex.Lock()
+	defer d.damage.mutex.Unlock()
+	return len(d.damage.errorByPath)
+}
+
 // recordOutcome returns err, which is the result of reading or writing a whole blob.
 func (d directory) recordOutcome(name string, err error) error {
 	d.damage.mutex.Lock()
@@ -86,7 +100,7 @@ func (d directory) checkEntry(listed blob.Entry, expectedSize int64) error {
 func (d directory) writeBlob(ctx context.Context, name string, content blob.Content) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(content.Size/minWriteBytesPerSecond)*time.Second)
 	defer cancel()
-	return d.recordOutcome(name, d.store.Put(ctx, d.getPath(name), content))
+	return d.recordOutcome(name, omitCancellationCause(ctx, d.store.Put(ctx, d.getPath(name), content)))
 }
 
 // writeEmptyBlob stores a fact that its name holds, and that a listing therefore shows.
@@ -100,45 +114,6 @@ func (d directory) writeMessage(ctx context.Context, name string, stored message
 		return err
 	}
 	return d.writeBlob(ctx, name, blob.NewContent(encoded))
-}
-
-// readBlob reports an absent blob as damaged, because callers have its name from a listing or a reference.
-func (d directory) readBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	content, err := d.store.Get(ctx, d.getPath(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return d.newDamageError(name, "it is absent")
-	}
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	if err := consume(content); err != nil {
-		return fmt.Errorf("read %s: %w", d.getPath(name), err)
-	}
-	return nil
-}
-
-func (d directory) readBytes(ctx context.Context, name string) (encoded []byte, err error) {
-	err = d.readBlob(ctx, name, func(content io.Reader) error {
-		encoded, err = io.ReadAll(content)
-		return err
-	})
-	return encoded, err
-}
-
-func (d directory) readMessage(ctx context.Context, name string, stored message) error {
-	encoded, err := d.readBytes(ctx, name)
-	if err != nil {
-		return err
-	}
-	if err := decodeMessage(encoded, stored); errors.Is(err, errUnknownFormat) {
-		return fmt.Errorf("read %s: %w", d.getPath(name), err)
-	} else if err != nil {
-		return d.newDamageError(name, "%v", err)
-	}
-	return nil
 }
 
 // scanPages visits the entries after startAfter, until visit returns an error or kv.ErrStopScan.
@@ -161,7 +136,7 @@ func (d directory) scanListing(
 		page, err := listPage(pageContext, d.path, startAfter)
 		cancel()
 		if err != nil || len(page) == 0 {
-			return err
+			return omitCancellationCause(ctx, err)
 		}
 		startAfter = page[len(page)-1].Name
 		if err := visit(page); errors.Is(err, kv.ErrStopScan) {
@@ -213,7 +188,7 @@ func (d directory) deleteBlob(ctx context.Context, name string) error {
 	d.damage.mutex.Lock()
 	d.damage.deletedPaths = append(d.damage.deletedPaths, d.getPath(name))
 	d.damage.mutex.Unlock()
-	return d.recordOutcome(name, d.store.Delete(ctx, d.getPath(name)))
+	return d.recordOutcome(name, omitCancellationCause(ctx, d.store.Delete(ctx, d.getPath(name))))
 }
 
 // takeDeletedPaths returns the blobs, of any directory, whose deletion has started since the last call.

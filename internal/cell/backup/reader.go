@@ -143,7 +143,7 @@ func (r Reader) downloadFile(ctx context.Context, b cellBackup, file *peerpb.Bac
 		return err
 	}
 	expected := storage.CheckpointFile{Name: file.Name, Size: file.Size, Checksum: file.Checksum}
-	return b.files.readBlob(ctx, file.Blob, func(content io.Reader) error {
+	return b.readFile(ctx, file, func(content io.Reader) error {
 		return r.Engine.WriteCheckpointFile(path, expected, content)
 	})
 }

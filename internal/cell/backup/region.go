@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -39,7 +40,7 @@ func (r Reader) OpenRegion(url, regionID string) (*Region, error) {
 
 // FindRegion opens the backup of regionID, or the only one at url if regionID is empty.
 func FindRegion(ctx context.Context, url, regionID string) (*Region, error) {
-	ids, err := listRegions(ctx, url)
+	ids, err := listRegions(ctx, url, regionID)
 	switch {
 	case err != nil:
 		return nil, err
@@ -55,7 +56,11 @@ func FindRegion(ctx context.Context, url, regionID string) (*Region, error) {
 	}
 }
 
-func listRegions(ctx context.Context, url string) (ids []string, err error) {
+// regionIDPattern matches the IDs that the initialization of a region draws.
+var regionIDPattern = regexp.MustCompile(`^[a-z2-7]{26,}-[0-9a-f]{8}$`)
+
+// listRegions returns only requestedID if url has it. It includes a region that has lost its routing maps.
+func listRegions(ctx context.Context, url, requestedID string) (ids []string, err error) {
 	store, err := blob.Open(url)
 	if err != nil {
 		return nil, err
@@ -63,14 +68,26 @@ func listRegions(ctx context.Context, url string) (ids []string, err error) {
 	defer store.Close()
 	root := newRootDirectory(store)
 	entries, err := root.listEntries(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	if index, found := entries.findIndex(requestedID); found {
+		entries = entries[index : index+1]
+	}
 	for _, entry := range entries {
 		// Other files, such as lost+found, may be unreadable.
-		maps, _ := root.openSubdirectory(entry.Name).openSubdirectory(mapsDirectory).listEntries(ctx, "")
-		if maps != nil {
+		if !regionIDPattern.MatchString(entry.Name) {
+			continue
+		}
+		content, err := root.openSubdirectory(entry.Name).listEntries(ctx, "")
+		if err != nil {
+			return nil, err
+		}
+		if len(content) > 0 {
 			ids = append(ids, entry.Name)
 		}
 	}
-	return ids, err
+	return ids, nil
 }
 
 // Close releases the connections to the store.

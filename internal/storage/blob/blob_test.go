@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -162,4 +163,15 @@ func TestInvalidURLsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "hidden")
 	}
+}
+
+func TestPageOfAProxyIsNeitherAnEmptyListingNorAStoredUpload(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(response, "<html><body>Under maintenance</body></html>")
+	}))
+	defer proxy.Close()
+	store := openStore(t, "s3://backups?region=us-east-1&endpoint="+proxy.URL)
+	_, err := store.List(t.Context(), "a", "")
+	require.ErrorContains(t, err, "expected a ListBucketResult")
+	require.ErrorContains(t, store.Put(t.Context(), "a/1", blob.NewContent([]byte("1"))), "expected an ETag")
 }

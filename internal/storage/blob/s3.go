@@ -65,7 +65,7 @@ func openBucket(location *url.URL) (Store, error) {
 			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
 		}),
 		Secure:     scheme == "https",
-		Transport:  transport,
+		Transport:  checkedTransport{transport},
 		Region:     cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
 		MaxRetries: maxAttemptCount,
 	})
