@@ -50,6 +50,16 @@ func (r BucketRestorer) AdmitAttempt(order index.RestoreOrder, arrivalTime time.
 	return order.AdmitAttempt(view, arrivalTime)
 }
 
+// IsUnfinished calls index.IsRestoreUnfinished.
+func (r BucketRestorer) IsUnfinished(key routing.Key, targetTime time.Time) (bool, error) {
+	view, err := r.openView(key)
+	if err != nil {
+		return false, err
+	}
+	defer view.Close()
+	return index.IsRestoreUnfinished(view, key, targetTime)
+}
+
 // PlanRestore counts the changes of StartRestore.
 func (r BucketRestorer) PlanRestore(
 	ctx context.Context, restore *index.BucketRestore,

@@ -392,10 +392,12 @@ func (x *ShipSegmentResponse) GetSegment() string {
 
 // BackupWriters is the part of a cell's state that lists the latest writers of its backup, oldest first.
 type BackupWriters struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Writers       []*BackupWriters_Writer `protobuf:"bytes,1,rep,name=writers,proto3" json:"writers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState  `protogen:"open.v1"`
+	Writers []*BackupWriters_Writer `protobuf:"bytes,1,rep,name=writers,proto3" json:"writers,omitempty"`
+	// When the first leader of each recent incarnation began, as a Unix time in nanoseconds.
+	StartTimeByIncarnation map[uint64]int64 `protobuf:"bytes,2,rep,name=start_time_by_incarnation,json=startTimeByIncarnation,proto3" json:"start_time_by_incarnation,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *BackupWriters) Reset() {
@@ -431,6 +433,13 @@ func (*BackupWriters) Descriptor() ([]byte, []int) {
 func (x *BackupWriters) GetWriters() []*BackupWriters_Writer {
 	if x != nil {
 		return x.Writers
+	}
+	return nil
+}
+
+func (x *BackupWriters) GetStartTimeByIncarnation() map[uint64]int64 {
+	if x != nil {
+		return x.StartTimeByIncarnation
 	}
 	return nil
 }
@@ -859,7 +868,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +880,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,9 +957,10 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rprevious_hash\x18\x06 \x01(\x06R\fpreviousHash\"/\n" +
 	"\x13ShipSegmentResponse\x12\x18\n" +
-	"\asegment\x18\x01 \x01(\tR\asegment\"\xb0\x03\n" +
+	"\asegment\x18\x01 \x01(\tR\asegment\"\xf4\x04\n" +
 	"\rBackupWriters\x12A\n" +
-	"\awriters\x18\x01 \x03(\v2'.cellindex.peer.v1.BackupWriters.WriterR\awriters\x1a\xdb\x02\n" +
+	"\awriters\x18\x01 \x03(\v2'.cellindex.peer.v1.BackupWriters.WriterR\awriters\x12w\n" +
+	"\x19start_time_by_incarnation\x18\x02 \x03(\v2<.cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntryR\x16startTimeByIncarnation\x1a\xdb\x02\n" +
 	"\x06Writer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
@@ -961,7 +971,10 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\x17directory_id_by_replica\x18\x06 \x03(\v2A.cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntryR\x14directoryIdByReplica\x1aG\n" +
 	"\x19DirectoryIdByReplicaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
+	"\x1bStartTimeByIncarnationEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc0\x01\n" +
 	"\fRestorePoint\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tR\tbackupUrl\x12\x1b\n" +
@@ -1014,7 +1027,7 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
@@ -1029,37 +1042,39 @@ var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*BackupSnapshot)(nil),               // 10: cellindex.peer.v1.BackupSnapshot
 	(*BackupSegment)(nil),                // 11: cellindex.peer.v1.BackupSegment
 	(*BackupWriters_Writer)(nil),         // 12: cellindex.peer.v1.BackupWriters.Writer
-	nil,                                  // 13: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	(*BackupSnapshot_File)(nil),          // 14: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),         // 15: cellindex.v1.RetentionSettings
-	(*timestamppb.Timestamp)(nil),        // 16: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 17: cellindex.v1.BucketRestorePlan
-	(*v1.AllocateRestoreIDResponse)(nil), // 18: cellindex.v1.AllocateRestoreIDResponse
+	nil,                                  // 13: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	nil,                                  // 14: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	(*BackupSnapshot_File)(nil),          // 15: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),         // 16: cellindex.v1.RetentionSettings
+	(*timestamppb.Timestamp)(nil),        // 17: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 18: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 19: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	15, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	16, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
 	2,  // 1: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
 	12, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	16, // 3: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	14, // 4: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	13, // 5: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	0,  // 6: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	2,  // 7: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	4,  // 8: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	7,  // 9: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	9,  // 10: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	9,  // 11: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 12: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	3,  // 13: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	5,  // 14: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	8,  // 15: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	17, // 16: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	18, // 17: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 3: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	17, // 4: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	15, // 5: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	14, // 6: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	0,  // 7: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	2,  // 8: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	4,  // 9: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	7,  // 10: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	9,  // 11: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	9,  // 12: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 13: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	3,  // 14: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	5,  // 15: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	8,  // 16: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	18, // 17: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	19, // 18: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }
@@ -1073,7 +1088,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

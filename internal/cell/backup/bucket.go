@@ -5,26 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
-	"github.com/vokara/cellindex/internal/cell/ownership"
-)
-
-const (
-	// maxShippingDelay is how long a restore to a recent time waits for the backup to pass
-	// that time. An idle cell logs an entry every few seconds.
-	maxShippingDelay     = 15 * time.Second
-	shippingPollInterval = 200 * time.Millisecond
 )
 
 // AllocateRestoreID implements peerpb.CellBackupServiceServer.
@@ -120,7 +109,11 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	// The hold precedes the check, so that the window cannot pass instant afterwards.
 	defer a.leader.Retention.HoldGarbage()()
 	settings, instant := a.leader.Retention.Settings(), a.order.TargetTime
-	if err := checkRestoreTime(settings, instant, a.service.config.WallClock()); err != nil {
+	isUnfinished, err := a.leader.Restorer.IsUnfinished(a.order.Key, instant)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkRestoreTime(settings, instant, a.service.config.WallClock(), isUnfinished); err != nil {
 		return nil, err
 	}
 	region, err := a.service.OpenRegion(settings.BackupUrl, a.service.config.GetRegionID())
@@ -146,11 +139,25 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 		return nil, fmt.Errorf("%s is %w: the bucket did not exist then", formatTime(instant), ErrNotRestorable)
 	case a.isDryRun:
 		return a.leader.Restorer.PlanRestore(ctx, restore)
-	case progress.StartTime.IsZero():
-		return a.leader.Restorer.StartRestore(ctx, restore)
 	default:
-		return a.resumeRestore(ctx, region, restore, progress.StartTime)
+		return a.applyRestore(ctx, region, restore, progress.StartTime)
 	}
+}
+
+// applyRestore starts restore if startTime is zero, and else resumes it.
+func (a restoreAttempt) applyRestore(
+	ctx context.Context, region *Region, restore *index.BucketRestore, startTime time.Time,
+) (*cellindexv1.BucketRestorePlan, error) {
+	stored := region.openCell(a.cell)
+	// A full or read-only store must not prevent a restore.
+	if err := stored.writeHold(ctx, restore); err != nil {
+		a.service.config.Logger.Warn("the backup can expire during a bucket restore", "cell", a.cell, "error", err)
+	}
+	defer func() { _ = a.releaseHolds(ctx, stored) }() // The next expiry repeats it.
+	if startTime.IsZero() {
+		return a.leader.Restorer.StartRestore(ctx, restore)
+	}
+	return a.resumeRestore(ctx, region, restore, startTime)
 }
 
 // resumeRestore reads from the backup the state with which an earlier attempt compared the bucket.
@@ -158,7 +165,9 @@ func (a restoreAttempt) resumeRestore(
 	ctx context.Context, region *Region, restore *index.BucketRestore, startTime time.Time,
 ) (*cellindexv1.BucketRestorePlan, error) {
 	initial, err := a.readBucket(ctx, region, a.order.Key, startTime)
-	if err != nil {
+	if errors.Is(err, ErrNotRestorable) {
+		return nil, fmt.Errorf("repeat the command, because the start of the restore at %w", err)
+	} else if err != nil {
 		return nil, err
 	}
 	defer initial.Close()
@@ -174,11 +183,14 @@ func (a restoreAttempt) resumeRestore(
 }
 
 // checkRestoreTime refuses a state whose locations may have been delivered as garbage.
-func checkRestoreTime(settings *cellindexv1.RetentionSettings, instant, now time.Time) error {
+// The bucket withholds those while a restore to instant is unfinished.
+func checkRestoreTime(settings *cellindexv1.RetentionSettings, instant, now time.Time, isUnfinished bool) error {
 	var reason string
 	switch window := settings.GetRestoreWindow().AsDuration(); {
 	case settings.GetBackupUrl() == "":
 		reason = "backup is disabled"
+	case isUnfinished:
+		return nil
 	case instant.After(now):
 		reason = "it is after the cell's current time, " + formatTime(now)
 	case instant.Before(now.Add(-window)):
@@ -189,86 +201,4 @@ func checkRestoreTime(settings *cellindexv1.RetentionSettings, instant, now time
 		return nil
 	}
 	return fmt.Errorf("%s is %w: %s", formatTime(instant), ErrNotRestorable, reason)
-}
-
-// readBucket returns the data of key in the cell that owned it at instant. The routing map
-// of that time is only a hint, so it follows the cells' own records like a client.
-func (a restoreAttempt) readBucket(
-	ctx context.Context, region *Region, key routing.Key, instant time.Time,
-) (*PastState, error) {
-	routingMap, _, err := region.readMapAt(ctx, newWallTime(instant))
-	if err != nil {
-		return nil, err
-	}
-	var visited []routing.CellID
-	for id := routingMap.Lookup(key).Cell; ; {
-		if id != a.cell {
-			if err := region.openCell(id).checkNotForked(ctx); err != nil {
-				return nil, err
-			}
-		}
-		source, err := a.waitForChain(ctx, region, id, instant)
-		if err != nil {
-			return nil, err
-		}
-		state, err := a.service.readState(ctx, source, newWallTime(instant), index.ListRestoredRanges(key)...)
-		if err != nil {
-			return nil, err
-		}
-		next, isHandedOff := findNextOwner(state.Ownership.State, key)
-		// Between a handoff and the activation, the destination refers back to the source.
-		isRevisited := slices.Contains(visited, id)
-		// A backup that ends earlier, like that of a removed cell, can still name the next owner.
-		includesInstant := source.lastTime > newWallTime(instant)
-		if includesInstant && (next == id || (isRevisited && isHandedOff)) {
-			return state, nil
-		}
-		if err := state.Close(); err != nil {
-			return nil, err
-		}
-		if !includesInstant && (next == id || next == routing.ControlCell || isRevisited) {
-			return nil, fmt.Errorf("%s is %w: the backup of %v lacks the log after %s",
-				formatTime(instant), ErrNotRestorable, id, formatTime(source.lastTime.toTime()))
-		}
-		if next == routing.ControlCell || len(visited) > 2*len(routingMap.Cells()) {
-			return nil, fmt.Errorf("%s is %w: no cell owned the bucket then", formatTime(instant), ErrNotRestorable)
-		}
-		visited, id = append(visited, id), next
-	}
-}
-
-// findNextOwner returns the cell that has the data of key according to state, or the control cell.
-func findNextOwner(state *ownership.State, key routing.Key) (_ routing.CellID, isHandedOff bool) {
-	if incoming, found := state.FindIncoming(key); found {
-		return incoming.Source, false
-	}
-	record := state.FindRecord(key)
-	if record == nil {
-		return routing.ControlCell, false
-	}
-	return record.Cell, slices.ContainsFunc(state.Outgoing, func(outgoing ownership.Outgoing) bool {
-		return outgoing.Phase == ownership.HandedOff && outgoing.Span.Contains(key)
-	})
-}
-
-// waitForChain waits a limited time for a chain that includes an entry after instant, and so every entry before it.
-func (a restoreAttempt) waitForChain(
-	ctx context.Context, region *Region, id routing.CellID, instant time.Time,
-) (chain, error) {
-	isRemoved := sync.OnceValue(func() bool {
-		newest, err := region.ReadNewestMap(ctx)
-		return err == nil && newest.CellNodes(id) == nil
-	})
-	maxDelay := getUploadInterval(a.leader.Retention.Settings()) + maxShippingDelay
-	for startTime := time.Now(); ; a.uploadRequests.addRequest() {
-		found, err := region.openCell(id).findChain(ctx, newWallTime(instant))
-		if err != nil || found.lastTime > newWallTime(instant) || (id != a.cell && isRemoved()) {
-			return found, err
-		}
-		// A backup that merely lags may be about to catch up.
-		hasGap := found.isBroken() && a.service.config.WallClock().Sub(instant) > maxDelay
-		if hasGap || time.Since(startTime) > maxDelay || !concurrent.Sleep(ctx, shippingPollInterval) {
-			return found, ctx.Err()
-		}
-	}
 }

@@ -17,8 +17,9 @@ import (
 type cellBackup struct {
 	cell                                     routing.CellID
 	snapshots, files, volumes, tables, marks directory
-	// forks belongs to the region.
-	forks directory
+	incarnations                             directory
+	// forks and holds belong to the region.
+	forks, holds directory
 	// layout1Log holds the segments of layout1Writer.
 	layout1Log directory
 }
@@ -26,14 +27,16 @@ type cellBackup struct {
 func (r *Region) openCell(id routing.CellID) cellBackup {
 	root := r.root.openSubdirectory(id.String())
 	return cellBackup{
-		cell:       id,
-		snapshots:  root.openSubdirectory("snapshots"),
-		files:      root.openSubdirectory("files"),
-		volumes:    root.openSubdirectory("segments"),
-		tables:     root.openSubdirectory("tables"),
-		marks:      root.openSubdirectory("marks"),
-		forks:      r.root.openSubdirectory(forksDirectory),
-		layout1Log: root.openSubdirectory("log"),
+		cell:         id,
+		snapshots:    root.openSubdirectory("snapshots"),
+		files:        root.openSubdirectory("files"),
+		volumes:      root.openSubdirectory("segments"),
+		tables:       root.openSubdirectory("tables"),
+		marks:        root.openSubdirectory("marks"),
+		forks:        r.root.openSubdirectory(forksDirectory),
+		holds:        r.root.openSubdirectory(holdsDirectory),
+		incarnations: r.root.openSubdirectory(incarnationsDirectory).openSubdirectory(id.String()),
+		layout1Log:   root.openSubdirectory("log"),
 	}
 }
 

@@ -40,18 +40,28 @@ type chain struct {
 	// Only findLastChain sets these.
 	mark      mark
 	lacksMark bool
+	// discardTime is 0 unless the chain continues after the start of a later incarnation.
+	discardTime wallTime
 }
 
 func (c chain) getEnd() position { return position{c.snapshot.incarnation, c.lastIndex} }
 
+// getCompleteTime returns the time before which the chain has every acknowledged write.
+func (c chain) getCompleteTime() time.Time { return cmp.Or(c.discardTime, c.lastTime).toTime() }
+
 // isBroken reports whether the backup has had entries that the chain does not reach. A leader
 // writes a snapshot only after a mark, and after a segment that follows it.
 func (c chain) isBroken() bool {
-	return c.lastListed.isAfter(c.getEnd()) || len(c.segments) == 0 || c.lacksMark
+	return c.lastListed.isAfter(c.getEnd()) || len(c.segments) == 0 || c.lacksMark || c.discardTime != 0
 }
 
 // describeBreak returns why the chain ends earlier than expected.
 func (c chain) describeBreak() error {
+	if c.discardTime != 0 {
+		return fmt.Errorf("the log of %v is %w: since %s it is from replicas that a recovery has discarded. "+
+			"Stop them; or, if only a copy of the region was recovered, run 'cellindex backup enable URL --confirm'",
+			c.cell, ErrDamaged, formatTime(c.discardTime.toTime()))
+	}
 	if c.lacksMark && !c.lastListed.isAfter(c.getEnd()) {
 		return fmt.Errorf("%s is %w: it has no high-water mark, so the end of the log is unknown",
 			c.marks.path, ErrDamaged)
@@ -140,7 +150,14 @@ func (b cellBackup) findMarkedChain(ctx context.Context) (chain, error) {
 	if err != nil {
 		return chain{}, err
 	}
+	starts, err := b.listIncarnationStarts(ctx)
+	if err != nil {
+		return chain{}, err
+	}
 	found, err := b.findChain(ctx, endOfTime)
+	if discardTime := findDiscardTime(starts, found.snapshot.incarnation); discardTime <= found.lastTime {
+		found.discardTime = discardTime
+	}
 	found.mark = mergeMarks(marks)
 	expectsMark := found.snapshot.volume.writer != layout1Writer
 	found.lacksMark = expectsMark && found.mark.incarnation < found.snapshot.incarnation

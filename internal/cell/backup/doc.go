@@ -7,6 +7,8 @@
 //	REGION/routing-maps/TIME                           mapName
 //	REGION/map-versions/VERSION                        mapVersionName: shows the loss of the newest map
 //	REGION/forks/CELL                                  two copies of the cell have run
+//	REGION/incarnations/CELL/INCARNATION-TIME          incarnationStart: ends the history of earlier ones
+//	REGION/restores/TIME-KEY                           holdName: an unfinished restore of a bucket
 //	REGION/CELL/marks/INCARNATION-INDEX-…              mark: shows the loss of the last segments
 //	REGION/CELL/snapshots/INCARNATION-INDEX-…          snapshotName: the files of a checkpoint
 //	REGION/CELL/files/INCARNATION-TERM-SIZE-CHECKSUM   one of them

@@ -29,7 +29,7 @@ type End struct {
 }
 
 func (r *Region) describeEnd(c chain) End {
-	return End{Loss: c.findLoss(), Time: c.lastTime.toTime(), mark: c.mark, Point: &peerpb.RestorePoint{
+	return End{Loss: c.findLoss(), Time: c.getCompleteTime(), mark: c.mark, Point: &peerpb.RestorePoint{
 		BackupUrl:   r.url,
 		RegionId:    r.id,
 		CellId:      uint32(c.cell),

@@ -52,6 +52,9 @@ func (b cellBackup) deleteExpired(
 	if err != nil || len(snapshots) == 0 {
 		return err
 	}
+	if settings, err = b.extendWindow(ctx, settings, snapshots[len(snapshots)-1].time); err != nil {
+		return err
+	}
 	snapshots = listKeptSnapshots(snapshots, settings)
 	if err := b.snapshots.deleteBlobsBefore(ctx, snapshots[0].String()); err != nil {
 		return err

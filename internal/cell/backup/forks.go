@@ -69,5 +69,8 @@ func (r *Region) CheckForks(ctx context.Context) error {
 
 // DeleteForks gives the backup to the copy that writes it.
 func (r *Region) DeleteForks(ctx context.Context) error {
+	if err := r.deleteForeignStarts(ctx); err != nil {
+		return err
+	}
 	return r.root.openSubdirectory(forksDirectory).deleteBlobsBefore(ctx, afterEveryName)
 }

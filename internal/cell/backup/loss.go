@@ -36,8 +36,9 @@ func (c chain) findLoss() *Loss {
 	loss := &Loss{
 		Name: formatLossName(c.cell, c.lastIndex),
 		Description: fmt.Sprintf("%v loses its writes from %s to %s: %v",
-			c.cell, formatTime(c.lastTime.toTime()), endTime, c.describeBreak()),
-		isLastSegment: position{c.lastListed.incarnation, c.lastListed.firstIndex} == c.getEnd().next(),
+			c.cell, formatTime(c.getCompleteTime()), endTime, c.describeBreak()),
+		isLastSegment: c.discardTime == 0 &&
+			position{c.lastListed.incarnation, c.lastListed.firstIndex} == c.getEnd().next(),
 	}
 	switch {
 	case c.lacksMark:

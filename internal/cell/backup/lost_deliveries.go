@@ -68,11 +68,13 @@ func (b cellBackup) checkLostMarks(ctx context.Context, snapshots []snapshotName
 // checkLastWindow refuses an instant before the restore window of the incarnation that ended before endTime.
 // That is the only bound for a leader of the second release, which writes no marks.
 func (r Reader) checkLastWindow(ctx context.Context, source cellBackup, endTime wallTime, instant time.Time) error {
-	found, err := source.findChain(ctx, endTime)
-	if err != nil {
-		return err
-	}
-	last, err := r.readState(ctx, found, endOfTime)
+	last, err := readAvoidingDamage(source.files, func() (*PastState, error) {
+		found, err := source.findChain(ctx, endTime)
+		if err != nil {
+			return nil, err
+		}
+		return r.readState(ctx, found, endOfTime)
+	})
 	if err != nil {
 		return err
 	}

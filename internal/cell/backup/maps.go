@@ -143,11 +143,24 @@ func (r *Region) readMap(ctx context.Context, name mapName) (*routing.Map, error
 }
 
 // Expire deletes the routing maps that no restore at now needs, and the backups of the
-// cells that only those maps list. Every other cell expires its own backup.
+// cells that only those maps list. Every other cell expires its own backup. It fails while
+// an unfinished bucket restore delays that.
 func (r *Region) Expire(
 	ctx context.Context, current *routing.Map, settings *cellindexv1.RetentionSettings, now time.Time,
 ) error {
-	kept, expiredNames, err := r.readMapAt(ctx, newWallTime(now.Add(-getKeptDuration(settings))))
+	shared := r.openCell(routing.ControlCell)
+	extended, err := shared.extendWindow(ctx, settings, newWallTime(now))
+	if err != nil {
+		return err
+	}
+	if err := r.deleteMapsBefore(ctx, current, now.Add(-getKeptDuration(extended))); err != nil {
+		return err
+	}
+	return shared.checkHolds(ctx, now.Add(-getKeptDuration(settings)))
+}
+
+func (r *Region) deleteMapsBefore(ctx context.Context, current *routing.Map, expiryTime time.Time) error {
+	kept, expiredNames, err := r.readMapAt(ctx, newWallTime(expiryTime))
 	if err != nil || len(expiredNames) == 0 {
 		return err
 	}

@@ -41,7 +41,13 @@ type PastState struct {
 	End
 	// Only ReadLastState sets Buckets.
 	Buckets *cellindexv1.AffectedBuckets
+
+	// step leads from the last entry to the next, whose time is zero if the chain lacks it.
+	step clockStep
 }
+
+// hasSuccessor reports whether the backup shows that s lasted until the requested instant.
+func (s *PastState) hasSuccessor() bool { return !s.step.to.Wall.IsZero() }
 
 // ReadLastState returns the ownership and the bucket records at the end of a cell's backup.
 // It downloads only a few tables and the log since the last snapshot. The caller closes the result.
@@ -57,7 +63,9 @@ func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.Ce
 	}
 	lastTime := state.Time
 	state.End = region.describeEnd(newest)
-	state.Time = lastTime
+	if newest.discardTime == 0 {
+		state.Time = lastTime
+	}
 	state.Buckets, err = cell.DescribeContent(state, routing.FullSpan)
 	if err != nil {
 		return nil, errors.Join(err, state.Close())
@@ -110,6 +118,7 @@ func (s *PastState) replayLog(ctx context.Context, c chain, instant wallTime) er
 			return err
 		}
 		if newWallTime(logged.Wall) > instant {
+			s.step.to = logged
 			return kv.ErrStopScan
 		}
 		if err := c.readTables(ctx, entry, effects, s.IngestTable); err != nil {
@@ -121,7 +130,7 @@ func (s *PastState) replayLog(ctx context.Context, c chain, instant wallTime) er
 		return err
 	}
 	logged, timeErr := cell.ReadEntryTime(s)
-	s.Time = logged.Wall
+	s.Time, s.step.from = logged.Wall, logged
 	s.Ownership, err = readOwnership(s, c.snapshot.incarnation)
 	return errors.Join(timeErr, err)
 }

@@ -70,7 +70,8 @@ type term struct {
 	// restoreSlot admits one bucket restore at a time.
 	restoreSlot *semaphore.Weighted
 
-	start replica.TermStart
+	start     replica.TermStart
+	startTime wallTime
 	// nonce is that of the term's writerID, and not 0.
 	nonce uint64
 	// writers is nil until the first shipper has loaded it.
@@ -108,6 +109,7 @@ func NewService(config Config) (*Service, error) {
 
 // Lead writes the backup of a cell whenever its settings enable that, until ctx ends with the term.
 func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.Store) {
+	startTime := newWallTime(s.config.WallClock())
 	start, err := leader.Replica().WaitForTermStart(ctx)
 	if err != nil {
 		return // The term has ended.
@@ -120,6 +122,7 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.
 		store:          store,
 		restoreSlot:    semaphore.NewWeighted(1),
 		start:          start,
+		startTime:      startTime,
 		nonce:          rand.Uint64() | 1,
 		uploadRequests: make(requests, 1),
 		checkRequests:  make(requests, 1),

@@ -38,7 +38,7 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 	for lastExpired := s.progress.getState().snapshot; ; concurrent.Sleep(ctx, settingsPollInterval) {
 		err := s.writeSnapshotIfDue(ctx)
 		if newest := s.progress.getState().snapshot; err == nil && newest != nil && newest != lastExpired {
-			if err = s.target.deleteExpired(ctx, s.leader.Retention.Settings(), s.leadership); err == nil {
+			if err = s.expireBackup(ctx); err == nil {
 				lastExpired = newest
 			}
 		}
@@ -51,6 +51,15 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 			concurrent.Sleep(ctx, snapshotRetryDelay)
 		}
 	}
+}
+
+func (s *shipper) expireBackup(ctx context.Context) error {
+	if s.restoreSlot.TryAcquire(1) {
+		// After a failure, a hold stays until the next expiry.
+		_ = s.releaseHolds(ctx, s.target)
+		s.restoreSlot.Release(1)
+	}
+	return s.target.deleteExpired(ctx, s.leader.Retention.Settings(), s.leadership)
 }
 
 func (s progressState) hasClockGoneBack(now wallTime) bool {

@@ -81,7 +81,7 @@ func (t *term) checkWriters(ctx context.Context, found chain) error {
 			return fmt.Errorf("the leader of %v has not started its backup", t.cell)
 		}
 	}
-	return t.writers.Load().checkWriters(found, t.leader.Replica().Descriptor().Incarnation)
+	return t.writers.Load().checkWriters(found, t.getIncarnation())
 }
 
 // loadWriters records where the earlier terms end, which only this leader's log is sure to show.
@@ -106,7 +106,12 @@ func (s *shipper) loadWriters(ctx context.Context) error {
 // saveWriters commits nothing while a later leader could be of a release that writes without a record.
 func (s *shipper) saveWriters(ctx context.Context, writers writerHistory) error {
 	if s.getWriter() != layout1Writer {
-		if err := s.leader.Retention.SetBackupWriters(ctx, &peerpb.BackupWriters{Writers: writers}); err != nil {
+		startTimes, err := s.readStartTimes()
+		if err != nil {
+			return err
+		}
+		record := &peerpb.BackupWriters{Writers: writers, StartTimeByIncarnation: startTimes}
+		if err := s.leader.Retention.SetBackupWriters(ctx, record); err != nil {
 			return err
 		}
 	}
@@ -125,6 +130,9 @@ func (s *shipper) getWriter() writerID {
 // claimBackup returns the chain of the newest snapshot, once this leader may extend it as writer.
 func (s *shipper) claimBackup(ctx context.Context, writer writerID) (chain, error) {
 	if err := s.loadWriters(ctx); err != nil {
+		return chain{}, err
+	}
+	if err := s.recordIncarnationStarts(ctx); err != nil {
 		return chain{}, err
 	}
 	found, err := s.findOwnChain(ctx, s.target)

@@ -164,7 +164,7 @@ func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 	return nil
 }
 
-// isChunkDue decodes only the header, and reads the import record once per bucket.
+// isChunkDue decodes only the header, and reads the import and restore records once per bucket.
 func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool, error) {
 	var chunk garbageChunk
 	chunk.readHeader(&decoder{remaining: encoded})
@@ -173,6 +173,9 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool,
 	}
 	if len(f.records) > 0 && f.records[len(f.records)-1].id.routingKey == routingKey {
 		return true, nil
+	}
+	if isHeld, err := hasRestoreHold(f.view, routingKey); isHeld || err != nil {
+		return false, err
 	}
 	isWithheld, err := hasIncompleteImport(f.view, routingKey)
 	return !isWithheld, err

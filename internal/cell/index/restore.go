@@ -65,6 +65,11 @@ func NewBucketRestore(earlier kv.Reader, order RestoreOrder) (_ *BucketRestore, 
 	return restore, restore.earlier.exists, err
 }
 
+// GetBucketName returns the names in the earlier state.
+func (r *BucketRestore) GetBucketName() (account, bucket string) {
+	return string(r.earlier.account), string(r.earlier.name)
+}
+
 // checkBucket rejects a restore of the bucket in its current state.
 func (r *BucketRestore) checkBucket(current *bucketReader) error {
 	return cmp.Or(current.checkNoIncompleteImport(), current.checkNothingDeliveredSince(&r.earlier.bucketRecord))

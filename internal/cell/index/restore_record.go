@@ -17,6 +17,27 @@ func encodeRestoreRecordKey(routingKey routing.Key) []byte {
 	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), 'r')
 }
 
+// encodeRestoreHoldKey returns a key like that of the record. It exists from the first step of a restore to
+// the last. A record without it is from a release that withheld no garbage, and may never be finished.
+func encodeRestoreHoldKey(routingKey routing.Key) []byte {
+	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), 'h')
+}
+
+// hasRestoreHold reports whether the bucket withholds its garbage, so that its restore can finish.
+func hasRestoreHold(reader kv.Reader, routingKey routing.Key) (bool, error) {
+	if _, found, err := reader.Get(encodeRestoreHoldKey(routingKey)); !found {
+		return false, err
+	}
+	record, err := readRestoreRecord(reader, routingKey)
+	return record.Result == nil, err
+}
+
+// IsRestoreUnfinished reports whether the last restore of a bucket has targetTime, and lacks its last step.
+func IsRestoreUnfinished(reader kv.Reader, routingKey routing.Key, targetTime time.Time) (bool, error) {
+	record, err := readRestoreRecord(reader, routingKey)
+	return !record.StartTime.IsZero() && record.Result == nil && record.targetTime.Equal(targetTime), err
+}
+
 // RestoreID is the span time of a committed entry, so it orders the restores of a bucket.
 type RestoreID time.Duration
 
@@ -111,6 +132,11 @@ func (b *bucketWriter) recordRestoreStep(scope Scope, order RestoreOrder, result
 	}
 	record.lastStepTime, record.Result = scope.Time, result
 	b.set(encodeRestoreRecordKey(b.routingKey), record.encode(b.valueBuffer))
+	if result == nil {
+		b.writer.Set(encodeRestoreHoldKey(b.routingKey), nil)
+	} else {
+		b.writer.Delete(encodeRestoreHoldKey(b.routingKey))
+	}
 	return nil
 }
 

@@ -84,6 +84,7 @@ func (f *fixture) restoreFrom(earlier *fixture) []VersionChange {
 	changes, err := f.listChanges(restore)
 	require.NoError(f.t, err)
 	f.applyChanges(restore, changes, func() bool { return true })
+	require.NoError(f.t, f.applyRestoreStep(restore, RestoreStep{Result: &pb.BucketRestorePlan{}}))
 	return changes
 }
 
@@ -181,6 +182,19 @@ func TestRestoreIsRejectedOnceLaterGarbageIsDelivered(t *testing.T) {
 	require.ErrorContains(t, err, "can reference freed locations")
 	require.ErrorContains(t, f.applyRestoreStep(first, RestoreStep{}), "can reference freed locations")
 	require.Len(t, f.restoreFrom(second), 1)
+}
+
+func TestUnfinishedRestoreWithholdsTheGarbageOfItsBucket(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("k", "A")
+	earlier := f.copyState()
+	f.putObject("k", "B")
+	require.NoError(t, f.applyRestoreStep(f.newRestore(earlier), RestoreStep{}))
+	f.moveToNewStore()
+	require.Empty(t, f.listGarbageLocations())
+
+	require.Len(t, f.restoreFrom(earlier), 1)
+	require.Equal(t, []string{"B"}, f.listGarbageLocations())
 }
 
 func TestAttemptsOfARestoreTakeEffectAtMostOnce(t *testing.T) {

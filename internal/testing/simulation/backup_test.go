@@ -225,8 +225,13 @@ func (r *backupRun) monitorContinuity() (stop func()) {
 	})
 }
 
-// requireVerifiedBackup makes the checks of "backup verify".
 func (r *backupRun) requireVerifiedBackup() {
+	r.t.Helper()
+	require.NoError(r.t, r.verifyBackup())
+}
+
+// verifyBackup makes the checks of "backup verify".
+func (r *backupRun) verifyBackup() error {
 	ctx, disk := r.t.Context(), vfs.NewMem()
 	stored, err := backup.FindRegion(ctx, r.store.getURL(), "")
 	require.NoError(r.t, err)
@@ -238,10 +243,11 @@ func (r *backupRun) requireVerifiedBackup() {
 	cells, err := verifier.ListCells(ctx)
 	require.NoError(r.t, err)
 	for _, cell := range cells {
-		_, err := verifier.VerifyCell(ctx, cell)
-		require.NoError(r.t, err)
+		if _, err := verifier.VerifyCell(ctx, cell); err != nil {
+			return err
+		}
 	}
-	require.NoError(r.t, verifier.VerifyRegion(ctx))
+	return verifier.VerifyRegion(ctx)
 }
 
 // restoreLostCells keeps requesting the restore of each cell that does not serve.

@@ -15,7 +15,10 @@ import (
 // maxStoreLatency lets a failover or a move overtake a call to the backup store.
 const maxStoreLatency = 20 * time.Millisecond
 
-var errStoreUnreachable = errors.New("the backup store is unreachable")
+var (
+	errStoreUnreachable = errors.New("the backup store is unreachable")
+	errStoreFull        = errors.New("the backup store is full")
+)
 
 // storeConnection is the backup store as one process sees it.
 type storeConnection struct {
@@ -37,6 +40,9 @@ func (c storeConnection) sendRequest() error {
 func (c storeConnection) Put(ctx context.Context, path string, content blob.Content) error {
 	if err := cmp.Or(ctx.Err(), c.sendRequest()); err != nil {
 		return err
+	}
+	if c.machine.isStoreFull.Load() {
+		return errStoreFull
 	}
 	time.Sleep(time.Duration(c.machine.extraUploadDuration.Load()))
 	return cmp.Or(c.Store.Put(context.WithoutCancel(ctx), path, content), ctx.Err())
@@ -79,6 +85,12 @@ func (c storeConnection) OpenSubdirectory(name string) blob.Store {
 func (m *Machine) DisconnectFromStore() (reconnect func()) {
 	m.isStoreUnreachable.Store(true)
 	return func() { m.isStoreUnreachable.Store(false) }
+}
+
+// RefuseUploads fails the machine's uploads to the backup store, and no other call, until accept is called.
+func (m *Machine) RefuseUploads() (accept func()) {
+	m.isStoreFull.Store(true)
+	return func() { m.isStoreFull.Store(false) }
 }
 
 // SlowDownUploads adds duration to each upload to the backup store until restore is called.

@@ -1,0 +1,157 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
+const (
+	// maxShippingDelay is how long a restore to a recent time waits for the backup to pass
+	// that time. An idle cell logs an entry every few seconds.
+	maxShippingDelay     = 15 * time.Second
+	shippingPollInterval = 200 * time.Millisecond
+)
+
+// readBucket returns the data of key in the cell that owned it at instant. The routing map
+// of that time is only a hint, so it follows the cells' own records like a client.
+//
+// Invariant: the log of the only cell that could write to key at instant was read beyond instant.
+func (a restoreAttempt) readBucket(
+	ctx context.Context, region *Region, key routing.Key, instant time.Time,
+) (*PastState, error) {
+	routingMap, _, err := region.readMapAt(ctx, newWallTime(instant))
+	if err != nil {
+		return nil, err
+	}
+	// inactiveMoves were still incoming at instant, so the copies of their sources were current.
+	var inactiveMoves []ownership.Move
+	visitCounts := map[routing.CellID]int{}
+	refusal := fmt.Errorf("%s is %w: no cell owned the bucket then", formatTime(instant), ErrNotRestorable)
+	for id := routingMap.Lookup(key).Cell; id != routing.ControlCell; {
+		// The source of an inactive move needs a second visit.
+		if visitCounts[id]++; visitCounts[id] > 1+min(len(inactiveMoves), 1) {
+			break
+		}
+		state, err := readAvoidingDamage(region.root, func() (*PastState, error) {
+			return a.readCellState(ctx, region, id, instant, index.ListRestoredRanges(key))
+		})
+		if err != nil {
+			return nil, err
+		}
+		claims := state.Ownership.State
+		isHandedOff := func(move ownership.Move) bool {
+			outgoing, found := claims.FindOutgoing(move)
+			return found && outgoing.Phase == ownership.HandedOff
+		}
+		if (state.hasSuccessor() && claims.FindOwned(key) != nil) || slices.ContainsFunc(inactiveMoves, isHandedOff) {
+			return state, nil
+		}
+		if err := state.Close(); err != nil {
+			return nil, err
+		}
+		// A backup that ends earlier, like that of a removed cell, can still name the next owner.
+		if incoming, found := claims.FindIncoming(key); !state.hasSuccessor() {
+			refusal = newMissingLogError(instant, id, state.Time)
+		} else if found {
+			inactiveMoves = append(inactiveMoves, incoming)
+		}
+		id = findNextOwner(claims, key)
+	}
+	return nil, refusal
+}
+
+func newMissingLogError(instant time.Time, id routing.CellID, endTime time.Time) error {
+	return fmt.Errorf("%s is %w: the backup of %v lacks the log after %s",
+		formatTime(instant), ErrNotRestorable, id, formatTime(endTime))
+}
+
+// findNextOwner returns the cell that has the data of key according to state, or the control cell.
+func findNextOwner(state *ownership.State, key routing.Key) routing.CellID {
+	if incoming, found := state.FindIncoming(key); found {
+		return incoming.Source
+	}
+	if record := state.FindRecord(key); record != nil {
+		return record.Cell
+	}
+	return routing.ControlCell
+}
+
+// readAvoidingDamage repeats read while it finds new damage in d, which its next search of a chain avoids.
+func readAvoidingDamage(d directory, read func() (*PastState, error)) (*PastState, error) {
+	for {
+		damagedCount := d.countDamagedBlobs()
+		if state, err := read(); err == nil || d.countDamagedBlobs() <= damagedCount {
+			return state, err
+		}
+	}
+}
+
+// readCellState returns the state of a cell at instant, or the earlier one at which its backup ends.
+func (a restoreAttempt) readCellState(
+	ctx context.Context, region *Region, id routing.CellID, instant time.Time, ranges []kv.Range,
+) (*PastState, error) {
+	if id != a.cell {
+		if err := region.openCell(id).checkNotForked(ctx); err != nil {
+			return nil, err
+		}
+	}
+	source, err := a.waitForChain(ctx, region, id, instant)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.checkNotDiscarded(ctx, source, instant); err != nil {
+		return nil, err
+	}
+	state, err := a.service.readState(ctx, source, newWallTime(instant), ranges...)
+	if err != nil || !state.hasSuccessor() || state.step.measureSkip(instant) == 0 {
+		return state, err
+	}
+	closest, found, err := a.findCloserStep(ctx, source, state.step, instant)
+	if err == nil && !found {
+		return state, nil
+	}
+	if err := errors.Join(err, state.Close()); err != nil {
+		return nil, err
+	}
+	exact, err := a.service.readState(ctx, closest.chain, endOfTime, ranges...)
+	if err == nil {
+		exact.step = closest.step
+	}
+	return exact, err
+}
+
+func (a restoreAttempt) getMaxUploadDelay() time.Duration {
+	return getUploadInterval(a.leader.Retention.Settings()) + maxShippingDelay
+}
+
+// waitForChain waits a limited time for a chain that includes an entry after instant, and so every entry before it.
+func (a restoreAttempt) waitForChain(
+	ctx context.Context, region *Region, id routing.CellID, instant time.Time,
+) (chain, error) {
+	isRemoved := sync.OnceValue(func() bool {
+		newest, err := region.ReadNewestMap(ctx)
+		return err == nil && newest.CellNodes(id) == nil
+	})
+	maxDelay := a.getMaxUploadDelay()
+	for startTime := time.Now(); ; a.uploadRequests.addRequest() {
+		found, err := region.openCell(id).findChain(ctx, newWallTime(instant))
+		if err != nil || found.lastTime > newWallTime(instant) || (id != a.cell && isRemoved()) {
+			return found, err
+		}
+		// A backup that merely lags may be about to catch up.
+		hasGap := found.isBroken() && a.service.config.WallClock().Sub(instant) > maxDelay
+		if hasGap || time.Since(startTime) > maxDelay || !concurrent.Sleep(ctx, shippingPollInterval) {
+			return found, ctx.Err()
+		}
+	}
+}

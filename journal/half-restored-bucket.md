@@ -1,0 +1,24 @@
+# An interrupted restore could not finish
+
+**Found by** the developers, and reproduced by an independent tester of recoveries.
+
+**Symptom.** A cell restarted during a restore whose time then left the window. Under 3,000 of 200,000 objects were
+back, and the repetition was refused.
+
+**Cause.** Only the memory of one term withheld the garbage, so each attempt had to check the window again.
+
+**Fix.** The first step stores a hold in the bucket, which moves with it, withholds its garbage and keeps
+`ResolveLocation` at `PENDING`. A file in `restores/` keeps every cell from expiring the time. A command with the time
+of the unfinished restore skips the window. It compares the bucket anew, so it does not need the first step in the
+backup. The check for delivered garbage still applies to every step. The control cell reports a hold that delays the
+expiry.
+
+**Options.** Skipping the check alone would fail at the first delivery or expiry. A leader that resumes by itself could
+overwrite keys hours after the operator gave up.
+
+**Cost.** One upload per restore, one listing per expiry, and one read per bucket in a page of garbage. An abandoned
+restore keeps garbage and backup files until a restore of that bucket finishes. If the store refuses the file, the
+restore proceeds, and has only the expiry's margin of one snapshot.
+
+**Tests.** `TestInterruptedRestoreFinishesLongAfterItsTimeHasLeftTheWindow`,
+`TestUnfinishedRestoreWithholdsTheGarbageOfItsBucket`.
