@@ -5,11 +5,12 @@ package peerpb
 const (
 	ProtocolV2 uint32 = 2
 	ProtocolV3 uint32 = 3
+	ProtocolV4 uint32 = 4
 
 	// MinProtocol is the oldest version of a node with which this build can share a region.
 	MinProtocol = ProtocolV2
 	// CurrentProtocol is the version of this build.
-	CurrentProtocol = ProtocolV3
+	CurrentProtocol = ProtocolV4
 )
 
 // SupportsProtocol reports whether every present and future member of the cell

@@ -91,6 +91,10 @@ type Call struct {
 	// the client neither modifies nor copies its caller's message.
 	RequestId      string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64  `protobuf:"varint,7,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	// If clock_id is set, a mutation is executed only under that Reply.clock_id, and only up to
+	// the span time attempt_deadline. Unlike commit_deadline, they can change between attempts.
+	ClockId         uint64 `protobuf:"fixed64,21,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	AttemptDeadline int64  `protobuf:"varint,22,opt,name=attempt_deadline,json=attemptDeadline,proto3" json:"attempt_deadline,omitempty"`
 	// The proof of the Redirect that led the client to this cell.
 	HandoffProof []byte `protobuf:"bytes,8,opt,name=handoff_proof,json=handoffProof,proto3" json:"handoff_proof,omitempty"`
 	// Asks for Reply.span.
@@ -203,6 +207,20 @@ func (x *Call) GetCommitDeadline() int64 {
 	return 0
 }
 
+func (x *Call) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *Call) GetAttemptDeadline() int64 {
+	if x != nil {
+		return x.AttemptDeadline
+	}
+	return 0
+}
+
 func (x *Call) GetHandoffProof() []byte {
 	if x != nil {
 		return x.HandoffProof
@@ -302,8 +320,11 @@ type Reply struct {
 	Error    *v1.Error              `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The time of the span that contains the request's routing key, or 0 if the
 	// replica is not the leader of the cell that owns it.
-	SpanTime int64    `protobuf:"varint,5,opt,name=span_time,json=spanTime,proto3" json:"span_time,omitempty"`
-	Span     *v1.Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
+	SpanTime int64 `protobuf:"varint,5,opt,name=span_time,json=spanTime,proto3" json:"span_time,omitempty"`
+	// Identifies a period in which the span's time advances without a pause or a jump.
+	// It is 0 without span_time, and before protocol version 4.
+	ClockId uint64   `protobuf:"fixed64,16,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	Span    *v1.Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
 	// The replica is short of CPU. The client spreads the reads of a hot leader over
 	// all replicas, and keeps its proxy for a replica only while that is hot.
 	Hot bool `protobuf:"varint,9,opt,name=hot,proto3" json:"hot,omitempty"`
@@ -384,6 +405,13 @@ func (x *Reply) GetError() *v1.Error {
 func (x *Reply) GetSpanTime() int64 {
 	if x != nil {
 		return x.SpanTime
+	}
+	return 0
+}
+
+func (x *Reply) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
 	}
 	return 0
 }
@@ -543,7 +571,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xa8\x06\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xee\x06\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -552,7 +580,9 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x14timeout_milliseconds\x18\x05 \x01(\rR\x13timeoutMilliseconds\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\a \x01(\x03R\x0ecommitDeadline\x12#\n" +
+	"\x0fcommit_deadline\x18\a \x01(\x03R\x0ecommitDeadline\x12\x19\n" +
+	"\bclock_id\x18\x15 \x01(\x06R\aclockId\x12)\n" +
+	"\x10attempt_deadline\x18\x16 \x01(\x03R\x0fattemptDeadline\x12#\n" +
 	"\rhandoff_proof\x18\b \x01(\fR\fhandoffProof\x12\x1f\n" +
 	"\vreport_span\x18\t \x01(\bR\n" +
 	"reportSpan\x12\x1b\n" +
@@ -572,13 +602,14 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +
 	"\x04PING\x10\x02J\x04\b\n" +
-	"\x10\v\"\xf5\x03\n" +
+	"\x10\v\"\x90\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
 	"\bresponse\x18\x03 \x01(\v2\x16.cellindex.v1.ResponseR\bresponse\x12)\n" +
 	"\x05error\x18\x04 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x12\x1b\n" +
-	"\tspan_time\x18\x05 \x01(\x03R\bspanTime\x12&\n" +
+	"\tspan_time\x18\x05 \x01(\x03R\bspanTime\x12\x19\n" +
+	"\bclock_id\x18\x10 \x01(\x06R\aclockId\x12&\n" +
 	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x10\n" +
 	"\x03hot\x18\t \x01(\bR\x03hot\x12#\n" +
 	"\rproxy_address\x18\f \x01(\tR\fproxyAddress\x12\x1f\n" +

@@ -32,6 +32,8 @@ func (m *Call) CloneVT() *Call {
 	r.TimeoutMilliseconds = m.TimeoutMilliseconds
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.ClockId = m.ClockId
+	r.AttemptDeadline = m.AttemptDeadline
 	r.ReportSpan = m.ReportSpan
 	r.SendTime = m.SendTime
 	r.AllowFollower = m.AllowFollower
@@ -83,6 +85,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Id = m.Id
 	r.Cell = m.Cell
 	r.SpanTime = m.SpanTime
+	r.ClockId = m.ClockId
 	r.Hot = m.Hot
 	r.ProxyAddress = m.ProxyAddress
 	r.LeaveProxy = m.LeaveProxy
@@ -224,6 +227,12 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.Forwarded != that.Forwarded {
 		return false
 	}
+	if this.ClockId != that.ClockId {
+		return false
+	}
+	if this.AttemptDeadline != that.AttemptDeadline {
+		return false
+	}
 	if !this.KnownState.EqualVT(that.KnownState) {
 		return false
 	}
@@ -292,6 +301,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.SpareProxyRate != that.SpareProxyRate {
+		return false
+	}
+	if this.ClockId != that.ClockId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -382,6 +394,21 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.AttemptDeadline != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptDeadline))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.ClockId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.Forwarded {
 		i--
@@ -587,6 +614,14 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.SpareProxyRate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpareProxyRate))
@@ -896,6 +931,12 @@ func (m *Call) SizeVT() (n int) {
 	if m.Forwarded {
 		n += 3
 	}
+	if m.ClockId != 0 {
+		n += 10
+	}
+	if m.AttemptDeadline != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptDeadline))
+	}
 	if m.KnownState != nil {
 		l = m.KnownState.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -971,6 +1012,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.SpareProxyRate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpareProxyRate))
+	}
+	if m.ClockId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1555,6 +1599,35 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Forwarded = bool(v != 0)
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptDeadline", wireType)
+			}
+			m.AttemptDeadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttemptDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownState", wireType)
@@ -1997,6 +2070,16 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
