@@ -70,7 +70,7 @@ func (e *copier) runScan(ctx context.Context, scan *tableScan, bounds kv.Range) 
 		scan.filled <- buffer
 		select {
 		case next := <-scan.free:
-			buffer = slices.Grow(next, cap(buffer))
+			buffer = slices.Grow(next, e.limits.BatchSize)
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
