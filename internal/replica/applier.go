@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,6 +24,10 @@ type applier struct {
 	descriptors  *descriptorChanger
 	store        *storage.Store
 	stateMachine StateMachine
+	timer        *stallTimer
+
+	// abortedStartTicks is the duration of the last BeginTerm if its term ended meanwhile, and otherwise 0.
+	abortedStartTicks uint64
 }
 
 // applyCommitted is the task that applies entries and completes their commands.
@@ -62,12 +67,19 @@ func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Me
 	return a.beginServing(lead)
 }
 
+// beginServing allows BeginTerm twice the time of an aborted one. All replicas load the same state,
+// so with a fixed limit they could pass on the leadership without end.
 func (a *applier) beginServing(lead *leadership) error {
 	a.executor.loop.PrepareToBlock()
-	if err := a.term.beginTerm(lead); err != nil {
+	restartTimer := func() { a.executor.runEvent(func() { a.timer.restartLocked(2 * a.abortedStartTicks) }) }
+	restartTimer()
+	startTime := time.Now()
+	if err := a.term.beginTerm(lead, restartTimer); err != nil {
 		return err
 	}
+	a.abortedStartTicks = uint64(time.Since(startTime) / tickInterval)
 	lead.runEvent(func() {
+		a.abortedStartTicks = 0
 		lead.serving = true
 		a.role.publishTermStateLocked()
 	})

@@ -106,7 +106,7 @@ type Command interface {
 
 // BulkCommand marks a Command whose effects are as large as those of a full batch,
 // so that it does not wait for others to share its entry. It is the first command
-// of that entry, and may therefore ingest tables.
+// of that entry, and may therefore ingest tables. Later commands then wait until it is applied.
 type BulkCommand struct{ Command }
 
 // StateMachine keeps in-memory state that derives from the store. Its methods

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
@@ -20,9 +21,12 @@ type machineTerm struct {
 }
 
 // beginTerm ends any earlier term. The store must include an entry of the term of lead.
-func (t *machineTerm) beginTerm(lead *leadership) error {
+func (t *machineTerm) beginTerm(lead *leadership, reportProgress func()) error {
 	t.endTerm()
-	if err := readStore(t.store, t.stateMachine.BeginTerm); err != nil {
+	err := readStore(t.store, func(reader kv.Reader) error {
+		return t.stateMachine.BeginTerm(&progressReader{Reader: reader, reportProgress: reportProgress})
+	})
+	if err != nil {
 		return fmt.Errorf("begin term %d: %w", lead.term, err)
 	}
 	t.lead, t.overlay = lead, t.store.NewOverlay()
@@ -40,7 +44,8 @@ func (t *machineTerm) endTerm() {
 func (t *machineTerm) evaluateCommands(commands []Command) (effects kv.Batch, count int, err error) {
 	transaction := t.overlay.Begin()
 	defer transaction.Discard()
-	for ; count < len(commands) && transaction.Size()+t.stateMachine.DeferredSize() < maxBatchSize; count++ {
+	startTime := time.Now()
+	for ; count < len(commands) && (count == 0 || t.canExtendEntry(transaction, startTime)); count++ {
 		if err := commands[count].Evaluate(transaction); err != nil {
 			return nil, 0, fmt.Errorf("evaluate command: %w", err)
 		}
@@ -57,6 +62,12 @@ func (t *machineTerm) evaluateCommands(commands []Command) (effects kv.Batch, co
 		return nil, 0, fmt.Errorf("finish batch of %d commands: %w", count, err)
 	}
 	return transaction.Commit(), count, nil
+}
+
+// canExtendEntry reports whether the entry whose evaluation began at startTime takes a further command.
+func (t *machineTerm) canExtendEntry(transaction *storage.Transaction, startTime time.Time) bool {
+	return !transaction.HasTables() && transaction.Size()+t.stateMachine.DeferredSize() < maxBatchSize &&
+		time.Since(startTime) < maxBatchDuration
 }
 
 func readStore(store *storage.Store, read func(kv.Reader) error) error {

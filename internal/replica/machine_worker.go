@@ -1,32 +1,28 @@
 package replica
 
-// machineStallTicks is how long a task may take before the disk counts as stalled. It exceeds
-// logStallTicks because a write burst can stall the stores of all replicas alike.
-const machineStallTicks = 20
-
 // machineWorker runs the tasks that use the StateMachine or write to the store on the loop, one at a time.
 type machineWorker struct {
 	executor  *executor
-	local     *localState
 	role      *role
 	term      *machineTerm
 	committed *applyQueue
 	applier   *applier
 	proposer  *proposer
+	timer     *stallTimer
 
-	// isBusy is true while a task, which was posted at startTick, waits or runs.
-	isBusy    bool
-	startTick uint64
+	// isBusy is true while a task waits or runs.
+	isBusy bool
 }
 
 func (w *machineWorker) isStalledLocked() bool {
-	return w.isBusy && w.local.ticksSince(w.startTick) >= machineStallTicks
+	return w.isBusy && w.timer.isExpiredLocked()
 }
 
 // wakeIfNeededLocked posts a task if new work can begin.
 func (w *machineWorker) wakeIfNeededLocked() {
 	if !w.isBusy && w.executor.isRunning() && w.hasWorkLocked() {
-		w.isBusy, w.startTick = true, w.local.tickCount
+		w.isBusy = true
+		w.timer.restartLocked(0)
 		w.executor.postTask(w.runTask)
 	}
 }

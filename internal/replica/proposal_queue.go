@@ -37,13 +37,24 @@ type proposal struct {
 
 func (p *proposal) isBulk() bool { return len(p.commands) > 0 && isBulkCommand(p.commands[0]) }
 
+func (p *proposal) hasTables() bool { return len(p.effects.Tables()) > 0 }
+
+// isIngesting reports whether an entry with tables is not applied yet.
+//
+// Invariant: a command is evaluated against the writes of all earlier commands. The
+// overlay shows every kind of write except a table, so none is evaluated meanwhile.
+func (q *proposalQueue) isIngesting() bool {
+	return slices.ContainsFunc(q.evaluated, (*proposal).hasTables) ||
+		slices.ContainsFunc(q.proposed, (*proposal).hasTables)
+}
+
 func (q *proposalQueue) addCommands(commands ...Command) { q.queued = append(q.queued, commands...) }
 
 // hasBatch limits the entries that are evaluated and not yet applied.
 // Commands that arrive meanwhile share the next entry, so batches grow with the
 // load and no timer is needed. See journal/replication-messages.md.
 func (q *proposalQueue) hasBatch() bool {
-	if len(q.queued) == 0 {
+	if len(q.queued) == 0 || q.isIngesting() {
 		return false
 	}
 	switch entryCount := len(q.evaluated) + len(q.proposed); {

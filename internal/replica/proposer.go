@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,9 +15,11 @@ import (
 const (
 	// maxQueuedCommandCount is a backstop behind the node's admission control.
 	maxQueuedCommandCount = 1 << 16
-	// An entry takes no further command once it has reached maxBatchCommandCount or maxBatchSize.
+	// An entry takes no further command once it has reached one of these limits. maxBatchDuration
+	// keeps many slow commands from counting as one stalled task, which every leader would repeat.
 	maxBatchCommandCount = 192
 	maxBatchSize         = 1 << 20
+	maxBatchDuration     = 250 * time.Millisecond
 	// maxFunctionEffectsSize keeps an entry that no message could carry out of the log.
 	maxFunctionEffectsSize = 16 << 20
 )

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -133,5 +134,43 @@ func TestLeaderSendsSnapshotForAnEntryWhoseTableIsGone(t *testing.T) {
 		}
 		follower.Restart()
 		requireIngestedKeys(t, g, "key")
+	})
+}
+
+// ingestionCommand ingests a table in an entry that other commands could share.
+type ingestionCommand struct{ table kv.Table }
+
+func (ingestionCommand) Prefetch(kv.Reader) {}
+func (ingestionCommand) Complete(error)     {}
+
+func (c ingestionCommand) Evaluate(transaction kv.Transaction) error {
+	transaction.(*storage.Transaction).IngestTable(c.table)
+	return nil
+}
+
+// lookupCommand sends the value of "key" that its evaluation reads.
+type lookupCommand struct{ values chan<- string }
+
+func (lookupCommand) Prefetch(kv.Reader) {}
+func (lookupCommand) Complete(error)     {}
+
+func (c lookupCommand) Evaluate(transaction kv.Transaction) error {
+	value, _, err := transaction.Get([]byte("key"))
+	c.values <- string(value)
+	return err
+}
+
+func TestCommandsAfterAnIngestionReadItsTable(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, _ *group, leader *node) {
+		const lookupCount = 1000 // They fill several entries.
+		values := make(chan string, lookupCount)
+		commands := []replica.Command{replica.BulkCommand{Command: ingestionCommand{stageTable(t, leader, "key")}}}
+		for range lookupCount {
+			commands = append(commands, lookupCommand{values})
+		}
+		leader.Replica().Propose(commands...)
+		for i := range lookupCount {
+			require.Equal(t, "ingested", <-values, "lookup %d", i)
+		}
 	})
 }

@@ -156,6 +156,7 @@ func (r *Replica) connectStateMachine() {
 		store:    config.Store,
 	}
 	r.applier = applier{
+		timer:        &stallTimer{local: &r.local},
 		executor:     &r.executor,
 		raft:         &r.raft,
 		role:         &r.role,
@@ -169,7 +170,7 @@ func (r *Replica) connectStateMachine() {
 	}
 	r.machine = machineWorker{
 		executor:  &r.executor,
-		local:     &r.local,
+		timer:     r.applier.timer,
 		role:      &r.role,
 		term:      &r.machineTerm,
 		committed: &r.committed,

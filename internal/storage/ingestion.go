@@ -45,6 +45,9 @@ func (s *Store) SetIngestionBarrier() { s.ingestions.barrierIndex, _ = s.Applied
 // keys must be absent. Transactions see them only once the store has applied this one.
 func (t *Transaction) IngestTable(table kv.Table) { t.effects.IngestTable(table) }
 
+// HasTables reports whether IngestTable was called.
+func (t *Transaction) HasTables() bool { return len(t.effects.Tables()) > 0 }
+
 // IngestionEpoch serves kv.GetIngestionEpoch.
 func (v *View) IngestionEpoch() uint64 { return v.ingestionEpoch }
 
